@@ -123,6 +123,37 @@ func (c *Catalog) MarkInheritance(routes []*wire.Route, earlier *Catalog) {
 	}
 }
 
+// MarkDroppedResources marks the tools that have lost a resource since an earlier catalog, or whose holds have.
+// What is owed through such a tool keeps the old name, where no new call would wait for it.
+func (c *Catalog) MarkDroppedResources(routes []*wire.Route, earlier *Catalog) {
+	now, then := c.allResources(), earlier.allResources()
+	drops := func(route string) bool {
+		return slices.ContainsFunc(slices.Collect(maps.Keys(then[route])), func(resource uint64) bool { return !now[route][resource] })
+	}
+	for _, route := range routes {
+		if name, isTool := strings.CutPrefix(route.Name, wire.ToolRoute("")); isTool {
+			hold := c.Tools[name].Hold
+			route.DropsResource = drops(route.Name) || hold != nil && drops(wire.ToolRoute(hold.Name))
+		}
+	}
+}
+
+// allResources is inheritedResources with the resources that each opaque tool names itself.
+func (c *Catalog) allResources() map[string]map[uint64]bool {
+	all := c.inheritedResources()
+	for name, tool := range c.Tools {
+		route := wire.ToolRoute(name)
+		if tool.Records != nil || all[route] != nil {
+			continue
+		}
+		all[route] = map[uint64]bool{}
+		for _, resource := range tool.resources {
+			all[route][digest(*resource)] = true
+		}
+	}
+	return all
+}
+
 // inheritedResources returns, by route, the digests of the resources that each hold has from its purchases: see BindHold.
 func (c *Catalog) inheritedResources() map[string]map[uint64]bool {
 	inherited := map[string]map[uint64]bool{}

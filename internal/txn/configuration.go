@@ -50,7 +50,8 @@ func (m *Machine) configure(command uint64, c *wire.Configure) *wire.Reply {
 		return cluster.Failure(api.Error_INVALID, "this change has just been refused: try it again to see why")
 	}
 	changed := m.changedRoutes(c.Settings)
-	if err := cmp.Or(m.checkLanesStay(c), m.checkUnused(changed, r.ParkUnroutable), m.checkNothingMovesIn(changed, c)); err != nil {
+	err := cmp.Or(m.checkLanesStay(c), m.checkResourcesStay(c), m.checkUnused(changed, r.ParkUnroutable), m.checkNothingMovesIn(changed, c))
+	if err != nil {
 		row.Refused = command
 		return &wire.Reply{Error: err}
 	}
@@ -202,6 +203,29 @@ func (m *Machine) checkLanesStay(c *wire.Configure) *api.Error {
 		}
 	}
 	return nil
+}
+
+// checkResourcesStay refuses to rename or remove a tool's resource while anything is owed through the tool, even by force,
+// and even if that is parked. Gateways set the mark only from level 3 on. Otherwise:
+//
+//	A holds seat/7, and aborts     an operator forces the name venue/seat/7, which parks the undo under the old one
+//	B does not wait for the undo   it is refused the seat, and commits "sold out"
+func (m *Machine) checkResourcesStay(c *wire.Configure) *api.Error {
+	present, dropping := m.routes(), map[string]*wire.Route{}
+	for _, next := range c.Settings.Routes {
+		if next.DropsResource {
+			dropping[next.Name] = &wire.Route{Service: present[next.Name].GetService()} // with no Since, so that every version counts
+		}
+	}
+	if len(dropping) == 0 {
+		return nil
+	}
+	err := m.checkNothingOwed(dropping)
+	if err.GetCode() == api.Error_INVALID {
+		err.Message += ". Not even --park-unroutable changes its resources meanwhile: force the other changes first, " +
+			"resolve what is parked, and then change the resources"
+	}
+	return err
 }
 
 // checkNothingMovesIn refuses to embed a collection that a service has had, as when a file has lost its line for

@@ -59,6 +59,7 @@ func (a admin) Configure(ctx context.Context, r *api.ConfigureRequest) (*api.Con
 		configure.EarlierSchemas = before.SchemasChangedBy(tools)
 		tools.MarkRestated(configure.Settings.Routes, before)
 		tools.MarkInheritance(configure.Settings.Routes, before)
+		tools.MarkDroppedResources(configure.Settings.Routes, before)
 	}
 	reply, err := a.gateway.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_Configure{Configure: configure}})
 	if reply.GetError() != nil {

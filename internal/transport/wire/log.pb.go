@@ -6285,6 +6285,7 @@ type Route struct {
 	Since                  uint64                 `protobuf:"varint,102,opt,name=since,proto3" json:"since,omitempty"`                                                                    // the version that gave it these terms
 	Restated               bool                   `protobuf:"varint,910,opt,name=restated,proto3" json:"restated,omitempty"`                                                              // in a Configure: its terms differ from the present ones only in statements that change nothing in what is sent
 	InheritsOtherResources bool                   `protobuf:"varint,3500,opt,name=inherits_other_resources,json=inheritsOtherResources,proto3" json:"inherits_other_resources,omitempty"` // in a Configure: it is or has a hold with no resources of its own, and those of that hold's purchases change
+	DropsResource          bool                   `protobuf:"varint,3510,opt,name=drops_resource,json=dropsResource,proto3" json:"drops_resource,omitempty"`                              // in a Configure: it or its hold no longer has one of the resources that it has at present
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -6357,6 +6358,13 @@ func (x *Route) GetRestated() bool {
 func (x *Route) GetInheritsOtherResources() bool {
 	if x != nil {
 		return x.InheritsOtherResources
+	}
+	return false
+}
+
+func (x *Route) GetDropsResource() bool {
+	if x != nil {
+		return x.DropsResource
 	}
 	return false
 }
@@ -9210,14 +9218,15 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05level\x18\xbc\x05 \x01(\rR\x05level\"O\n" +
 	"\x12EmbeddedCollection\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
-	"\x0eindexed_fields\x18\x02 \x03(\tR\rindexedFields\"\xb9\x01\n" +
+	"\x0eindexed_fields\x18\x02 \x03(\tR\rindexedFields\"\xe1\x01\n" +
 	"\x05Route\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aservice\x18d \x01(\tR\aservice\x12\x14\n" +
 	"\x05terms\x18e \x01(\x06R\x05terms\x12\x14\n" +
 	"\x05since\x18f \x01(\x04R\x05since\x12\x1b\n" +
 	"\brestated\x18\x8e\a \x01(\bR\brestated\x129\n" +
-	"\x18inherits_other_resources\x18\xac\x1b \x01(\bR\x16inheritsOtherResources\"\xc5\x01\n" +
+	"\x18inherits_other_resources\x18\xac\x1b \x01(\bR\x16inheritsOtherResources\x12&\n" +
+	"\x0edrops_resource\x18\xb6\x1b \x01(\bR\rdropsResource\"\xc5\x01\n" +
 	"\rServiceLimits\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\x12\x1f\n" +

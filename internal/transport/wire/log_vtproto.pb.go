@@ -6862,6 +6862,20 @@ func (m *Route) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DropsResource {
+		i--
+		if m.DropsResource {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xdb
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.InheritsOtherResources {
 		i--
 		if m.InheritsOtherResources {
@@ -12094,6 +12108,9 @@ func (m *Route) SizeVT() (n int) {
 		n += 3
 	}
 	if m.InheritsOtherResources {
+		n += 4
+	}
+	if m.DropsResource {
 		n += 4
 	}
 	n += len(m.unknownFields)
@@ -28832,6 +28849,26 @@ func (m *Route) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.InheritsOtherResources = bool(v != 0)
+		case 3510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DropsResource", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DropsResource = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,72 @@
+package node_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"sluice/internal/replica"
+)
+
+func TestAForcedRenameOfResourcesDoesNotHideAPendingHold(t *testing.T) {
+	t.Parallel()
+	c := prepare(t)
+	c.text += `
+[tools.keep]
+service = "shop"
+tier = "reversible"
+lifetime = "forever"
+request = { path = "/sit" }
+undo = { path = "/stand", body = { key = "{@result.seat}" } }
+[tools.buy]
+service = "shop"
+hold = "keep"
+resources = ["berth/{key}"]
+request = { path = "/berths" }
+`
+	c.configure()
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	first := c.begin("first")
+	first.call("buy", "{'key':'7'}")
+	rename, otherUndo := []string{"berth/{key}", "ship/berth/{key}"}, []string{`path = "/stand", body = { key = "{@result.seat}" }`, `path = "/stand", body = { key = "{key}" }`}
+	wantRefusal := func(force bool, changes ...string) {
+		t.Helper()
+		if err := c.apply(force, changes...); err == nil || !strings.Contains(err.Error(), "resolve what is parked") {
+			t.Fatalf("got %v, so another workflow could be refused the berth, and commit on that", err)
+		}
+	}
+	wantRefusal(true, rename...)
+
+	// An undo that an earlier change has parked has the old name too.
+	must(t, c.apply(true, otherUndo...))
+	first.send("Abort", "")
+	c.await("the hold's undo is parked", func() bool { return c.status().Get("parked").Int() == 1 })
+	both := append(otherUndo, rename...)
+	wantRefusal(false, both...)
+	wantRefusal(true, both...)
+
+	c.curl("Resolve", "{'round':1,'action':'RETRY','effect':"+c.curl("ListParked", "{}").Get("parked.0.effect").Raw+"}")
+	c.await("the change is taken once the hold is undone", func() bool { return c.apply(false, both...) == nil })
+	c.once("second", "buy", "{'key':'7'}")
+}
+
+func TestAForcedChangeMayAddAResourceButNotRenameOne(t *testing.T) {
+	t.Parallel()
+	c := prepare(t)
+	c.text += `
+[tools.keep]
+service = "shop"
+tier = "reversible"
+resources = ["berth/{key}"]
+request = { path = "/sit" }
+undo = { path = "/stand" }
+`
+	c.configure()
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	c.begin("w").call("keep", "{'key':'7'}")
+	if err := c.apply(true, "berth/{key}", "ship/berth/{key}"); err == nil || !strings.Contains(err.Error(), "tools.keep") {
+		t.Fatalf("got %v, want an error naming the tool", err)
+	}
+	must(t, c.apply(true, `"berth/{key}"`, `"berth/{key}", "ship/berth/{key}"`))
+}

@@ -1,0 +1,24 @@
+# A forced rename of a tool's resources hid its pending calls
+
+## How it showed
+
+A developer saw it in the code, and confirmed it with a test. A workflow held a berth, and an operator renamed the purchase's `resources` with `--park-unroutable`. The workflow aborted, and its undo was parked.
+Another workflow did not wait for that undo, was refused the berth, and committed "sold out". [The same change without force](hold-resources-change-under-a-pending-hold.md) was refused already.
+
+## Cause
+
+A pending call, an undo and an effect keep the names of their resources from when they were made, and new calls wait only on the new names.
+
+## Fix
+
+From protocol level 3, a tool cannot lose a resource while anything is owed through it, even by force, and even if that is parked. The same goes for a purchase and the resources of its hold. Resources may still be added by force.
+
+## Tests
+
+`TestAForcedRenameOfResourcesDoesNotHideAPendingHold` and `TestAForcedChangeMayAddAResourceButNotRenameOne`.
+
+## Cost
+
+A route has a new field. An operator who must force a change makes it in two steps: the other terms first, and the resources when all that was parked has been resolved.
+
+A tool may still be dropped by force. Its successor must then name the same resources until the parked calls are resolved, as any two tools that touch one thing must.
