@@ -25,7 +25,7 @@ Once the Python SDK has been allowed the list, it leaves any gateway whose lease
 
 A submission in the log is four bytes longer. A Python worker that was left running while its cluster was restored to level 2 does not connect until it is restarted or the upgrade is finished, and logs why.
 
-The list's shape is reserved at level 2 as well. If a caller writes it by hand and submits that through an old gateway, a new gateway cannot run the workflow: it fails at level 2, and at level 3 it is tried again until it is cancelled.
+The list's shape is reserved at level 2 as well. If a caller writes it by hand and submits that through an old gateway, a new gateway cannot run the workflow: it fails at level 2, and at level 3 it is tried again until it is cancelled. That is [a known issue](own-unset-list-across-an-upgrade.md).
 
 ## Who found it
 
