@@ -120,3 +120,5 @@ with app, ThreadPoolExecutor(6) as pool:
     messages = threaded.get_state(THREAD).values.get("messages", [])
     say("end", count=app.run(count).value, asked=[message.content for message in messages if isinstance(message, HumanMessage)],
         saw=[message.additional_kwargs["saw"] for message in messages if "saw" in message.additional_kwargs])
+    sys.stdout.flush()
+    sys.stdin.read()  # only a live worker can undo a charge, so this one stays until the probe has judged
