@@ -7,7 +7,7 @@ python3 internal/lab/audit/run.py --binary bin/sluice   # about 7 minutes; give 
 python3 internal/lab/audit/check.py internal/lab/audit/out/TIME/RUN  # checks one kept record again
 ```
 
-**Run 48, on commit c23ea77, passes,** with 47,023 commits. Run 45 had found F24 and F25, and no wrong answer.
+**Run 51, on commit 15df3042, passes,** with 46,633 commits. Run 49, a little earlier, [lost one lease](#at-protocol-level-3) on crowded cores. Run 45 had found F24 and F25, and no wrong answer.
 The reviewer of run 45 read the source and made the fixes. The harness has no database, other program or decline: later sections cover those.
 F22 is fixed, on weak evidence. F23 lay in the harness's client, and is mended. F13 and F21 are closed by narrower promises.
 
@@ -290,6 +290,9 @@ Each run's binary, and a row for each of runs 1 to 27, are in this file's histor
 | 46 | **all 21 plans**, once, on 396667d, with those four fixed | 608079 | up to 144 | 40,594 commits, 222 probes. Passed |
 | 47 | all 21 plans, on 8c2a258 | 164896 | | **No verdict:** the disk filled up, processes died, and a record was unreadable |
 | 48 | **all 21 plans**, once, on c23ea77 | 834873 | low | 47,023 commits. Passed |
+| 49 | **all 21 plans**, once, on 17a5210e, harness unchanged | 487791 | up to 87 | 37,216 commits, 144 faults, 222 probes. No wrong answer. **Failed:** in `hangups-begin` the flood lost its lease, as in F23 |
+| 50 | `hangups` alone, on 17a5210e, to understand run 49 | 487791 | up to 73 | 12,403 commits. Passed |
+| 51 | **all 21 plans**, once, on 15df3042, harness unchanged | 608493 | up to 54 | 46,633 commits, 144 faults, 222 probes. Passed |
 
 Runs made while fixing F1 to F3 are not listed. One of them failed *newest first* wrongly: see [the journal](bugs.md).
 In run 2, *only committed writes, in order* expected one write for each workflow and record, which nothing promises; it now expects one for each call.
@@ -466,3 +469,57 @@ An upgrade, a roll-back, new tokens and a new authority all worked under load, a
 kills of nodes, whole groups and workers, pauses, wiped disks and crashes of PostgreSQL. There was no violation, nothing ended parked or owed, and the checker caught all 16 forged records.
 Findings 1, 3 and 5 no longer reproduce. Two small things remain: a delivery's row in the history can show a secret that came from another call of its run, and a gateway that cannot reach a service logs nothing and stays ready.
 This pass had no partitions, power loss, clock jumps or upgrade.
+
+## At protocol level 3
+
+A tester who wrote none of the fixes made these runs, on 8 cores of a crowded host. None had a wrong answer, a lost or doubled effect, or lost data.
+
+**The audit** needed no change. [Runs 49 to 51](#every-run) are its runs, and in both whole runs the checker caught all 54 forged records.
+Run 49 broke two rules with one event: the flood of `hangups-begin` lost its lease just after the gateways' starvation had ended, and 2,497 attempts ended with `LEASE_LOST`.
+The flood should send a heartbeat every 0.25 s. Its last three that were answered were sent 1.3 and 1.1 s apart, and it took 2.1 s to see the answer to a Begin.
+In those seconds the other two workers with leases typically had theirs in 10 to 20 ms, and kept their leases. So the flood's own loop was starved, as in F23.
+That is inferred from the clients' logs, since the heartbeats were not timed on the wire. With the same seed, and two clusters on those cores in place of six, no lease was lost.
+
+**The fault workloads** ran with `sluice bench --scale 0.1`. On 17a5210e three or four ran at once, and on 15df3042 two, except that the last run was alone.
+The cores were saturated, so the waits say nothing about Sluice's speed. The first two counts include the warm-up. What neither committed nor failed was aborted or declined on purpose, or went with a killed worker. No effect was left in doubt.
+
+| workload | flags | commit | seed | workflows | committed | failed | median added wait | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `disaster` | `--homes 2` | 17a5210e | 915125 | 44,795 | 42,003 | 0 | 2.12 s | 0 |
+| `disaster` | `--durable` | 17a5210e | 21174 | 45,155 | 44,470 | 3 | 19.67 s | 0 |
+| `failover` | `--homes 2` | 17a5210e | 662980 | 36,367 | 35,771 | 0 | 4.17 s | 0 |
+| `failover` | `--durable` | 17a5210e | 80314 | 36,024 | 35,458 | 0 | 1.17 s | 0 |
+| `stalls` | `--homes 2` | 17a5210e | 105593 | 35,771 | 32,604 | 56 | 5.27 s | 0 |
+| `stalls` | `--durable` | 17a5210e | 527068 | 35,770 | 35,237 | 0 | 22.00 s | 0 |
+| `postgres-faults` | `--homes 2` | 17a5210e | 472167 | 18,025 | 17,687 | 0 | 0.50 s | 0 |
+| `postgres-faults` | `--durable` | 17a5210e | 618468 | 18,009 | 17,665 | 0 | 1.41 s | 0 |
+| `extra/rolling` | `--homes 2` | 17a5210e | 48043 | 19,472 | 19,205 | 0 | 4.42 s | 0 |
+| `extra/rolling` | `--durable` | 17a5210e | 868157 | 19,529 | 19,202 | 0 | 1.48 s | 0 |
+| `extra/short-stalls` | `--homes 2` | 17a5210e | 977888 | 6,099 | 6,005 | 0 | 0.10 s | 0 |
+| `extra/short-stalls` | `--durable` | 17a5210e | 264978 | 5,954 | 5,873 | 0 | 0.52 s | 0 |
+| `extra/drain` | `--homes 2` | 17a5210e | 739853 | 11,125 | 10,949 | 0 | 0.43 s | 0 |
+| `extra/drain` | `--durable` | 17a5210e | 492738 | 11,155 | 10,975 | 0 | 2.43 s | 0 |
+| `extra/beyond-service` | `--homes 2` | 17a5210e | 31868 | 6,042 | 5,916 | 0 | 3.63 s | 0 |
+| `extra/beyond-service` | `--durable` | 17a5210e | 715445 | 5,936 | 5,842 | 0 | 0.03 s | 0 |
+| `disaster` | `--durable` | 17a5210e | 21174 | 45,155 | 44,473 | 0 | 1.67 s | 0 |
+| `disaster` | `--homes 2 --durable` | 15df3042 | 616310 | 45,063 | 44,351 | 0 | 2.56 s | 0 |
+| `stalls` | `--homes 2` | 15df3042 | 105593 | 35,771 | 32,429 | 268 | 7.25 s | 0 |
+| `stalls` | `--homes 2` | 15df3042 | 105593 | 35,771 | 33,840 | 0 | 0.03 s | 0 |
+
+- In the first run of `disaster` with `--durable`, three submitted workflows gave their caller no outcome. That run's files were not kept, so the cause is not proven.
+  Others took up to 128 s, which is near the time at which the caller gives up. With the same seed, and a median wait of a twelfth as long, all three committed.
+- The workflows that failed in `stalls` ended with `OVERLOADED` (48 and 263) or `LEASE_LOST` (8 and 5). Both are retryable, and the bench stops trying after 60 s. With the cores to itself, the same seed had no failure.
+
+**Not tried:** `extra/aged`, which needs an aged disk, the full rate, and the bench's Python and TypeScript workers.
+
+**The outside check's probe `agents`** saw a charge that was not undone, at 31b9ab33 with seed 771403. Its only worker, which hosts the undo, had exited about 2 s after that abort, while a gateway was being killed.
+That run's record was not examined, but the case was forced on 17a5210e: a worker charges, its gateways are killed, and its workflow aborts.
+
+| the worker then | runs | the charge |
+| --- | --- | --- |
+| exits | 3 | still stood after 10 s in two. `sluice status` showed it as owed to `hosted:charge`, nothing was parked, and a new worker undid it within 0.5 s |
+| stays | 3 | was undone within 1.8 s |
+| exits, and no gateway was killed | 3 | was undone before the exit |
+
+An undo [waits for a live worker](../docs/functions.md), so the race was the probe's. Its worker now stays until the probe has judged, and the rules and their 10 s are unchanged.
+The probe then passed with seeds 771403 and 145590. With one undo made to do nothing, it failed on just that workflow, as it should.
