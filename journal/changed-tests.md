@@ -104,3 +104,9 @@ They pad the arguments, so that the SDK sends the call at once. A call that an S
 
 `TestPrivateIDInAnInputIsRefused` was expected to fail, and asked for one remedy, that `start` refuse the input. [The fix](bugs/workflow-input-default-made-anew.md) accepts the input and runs its steps again.
 The test is now `TestNoStepIsReusedWithAnotherRunsPrivateID`. It submits the same two inputs, and requires that each commits with one id in both its step's result and its own. It fails without the fix.
+
+A second reader, a developer who did not write that change, found the new test as strict about the wrong commit, since it compares the two ids themselves. It no longer asks for a refusal at `start`.
+
+Since the fix of [fingerprint-asks-for-ever](bugs/fingerprint-asks-for-ever.md), a workflow with such an input may not pause after a step. So that test now gets its second run from a retryable error in place of a pause.
+So do the inputs that cannot be compared in `test_a_step_is_reused_only_if_the_input_has_been_loaded_as_the_same_value` and in its TypeScript twin. Their expectations are unchanged, and all three fail if the keys of steps leave the fingerprint out.
+`test_every_process_gives_an_input_the_same_fingerprint` now also requires that its input may pause. These changes have had no second reader.

@@ -35,7 +35,7 @@ A workflow that leaves such a field out is refused, even if it would never have 
 Each submission and each run parses its input twice, in TypeScript only if parsing changes it. If parsing adds a date, each also waits for a millisecond or more, and in Python blocks its thread.
 
 Each run walks its input once more, which in Python doubled the time to load a list of 10,000 models. Steps are paid for again whenever the parsed input differs, even in a field that they do not use, as after a release that adds a default.
-With a default of the time in seconds, or an object that cannot be read, that is after every pause. If a question quotes such a step's result and that result varies, the person is asked until the workflow is parked.
+With a default of the time in seconds, or an object that cannot be read, that is after every pause. If a question quotes such a step's result and that result varies, the workflow [fails before it asks](fingerprint-asks-for-ever.md), or, if its run [cannot foresee that](input-differs-between-workers.md), the person is asked until the workflow is parked.
 
 ## Attempts that failed
 

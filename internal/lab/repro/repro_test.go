@@ -133,6 +133,13 @@ func TestTimeoutAroundThread(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py timeout_around_to_thread")
 }
 
+func TestAnotherWorkerDoesNotAskAgain(t *testing.T) {
+	if knownbug.Open(t, "input-differs-between-workers") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py another_worker_asks_again")
+}
+
 func TestCallJoinsAnother(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs call_joins_another_workflow")
 }

@@ -138,7 +138,8 @@ func (s *Table) CountPause(row *Row, progress uint32) string {
 	}
 	return fmt.Sprintf("its question changed after each of %d answers. Keep what differs each time out of its questions: "+
 		"request ids, the time, a busy record, and the id of a reversible call, which is made again if it follows a refused one "+
-		"or another workflow needs its resource. Ask with a read in place of a call that is refused", row.WastedAnswers)
+		"or another workflow needs its resource. Ask with a read in place of a call that is refused. "+
+		"If a question quotes a step, also have the workflow's input parse as one value in every worker, or make the step pure", row.WastedAnswers)
 }
 
 // Park has a submission wait for an operator.

@@ -12,7 +12,8 @@ import sys
 import threading
 import time
 import uuid
-from dataclasses import dataclass
+from collections.abc import Iterable
+from dataclasses import dataclass, make_dataclass
 
 import pydantic
 import pytest
@@ -375,25 +376,70 @@ def test_a_step_is_reused_only_if_the_input_has_been_loaded_as_the_same_value(na
 
     @app.workflow(name=name)
     def book(order: Order, shared=pool) -> list[str]:
+        nonlocal today
         day = read(order._day)
         drafted = current_tx().step("draft", None, lambda: drafts.append(day) or day)
         shared.day += 1
-        sluice.pause("go on?")
+        if comparable:
+            sluice.pause("go on?")
+        elif shared.day == 1:  # such a workflow may not pause
+            today = later
+            raise sluice.SluiceError("the model is busy", sluice.Code.UNAVAILABLE, retryable=True)
         return [drafted, day]
 
     with app:
         handle = book.start({})
-        status = handle.status(wait=MAX_WAIT_SECONDS)
-        today = later
-        app.answer(status, True)
+        if comparable:
+            status = handle.status(wait=MAX_WAIT_SECONDS)
+            today = later
+            app.answer(status, True)
         assert handle.result(MAX_WAIT_SECONDS) == [later, later]
     assert len(drafts) == (1 if comparable and later == "Monday" else 2)
+
+
+@pytest.mark.parametrize("pure", [False, True])
+@pytest.mark.parametrize("part", ["to", "job._started", "usage.tokens"])
+def test_nobody_is_asked_about_a_step_that_the_input_would_repeat_after_each_answer(name, part, pure):
+    app, usage = make_app(), make_dataclass("Usage", ["tokens"])(0)
+
+    @dataclass
+    class Job:
+        def __post_init__(self):
+            self._started = time.perf_counter_ns()
+
+    def draft():
+        usage.tokens += 1
+        return uuid.uuid4().hex
+
+    def ask() -> bool:
+        return sluice.pause(current_tx().step("draft", None, draft, pure=pure))
+
+    def iterable(to: Iterable[str]) -> bool:
+        return ask()
+
+    def timed(job: Job) -> bool:
+        return ask()
+
+    def counted(usage=usage) -> bool:
+        return ask()
+
+    function, *args = {"to": [iterable, ["ann"]], "job._started": [timed, {}], "usage.tokens": [counted]}[part]
+    workflow = app.workflow(name=name)(function)
+    with app:
+        handle = workflow.start(*args)
+        status = handle.status(wait=MAX_WAIT_SECONDS)
+        if pure:
+            app.answer(status, True)
+            assert handle.result(MAX_WAIT_SECONDS)
+        else:
+            assert f"step draft again, since in the workflow's input {part} " in status.reason
+            assert status.question is None
 
 
 def test_every_process_gives_an_input_the_same_fingerprint():
     program = """
 import collections, dataclasses, datetime, decimal, enum, ipaddress, pathlib, re, typing, uuid, zoneinfo, pydantic
-from sluice._fingerprint import fingerprint
+from sluice._fingerprint import Fingerprint
 from sluice._signature import Signature
 
 class Mode(enum.Enum):
@@ -414,7 +460,9 @@ class Order(pydantic.BaseModel, extra="allow", validate_default=True):
 def place(order: Order, mode=Mode.DRY, day=datetime.date(2027, 1, 1), missing=object()): ...
 
 loads = [Signature(place).load('{"order": {"x": 1, "y": 2, "z": 3}}').arguments for _ in range(2)]
-print(fingerprint("place", *loads))
+fingerprint = Fingerprint("place", *loads)
+assert not fingerprint.why_unsteady()
+print(fingerprint.digest)
 """
     environments = [{**os.environ, "PYTHONHASHSEED": seed} for seed in "123"]
     assert len({subprocess.check_output([sys.executable, "-c", program], env=each) for each in environments}) == 1

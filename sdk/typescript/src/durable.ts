@@ -2,7 +2,7 @@
 import type { App } from "./app.js";
 import { currentTx } from "./current.js";
 import { SluiceError } from "./errors.js";
-import { fingerprint } from "./fingerprint.js";
+import { Fingerprint } from "./fingerprint.js";
 import type { Returned } from "./functions.js";
 import { currentInvocation } from "./host.js";
 import { parseSteady } from "./input.js";
@@ -78,7 +78,7 @@ export function defineWorkflow<In, Out, R>(app: App, name: string, schema: Schem
 
   const run = async (tx: Run, input: unknown) => {
     const parses = await parseSteady(schema, input, path);
-    if (parses.length > 1) tx.noteInput(fingerprint(name, parses[0], parses[1]));
+    if (parses.length > 1) tx.noteInput(new Fingerprint(name, parses[0], parses[1]));
     const result = await fn(parses[0]);
     encodeResult(result, `the result of ${name}`); // which throws unless a Handle would get it back as it is
     return result;

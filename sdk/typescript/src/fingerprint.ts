@@ -2,6 +2,7 @@
 //
 // A default of today's date is Monday when a step drafts a mail, and Tuesday after a pause. Reusing the step would book
 // one day and mail the other. Two inputs that are alike may get different fingerprints, which only repeats their steps.
+// But a question about such a step's result would be asked after each answer, so a run that can foresee that may not ask.
 import { createHash, randomUUID } from "node:crypto";
 import { describe } from "./errors.js";
 import { isObject } from "./values.js";
@@ -9,31 +10,69 @@ import { isObject } from "./values.js";
 const hidesState = /\.#|private(Field|Add)|\{\s*\[native code\]/i; // in the source of a class, as written or as compiled
 const warned = new Set<string>(); // the names of workflows whose inputs cannot be read
 
-/** twin is another parse of the same JSON. An object that both have was not made by parsing. */
-export function fingerprint(name: string, parsed: unknown, twin: unknown): string {
-  const [spelling, parts] = [createHash("sha256"), [[parsed, twin]]];
-  const places = new Map<unknown, number>(); // many paths may lead to one object
-  try {
-    for (const [place, [part, other]] of parts.entries()) {
+/** The place of each part of an input, such as ".order.day", and a text that stands for that part. */
+type Spelling = [place: string, text: string][];
+
+export class Fingerprint {
+  readonly digest: string;
+  readonly #shared = new Set<unknown>();
+  readonly #spelling: Spelling = [];
+  readonly #unreadable?: string;
+
+  /** twin is another parse of the same JSON, which the run is not given. An object that both have was not made by parsing. */
+  constructor(
+    name: string,
+    parsed: unknown,
+    private readonly twin: unknown,
+  ) {
+    try {
+      this.#spelling = this.#spell(parsed, twin);
+      this.digest = this.#spelling.reduce((hash, [, text]) => hash.update(`${text}\n`), createHash("sha256")).digest("hex");
+    } catch (error) {
+      [this.#unreadable, this.digest] = [(error as Error).message, randomUUID()];
+      const advice = "make that object in the workflow's function, or give its class a toJSON";
+      if (!warned.has(name)) process.emitWarning(`sluice: only the pure steps of ${name} are reused, since ${this.#unreadable}: ${advice}`);
+      warned.add(name);
+    }
+  }
+
+  /** Names a part that would give the next run another fingerprint, if the twin shows one by now. */
+  whyUnsteady(): string | undefined {
+    if (this.#unreadable) return this.#unreadable;
+    try {
+      const changed = this.#spell(this.twin, undefined).find(([, text], i) => text !== this.#spelling[i]?.[1]);
+      return changed && `input${changed[0]} differs between runs`;
+    } catch (error) {
+      return (error as Error).message;
+    }
+  }
+
+  #spell(root: unknown, twin: unknown): Spelling {
+    const spelling: Spelling = [];
+    const parts: [part: any, other: unknown, place: string][] = [[root, twin, ""]];
+    const indexes = new Map<unknown, number>(); // many paths may lead to one object
+    for (const [index, [part, other, place]] of parts.entries()) {
       if (Object(part) !== part) {
-        spelling.update(`${typeof part} ${JSON.stringify(String(part))}\n`);
-      } else if (places.has(part)) {
-        spelling.update(`as ${places.get(part)}\n`);
+        spelling.push([place, `${typeof part} ${JSON.stringify(String(part))}`]);
+      } else if (indexes.has(part)) {
+        spelling.push([place, `as ${indexes.get(part)}`]);
       } else {
-        places.set(part, place);
-        const held = heldBy(part, part === other);
-        const others = part === other ? held : Object(other) === other ? heldBy(other, false) : [];
-        held.forEach((each, i) => parts.push([each, others[i]]));
-        spelling.update(`${Object.getPrototypeOf(part)?.constructor?.name} of ${held.length}\n`);
+        indexes.set(part, index);
+        if (part === other) this.#shared.add(part);
+        try {
+          const shared = this.#shared.has(part);
+          const held = heldBy(part, shared);
+          const others = shared ? held : Object(other) === other ? heldBy(other, false) : [];
+          const isNamed = (i: number) => typeof held[i - 1] === "string" && (held.length - i) % 2 === 1 && Object.hasOwn(part, held[i - 1] as string);
+          held.forEach((each, i) => parts.push([each, others[i], isNamed(i) ? `${place}.${held[i - 1]}` : place]));
+          spelling.push([place, `${Object.getPrototypeOf(part)?.constructor?.name} of ${held.length}`]);
+        } catch (error) {
+          throw new Error(`input${place} cannot be compared between runs, as ${describe(error)}`);
+        }
       }
     }
-  } catch (error) {
-    const advice = "make that object in the workflow's function, or give its class a toJSON";
-    if (!warned.has(name)) process.emitWarning(`sluice: the input of ${name} cannot be compared between runs, so only its pure steps are reused, since ${describe(error)}: ${advice}`);
-    warned.add(name);
-    return randomUUID();
+    return spelling;
   }
-  return spelling.digest("hex");
 }
 
 /** Throws if parsing has made an object whose contents nothing can read. What a shared client or pool hides is global state. */

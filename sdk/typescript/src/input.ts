@@ -16,7 +16,7 @@ const time = /\d{4}-\d\d-\d\d(?:[T ][\d:.]+)?|(?<!\d)1\d{12}(?!\d)/g; // a date 
  *
  * If the schema adds a time, the later parses wait for the clock. A caller that must not wait gives defer, which is handed the rest of the check.
  */
-export async function parseSteady<T>(schema: Schema<any, T>, given: unknown, path: string, defer?: (check: Promise<void>) => void): Promise<[parsed: T, twin?: T]> {
+export async function parseSteady<T>(schema: Schema<any, T>, given: unknown, path: string, defer?: (check: Promise<unknown>) => void): Promise<[parsed: T, twin?: T]> {
   const first = await parse(schema, snapshot(given));
   if (isDeepStrictEqual(first, given)) return [first];
   const givenTimes = new Set(timesIn(given));
@@ -25,17 +25,17 @@ export async function parseSteady<T>(schema: Schema<any, T>, given: unknown, pat
     if (addsATime) await sleep(3); // a timer may fire a little early
     return parse(schema, snapshot(given));
   };
-  const parses: [T, T?] = [first];
-  const check = async () => {
+  const check = async (): Promise<[T, T]> => {
     const second = await parseAgain();
-    parses.push(second);
     const place = placeOfChange(first, second);
-    if (place === undefined || placeOfChange(second, await parseAgain()) === undefined) return;
+    if (place === undefined) return [first, second];
+    const third = await parseAgain();
+    if (placeOfChange(second, third) === undefined) return [second, third];
     throw new SluiceError("INVALID", `${path} would be another value in each run, since its schema makes ${place.slice(1) || "it"} anew: pass that field, or make the value in a step`);
   };
-  if (addsATime && defer) defer(check());
-  else await check();
-  return parses;
+  if (!addsATime || !defer) return check();
+  defer(check());
+  return [first];
 }
 
 function timesIn(value: unknown): string[] {

@@ -133,6 +133,7 @@ export class Steps {
   #given = 0n; // the sum of the digests of all that the run has been given, so their order does not count
   #gifts = 0; // counts those
   #group?: Group; // the steps that have been called, of which none has started
+  impure?: string; // the name of the latest step that is not pure
 
   constructor(
     private readonly run: Run,
@@ -154,6 +155,7 @@ export class Steps {
     const { run, owner } = this;
     run.check();
     owner.stepped = true;
+    if (!pure) this.impure = name;
     const spellInput = () => encode(input, `the input of step ${name}`);
     const [inputJson, afterCalls, gifts, path] = [spellInput(), run.calls.length, this.#gifts, `the result of step ${name}`];
     const identity = JSON.stringify(name) + inputJson;

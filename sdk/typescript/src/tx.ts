@@ -3,6 +3,7 @@ import { digest } from "./assignment.js";
 import { Latch } from "./context.js";
 import { type Activation, activations, beforeCall, startedCalls } from "./current.js";
 import { AbortedError, CallError, describe, fromWire, leftBehindError, RefusedError, SluiceError } from "./errors.js";
+import type { Fingerprint } from "./fingerprint.js";
 import * as pb from "./gen/sluice_pb.js";
 import type { NotedStep } from "./history.js";
 import { decode, decodeReturned, encode, sameValue } from "./json.js";
@@ -160,6 +161,7 @@ export class Run implements Tx {
   readonly #unhandled = new Set<Promise<unknown>>(); // rejected with a call's error
   /** Once it is set, the run ends with this error, whatever its function does. */
   declined?: { error: unknown };
+  #input?: Fingerprint;
   #pauses = 0;
   #sealed = false;
   #usedAfterSeal = false;
@@ -294,12 +296,13 @@ export class Run implements Tx {
     if (threw) throw excusedIfLeftBehind(this, leftBehindError(threw.name));
   }
 
-  /** Reports whether a call, a step or a function that a transactional function has started is unfinished. */
   /** Has its steps' keys cover what a schema has made of the input. */
-  noteInput(fingerprint: string): void {
-    this.#steps.give("input", [fingerprint]);
+  noteInput(fingerprint: Fingerprint): void {
+    this.#input = fingerprint;
+    this.#steps.give("input", [fingerprint.digest]);
   }
 
+  /** Reports whether a call, a step or a function that a transactional function has started is unfinished. */
   hasWorkOf(activation: Activation): boolean {
     return [...this.#work].some((work) => work.startedBy?.includes(activation));
   }
@@ -315,6 +318,11 @@ export class Run implements Tx {
     if (answer !== undefined) {
       this.#steps.give(`?${valueJson}`, [answer]);
       return decode(answer || "null");
+    }
+    const unsteady = this.#steps.impure !== undefined && this.#input?.whyUnsteady();
+    if (unsteady) {
+      const advice = "keep that part plain in the schema, and make or fetch the object in the workflow's function";
+      this.abort(new SluiceError("INVALID", `each answer would run step ${this.#steps.impure} again, since ${unsteady}: ${advice}`));
     }
     assignment.question = { key: Buffer.from(key, "hex"), valueJson };
     assignment.questionNumber = [...this.#questionCounts.values()].reduce((sum, count) => sum + count);

@@ -419,23 +419,58 @@ test("a step is reused only if the input has been parsed as the same value", asy
     [() => new Closed(), (made) => made.day, false],
     [() => ((day) => () => day)(today), (made) => made(), false],
   ];
-  let drafts = 0;
+  let [drafts, runs, tomorrow] = [0, 0, ""];
   const books = shapes.map(([make, read, comparable]) => {
     const book = app.workflow(unique(), z.object({}).transform(make), async (made) => {
       const drafted = await step("draft", null, () => (drafts++, pool.uses++, read(made)));
-      pause("go on?");
+      if (comparable) pause("go on?");
+      else if (++runs === 1) {
+        today = tomorrow; // such a workflow may not pause
+        throw new SluiceError("UNAVAILABLE", "the model is busy", true);
+      }
       return [drafted, read(made)];
     });
     return { book, comparable };
   });
   for (const { book, comparable } of books) {
     for (const later of ["Monday", "Tuesday"]) {
-      [today, drafts] = ["Monday", 0];
+      [today, tomorrow, drafts, runs] = ["Monday", later, 0, 0];
       const handle = await book.start({});
-      const status = await paused(handle);
-      today = later;
-      await app.answer(status, true);
+      if (comparable) {
+        const status = await paused(handle);
+        today = later;
+        await app.answer(status, true);
+      }
       assert.deepEqual([await handle.result(), drafts], [[later, later], comparable && later === "Monday" ? 1 : 2]);
+    }
+  }
+});
+
+test("nobody is asked about a step that the input would repeat after each answer", async (t) => {
+  const app = makeApp();
+  t.after(() => app.stop());
+  const tenant = { tokens: 0 };
+  let ticks = 0;
+  const parts: [make: () => unknown, pure: boolean, refusal?: RegExp][] = [
+    [() => tenant, false, /step draft again, since input\.part\.tokens differs/],
+    [() => new URLSearchParams("a=1"), false, /step draft again, since input\.part cannot be compared/],
+    [() => new URLSearchParams("a=1"), true],
+    [() => ++ticks > 3, false], // a clock that ticks between the first two parses of the run, after the two of the start
+  ];
+  const workflows = parts.map(([make, pure]) =>
+    app.workflow(unique(), z.object({ part: z.string().transform(make) }), async (input) => {
+      input.part = undefined; // what the run does to its own input does not count
+      return pause(await step("draft", null, () => (tenant.tokens++, randomUUID()), { pure }));
+    }),
+  );
+  for (const [i, [, , refusal]] of parts.entries()) {
+    const handle = await workflows[i]!.start({ part: "" });
+    const status = await handle.status(maxWaitMs);
+    if (refusal) {
+      assert.match(status.reason ?? "", refusal);
+    } else {
+      await app.answer(status, true);
+      assert.equal((await handle.status(maxWaitMs)).state, "COMMITTED");
     }
   }
 });

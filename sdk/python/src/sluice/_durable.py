@@ -12,7 +12,7 @@ from ._base_app import BaseApp
 from ._client import Client
 from ._current import current_tx
 from ._errors import Code, CommittedError, SluiceError
-from ._fingerprint import fingerprint
+from ._fingerprint import Fingerprint
 from ._host import Host, current_invocation
 from ._input import load_steady
 from ._joining import must_be_awaited, outside_a_workflow
@@ -240,9 +240,10 @@ class Workflow(Generic[P, T]):
     def _offer(self, options: Options) -> Offer:
         def call(tx: BaseTx, input_json: str) -> Any:
             bound, twin = load_steady(self.name, self._signature, input_json or "{}")
-            loaded = fingerprint(self.name, bound.arguments, twin.arguments)
+            loaded = Fingerprint(self.name, bound.arguments, twin.arguments)
             with tx._state.link.lock:
-                tx._run.given.add("input", loaded)
+                tx._run.given.add("input", loaded.digest)
+                tx._run.why_input_is_unsteady = loaded.why_unsteady
             bound = with_own_defaults(bound)
             return self.function(*bound.args, **bound.kwargs)
 

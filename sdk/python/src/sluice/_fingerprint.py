@@ -2,6 +2,7 @@
 
 A default of today's date is Monday when a step drafts a mail, and Tuesday after a pause. Reusing the step would book
 one day and mail the other. Two inputs that are alike may get different fingerprints, which only repeats their steps.
+But a question about such a step's result would be asked after each answer, so a run that can foresee that may not ask.
 """
 
 import hashlib
@@ -14,7 +15,7 @@ from typing import Any
 
 import pydantic_core
 
-from ._link import log
+from ._host import log
 from ._parts import has_fields, members
 from ._surroundings import variables_of
 
@@ -23,28 +24,66 @@ _LOCKS = (type(threading.Lock()), type(threading.RLock()))
 
 _warned: set[str] = set()  # the names of workflows whose inputs cannot be read
 
+Spelling = list[tuple[str, str]]
+"""The place of each part of an input, such as `order.day`, and a text that stands for that part."""
 
-def fingerprint(name: str, loaded: Any, twin: Any) -> str:
-    """`twin` is another load of the same JSON. An object that both have was not made by loading."""
-    spelling, parts = hashlib.sha256(), [(loaded, twin)]
-    places: dict[int, int] = {}  # many paths may lead to one object
-    for place, (part, other) in enumerate(parts):
-        kind = type(part)
-        if kind in _SCALARS:
-            text = hex(part) if kind is int else ascii(part)  # Python limits the decimal digits of an integer
-        elif places.setdefault(id(part), place) != place:
-            text = f"as {places[id(part)]}"
-        else:
-            try:
-                held = _held_by(part, part is other)
-                others = held if part is other else _held_by(other, False) if type(other) is kind else []
-            except Exception:
-                _warn(name, kind)
-                return secrets.token_hex()
-            parts.extend((each, others[i] if i < len(others) else None) for i, each in enumerate(held))
-            text = f"{kind.__qualname__} of {len(held)}"
-        spelling.update(f"{text}\n".encode())
-    return spelling.hexdigest()
+
+class _Unreadable(Exception):
+    """Names a part of an input whose contents cannot be read."""
+
+
+class Fingerprint:
+    """`twin` is another load of the same JSON, which the run is not given. What both have was not made by loading."""
+
+    def __init__(self, name: str, loaded: Any, twin: Any):
+        self._twin, self._unreadable = twin, ""
+        self._shared: dict[int, Any] = {}  # by id
+        try:
+            self._spelling = self._spell(loaded, twin)
+            self.digest = hashlib.sha256("\n".join(text for _, text in self._spelling).encode()).hexdigest()
+        except _Unreadable as error:
+            self._unreadable, self.digest = str(error), secrets.token_hex()
+            _warn(name, self._unreadable)
+
+    def why_unsteady(self) -> str:
+        """Names a part that would give the next run another fingerprint, if the twin shows one by now."""
+        if self._unreadable:
+            return self._unreadable
+        try:
+            pairs = zip(self._spelling, self._spell(self._twin, None), strict=False)
+        except _Unreadable as error:
+            return str(error)
+        return next((f"{place or 'it'} differs between runs" for (place, a), (_, b) in pairs if a != b), "")
+
+    def _spell(self, root: Any, twin: Any) -> Spelling:
+        spelling, parts = [], [(root, twin, "")]
+        indexes: dict[int, int] = {}  # many paths may lead to one object
+        for index, (part, other, place) in enumerate(parts):
+            kind = type(part)
+            if kind in _SCALARS:
+                text = hex(part) if kind is int else ascii(part)  # Python limits the decimal digits of an integer
+            elif indexes.setdefault(id(part), index) != index:
+                text = f"as {indexes[id(part)]}"
+            else:
+                if shared := part is other or id(part) in self._shared:
+                    self._shared[id(part)] = part
+                try:
+                    held = _held_by(part, shared)
+                    others = held if shared else _held_by(other, False) if type(other) is kind else []
+                except Exception as error:
+                    raise _Unreadable(f"{place} is a {kind.__qualname__}, which cannot be compared") from error
+                for i, each in enumerate(held):
+                    name = held[i - 1] if i % 2 and (kind is dict or (shared and has_fields(part))) else None
+                    parts.append((each, others[i] if i < len(others) else None, _within(place, name)))
+                text = f"{kind.__qualname__} of {len(held)}"
+            spelling.append((place, text))
+        return spelling
+
+
+def _within(place: str, name: Any) -> str:
+    if type(name) is not str or name.startswith("__"):  # such as the `__dict__` in a model's pickled state
+        return place
+    return f"{place}.{name}" if place else name
 
 
 def _held_by(part: Any, shared: bool) -> list[Any]:
@@ -84,12 +123,8 @@ def _shown_by(shared: Any) -> list[Any]:
         return []
 
 
-def _warn(name: str, kind: type) -> None:
+def _warn(name: str, why: str) -> None:
     if name not in _warned:
         _warned.add(name)
-        log.warning(
-            "the input of %s has a %s, which cannot be compared between runs, so only its pure steps are reused: "
-            "make that object in the workflow's function",
-            name,
-            kind.__qualname__,
-        )
+        advice = "make that object in the workflow's function"
+        log.warning("only the pure steps of %s are reused, since in its input %s: %s", name, why, advice)

@@ -22,7 +22,7 @@ _TIME = re.compile(r"\d{4}-\d\d-\d\d(?:[T ][\d:.]+)?|(?<!\d)1\d{12}(?!\d)")
 
 
 def load_steady(name: str, signature: Signature, text: str) -> tuple[inspect.BoundArguments, inspect.BoundArguments]:
-    """Returns two loads of some JSON, unless three loads in a row each make something else.
+    """Returns two like loads of some JSON, unless three loads in a row each make something else.
 
     Two would not do, since a clock that counts seconds would then be refused now and then, when it ticks between them.
     """
@@ -37,8 +37,10 @@ def load_steady(name: str, signature: Signature, text: str) -> tuple[inspect.Bou
 
     twin = load_again()
     second = _leaves(twin)
-    if first == second or second == _leaves(load_again()):
+    if first == second:
         return bound, twin
+    if second == _leaves(third := load_again()):
+        return twin, third
     place = ".".join(map(str, next(path for path in first | second if first.get(path) != second.get(path))))
     message = f"the input of {name} would be another value in each run, since its type makes {place} anew"
     raise SluiceError(f"{message}: pass that field, or make the value in a step", Code.INVALID)

@@ -102,6 +102,8 @@ class Run:
         self.reused_steps: set[tuple[str, str]] = set()
         self.step_group: Any = None  # the latest: see _step_record.py
         self.given = Given()
+        self.why_input_is_unsteady: Callable[[], str] = lambda: ""  # see _fingerprint.py
+        self.impure_step = ""  # the name of the latest step that is not pure
         self.running_steps: list[str] = []  # by name
         self.noted_steps: list[NotedStep] = []  # for the history
         self.question_counts: Counter[str] = Counter()

@@ -198,6 +198,13 @@ class BaseTx:
             if key in assignment.recorded:
                 self._run.given.add(f"question {text}", assignment.recorded[key])
                 return decode(assignment.recorded[key])
+            if self._run.impure_step and (why := self._run.why_input_is_unsteady()):
+                message = (
+                    f"each answer would run step {self._run.impure_step} again, since in the workflow's input {why}: "
+                    "give that part a plain type, and make or fetch the object in the workflow's function"
+                )
+                self._state.cancel(SluiceError(message, Code.INVALID))
+                raise self._state.aborted()
             assignment.question = pb.Question(key=key, value_json=text)
             assignment.question_number = self._run.question_counts.total()
             self._state.cancel(SluiceError("it is paused until its question is answered", Code.SUSPENDED))
@@ -264,6 +271,8 @@ class BaseTx:
         run, input = self._run, spell_input()
         input_json = encode(input, class_names=True)
         self.check()
+        if not pure:
+            run.impure_step = name
         record = StepRecord(self._state, run, name, input_json, codec, pure, input, arguments, function or body)
 
         async def finish_step(style: Style) -> T:
