@@ -2,9 +2,10 @@
 // Each run parses the input, so no step would be reused, and a question that quotes the id would be asked for ever.
 import { setTimeout as sleep } from "node:timers/promises";
 import { isDeepStrictEqual } from "node:util";
+import { withOwnDefaults } from "./constants.js";
 import { SluiceError } from "./errors.js";
 import { encode, snapshot } from "./json.js";
-import { parse, type Schema } from "./schema.js";
+import { parse, type Schema, valueOf } from "./schema.js";
 import { isObject } from "./values.js";
 
 const time = /\d{4}-\d\d-\d\d(?:[T ][\d:.]+)?|(?<!\d)1\d{12}(?!\d)/g; // a date with any time of day, or the milliseconds since 1970
@@ -15,14 +16,17 @@ const time = /\d{4}-\d\d-\d\d(?:[T ][\d:.]+)?|(?<!\d)1\d{12}(?!\d)/g; // a date 
  * since a clock that counts seconds would then be refused now and then, when it ticks between them.
  *
  * If the schema adds a time, the later parses wait for the clock. A caller that must not wait gives defer, which is handed the rest of the check.
+ * An asynchronous schema may make calls in that caller's run, which would have ended by then, so its parses do not wait.
  */
 export async function parseSteady<T>(schema: Schema<any, T>, given: unknown, path: string, defer?: (check: Promise<unknown>) => void): Promise<[parsed: T, twin?: T]> {
-  const first = await parse(schema, snapshot(given));
+  const validated = schema["~standard"].validate(snapshot(given));
+  const first = withOwnDefaults(schema, valueOf(await validated));
   if (isDeepStrictEqual(first, given)) return [first];
   const givenTimes = new Set(timesIn(given));
   const addsATime = timesIn(first).some((spelled) => !givenTimes.has(spelled));
+  const waits = addsATime && !(defer && validated instanceof Promise);
   const parseAgain = async () => {
-    if (addsATime) await sleep(3); // a timer may fire a little early
+    if (waits) await sleep(3); // a timer may fire a little early
     return parse(schema, snapshot(given));
   };
   const check = async (): Promise<[T, T]> => {
@@ -33,7 +37,7 @@ export async function parseSteady<T>(schema: Schema<any, T>, given: unknown, pat
     if (placeOfChange(second, third) === undefined) return [second, third];
     throw new SluiceError("INVALID", `${path} would be another value in each run, since its schema makes ${place.slice(1) || "it"} anew: pass that field, or make the value in a step`);
   };
-  if (!addsATime || !defer) return check();
+  if (!waits || !defer) return check();
   defer(check());
   return [first];
 }

@@ -521,3 +521,14 @@ test("a submission in a workflow neither blocks its thread nor waits for a timer
   await assert.rejects(app.run(async () => void (await stamp.submit({}))), /makes at anew/);
   assert.equal(wait.mock.callCount(), 0);
 });
+
+test("a parent commits though the schema of its child makes a date and calls a transactional function", async (t) => {
+  const app = makeApp();
+  t.after(() => app.stop());
+  const customers = app.records(unique(), z.string());
+  const isNew = app.transactional(unique(), z.string(), async (key) => (await customers.get(key)) === undefined);
+  const schema = z.object({ customer: z.string().refine((key) => isNew(key)), due: z.iso.date().pipe(z.coerce.date()) });
+  const remind = app.workflow(unique(), schema, ({ due }) => due.getUTCFullYear());
+  const { value: child } = await app.run(async () => (await remind.submit({ customer: "ann", due: "2027-02-01" })).id);
+  assert.equal(await remind.handle(child).result(), 2027);
+});
