@@ -21,3 +21,4 @@ A wait that gives up without cancelling, as `asyncio.wait` does, is still [a los
 ## Cost
 
 Each change from another thread of a plain workflow walks that thread's stack. The SDK reads private parts of `concurrent.futures` and `asyncio`. If a later Python moves them, nothing is refused wrongly, and the test fails.
+A workflow also aborts if it takes the job's `result()` after the time-out, and makes no other change.

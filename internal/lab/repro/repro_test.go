@@ -133,6 +133,13 @@ func TestTimeoutAroundThread(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py timeout_around_to_thread")
 }
 
+func TestTimeoutAroundANestedJob(t *testing.T) {
+	if knownbug.Open(t, "timeout-around-a-nested-job") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py timeout_around_a_nested_job")
+}
+
 func TestAnotherWorkerDoesNotAskAgain(t *testing.T) {
 	if knownbug.Open(t, "input-differs-between-workers") {
 		return
