@@ -19,3 +19,7 @@ The check never blocks. A submission inside a workflow is made at once, and the 
 ## Cost
 
 If such an input is refused, the parent aborts with that error, and cannot catch it at `submit`. The parent's commit may wait for three milliseconds, as does the start of each of the child's runs.
+
+## The attempt to break it
+
+Ten parents that each submitted 100 dated children and paused gave every child its own input, but a parent aborted if such a child's schema had a refinement that called a transactional function ([deferred-check-aborts-the-parent](deferred-check-aborts-the-parent.md)).

@@ -30,3 +30,7 @@ The list's shape is reserved at level 2 as well. If a caller writes it by hand a
 ## Who found it
 
 A developer confirmed it with real processes of both releases.
+
+## The attempt to break it
+
+A Python worker ran 1,052 parents and their children with unset fields, half with a member named $unset in a dict, while gateways and the whole cluster were killed or a gateway paused, and every result was right. No gateway of level 2 was used.

@@ -22,3 +22,7 @@ and "a call is not made if only the native reason of LiteLLM's proxy says that i
 ## Cost
 
 Pydantic AI's adapter wraps one private method of `OpenAIChatModel`, which behaves as before outside a recorded agent. The list of Gemini's reasons is now kept in two languages.
+
+## The attempt to break it
+
+A tester read both adapters and ran the Python reproduction, which passes now and fails at dda6b0bf. A Pydantic AI agent with a scripted model still paid once. The tester made no new attack, and did not run the TypeScript adapter.

@@ -24,3 +24,7 @@ To change both the name and the URL of one database takes two changes.
 ## Who found it
 
 A developer confirmed it with the test.
+
+## The attempt to break it
+
+On a real cluster with no database behind it, a move to another service or from a service to another URL was refused, and an added service, a rename, a new URL under the same name and a forced move were accepted.

@@ -33,3 +33,7 @@ An operator who gives up a purchase from before a loss must resolve its undo too
 ## Who found it
 
 A tester of operations found the give-up at 31b9ab33, and a developer found the retry.
+
+## The attempt to break it
+
+Both cases of the finder's script pass. With and without a home, the undo of an old purchase's hold stayed parked through a resend and a kill of all processes, a retry released it once, a give-up sent nothing, and the holds of new purchases were undone at once. Renewals and the recovery of a home were not tried.

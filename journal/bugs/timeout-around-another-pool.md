@@ -22,3 +22,7 @@ A wait that gives up without cancelling, as `asyncio.wait` does, is still [a los
 
 Each change from another thread of a plain workflow walks that thread's stack. The SDK reads private parts of `concurrent.futures` and `asyncio`. If a later Python moves them, nothing is refused wrongly, and the test fails.
 A workflow also aborts if it takes the job's `result()` after the time-out, and makes no other change.
+
+## The attempt to break it
+
+On asyncio's loop, a pool's jobs that were awaited, gathered, shielded or polled commit, and the cancelled one aborts and is refunded; a cancelled job that passes its charge to another job still commits both charges ([timeout-around-a-nested-job](timeout-around-a-nested-job.md)), and taking job.result() after a time-out now aborts. uvloop was not run.

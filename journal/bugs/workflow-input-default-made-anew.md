@@ -54,3 +54,5 @@ Of 19 kinds of default in Python, 11 were the same in every run and two were ref
 About 40 schemas were run in TypeScript and Python, before and after the fix. Beside a random id, TypeScript now commits the default of the wrong member of a union (input-gets-another-choices-default); Python turns an enum default into text (enum-default-arrives-as-text); and in both, plain defaults such as a date now fail the workflow (plain-default-fails-its-workflow).
 
 A random id and the exact time were refused every time (220 of 220), and a clock of seconds never (600 of 600). But an id of milliseconds still gives a wrong commit if the schema drops a date (made-default-passes-the-check), and the check itself breaks programs that worked (iterable-model-fails-its-workflow, linked-input-blocks-the-worker, batch-of-starts-blocks-the-worker).
+
+With a new worker and hash seed after each answer, plain arguments, nested sets, message histories, LangChain messages and Pydantic AI agents paid and asked once, as did TypeScript defaults, Dates, URLs and plain classes in one process; but an Iterable, a timer set in __post_init__, a list made from a set, a shared object that changes and TypeScript objects with hidden state led to a new question after each answer, and Python's warning was not printed by default ([fingerprint-asks-for-ever](fingerprint-asks-for-ever.md)).
