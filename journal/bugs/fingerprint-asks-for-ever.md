@@ -25,3 +25,4 @@ Python's warning is now printed by default, and the reason of a parked workflow 
 
 Such a workflow fails even if its question does not quote the step, or the step always has the same result. It used to commit. One that never pauses, or whose steps before the question are all pure, as a model's turns are, runs as before.
 A run keeps its second parse and a text for each part of its input until it ends, and walks that parse before it asks.
+A shared object that fills a cache at its first use counts as changed too, so the first such workflow in each process fails.
