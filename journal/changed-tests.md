@@ -110,3 +110,16 @@ A second reader, a developer who did not write that change, found the new test a
 Since the fix of [fingerprint-asks-for-ever](bugs/fingerprint-asks-for-ever.md), a workflow with such an input may not pause after a step. So that test now gets its second run from a retryable error in place of a pause.
 So do the inputs that cannot be compared in `test_a_step_is_reused_only_if_the_input_has_been_loaded_as_the_same_value` and in its TypeScript twin. Their expectations are unchanged, and all three fail if the keys of steps leave the fingerprint out.
 `test_every_process_gives_an_input_the_same_fingerprint` now also requires that its input may pause. These changes have had no second reader.
+
+## The tests that wait for a mail to be parked in doubt
+
+The fix of [retry-after-a-cut-connection](bugs/retry-after-a-cut-connection.md), in 44388836, cut the mail service's `timeout` from a minute to 10 s in four tests of `internal/lab/stub`. A second reader, the tester of that fix, went through them.
+
+| test | verdict |
+| --- | --- |
+| `TestAProxys503IsNoProofForAServiceWithoutKeys`, `TestAStored500IsParkedOnceOtherRequestsAreAnswered` and `TestAJobThatIsHandedBackRemembersThatItMayHaveBeenSent` | They were right, and their timing should not have been changed. They only wait for the mail to be listed, which the fix had put off for a whole `timeout`. They are exactly as they were again, and the system now lists such a mail within 10 s |
+| `TestAnEffectThatItsServiceKeepsTurningAwayIsParked` | It was wrong, since it retried the mail at once, while its service might still be at work on it. It keeps the `timeout` of 10 s, so that its retry comes after that, and it checks all that it did before |
+
+## The tests of spare holds
+
+When the fix of [spare-holds-run-out](bugs/spare-holds-run-out.md) was taken out, its three tests in `internal/txn` were marked as expected to fail, and its two tests in the relay went with their code.

@@ -28,3 +28,6 @@ A trace passes 1,024 effects in each sweep of 100 ms, and takes a sweep or two f
 ## The attempt to break it
 
 This was before the trace. With two homes, six effects with three resources each, under two first segments, were parked before anything had been read there. Readers of other tickets and users were answered, while readers of the effects' own resources and of the whole segment waited. That held after a retry that parked again, a restore, and a restart of every process, and all readers were answered once the effects had been retried, given up or declared done.
+
+A tester then attacked the trace. Three chains of 60 effects each waited behind parked ones, under two first segments, with no added home and with two. Readers of other resources were answered within 1.3 s.
+Readers of the effects' own resources waited, and saw every effect after the retry. That held with a restart of every process just after the first read, and with a retry during the trace. A restore during a trace was not tried.

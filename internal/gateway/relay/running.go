@@ -17,6 +17,9 @@ import (
 // So every doubt says until when a request may be running, and the log refuses a retry or a give-up before that time.
 // Most effects are not even parked before then: see mayParkLater. Each waits in the outbox, where it takes no slot.
 
+// maxParkDelay keeps a long time-out from hiding an effect from operators. Their retry is still refused until the time-out ends.
+const maxParkDelay = 10 * time.Second
+
 // noteUnanswered takes a request that has ended with NoAnswer. A function or an MCP tool that has reported an error is over,
 // but any status over HTTP may come from a proxy.
 func (e *retryLoop) noteUnanswered(answer driver.Answer, start, deadline time.Time) {
@@ -61,6 +64,9 @@ func (e *retryLoop) dateDoubt(doubt *wire.Result) error {
 	left := time.UnixMilli(doubt.RunningUntilWallMs).Sub(e.TimeOfDay(e.now()))
 	if left <= 0 || !e.mayParkLater() {
 		return nil
+	}
+	if e.service.Timeout > maxParkDelay { // otherwise all of it is waited out, with any margin that its deadline has
+		left = min(left, maxParkDelay)
 	}
 	e.failing.Doubt, e.uncertain = doubt, true
 	return postponed(left + time.Millisecond)

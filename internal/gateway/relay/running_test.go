@@ -89,3 +89,14 @@ func TestARelayHearsOfTheRequestThatWasCutOffAtTheRelayBefore(t *testing.T) {
 		t.Errorf("got %v, and not the deadline %d", report, deadline.UnixMilli())
 	}
 }
+
+func TestALongTimeoutDelaysTheRetryOfAnEffectButHardlyItsListing(t *testing.T) {
+	w := newWorld(t, catalog.DedupeNone, false)
+	w.service.Timeout = time.Hour
+	deadline := w.now.Add(time.Hour)
+	pause := time.Duration(w.give(&cutOnce{world: w}, pooled).Postponement.GetPauseUs()) * time.Microsecond
+	w.pass(pause)
+	if doubt := w.give(w, pooled).Result; pause > 11*time.Second || doubt.GetRunningUntilWallMs() < deadline.UnixMilli() {
+		t.Errorf("got %v after %v", doubt, pause)
+	}
+}

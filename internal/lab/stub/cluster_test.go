@@ -75,7 +75,7 @@ func briefTimeout(service string) string {
 	return fmt.Sprintf("services.%s.timeout = '%v'\n", service, Timeout(time.Millisecond))
 }
 
-// defaultMailTimeout is for a test that waits for a mail to be parked in doubt, which takes a whole time-out.
+// defaultMailTimeout is for a test that retries a mail which is in doubt. That is refused for a whole time-out.
 const defaultMailTimeout = "services.email.timeout = '10s'\n"
 
 // merge takes the value "REMOVE" to remove a key.

@@ -86,7 +86,7 @@ func TestADeclaredRefusalInA200StopsTheMail(t *testing.T) {
 }
 
 func TestAProxys503IsNoProofForAServiceWithoutKeys(t *testing.T) {
-	c := startCluster(t, "email.dedupe = 'none'", defaultMailTimeout+"services.email.retry_statuses = 'REMOVE'")
+	c := startCluster(t, "email.dedupe = 'none'", "services.email.retry_statuses = 'REMOVE'")
 	c.misbehave(workload.Email, Habit{Times: 1, TakesEffect: true, Status: 503})
 	c.must(c.run(func(a *agent) { a.mail("a", "once") }))
 	if !c.awaitParked("email", "503").InDoubt {

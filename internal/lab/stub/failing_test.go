@@ -49,7 +49,7 @@ func TestAnEffectThatItsServiceKeepsTurningAwayIsParked(t *testing.T) {
 }
 
 func TestAStored500IsParkedOnceOtherRequestsAreAnswered(t *testing.T) {
-	c := startCluster(t, "", defaultMailTimeout+"services.email.retry_for = '1s'")
+	c := startCluster(t, "", "services.email.retry_for = '1s'")
 	c.misbehave(workload.Email, Habit{Contains: "bad", Status: 500})
 	c.mailTo("bad", 1)
 	c.await("it is parked", func() bool {
@@ -86,7 +86,7 @@ func TestAnOutageParksNothing(t *testing.T) {
 
 // The mail is sent, but its reply is lost, and every resend gets a 503 until its job has been handed back.
 func TestAJobThatIsHandedBackRemembersThatItMayHaveBeenSent(t *testing.T) {
-	c := startCluster(t, "", defaultMailTimeout+"services.email.remembers_refusals = false")
+	c := startCluster(t, "", "services.email = { remembers_refusals = false }")
 	c.misbehave(workload.Email,
 		Habit{Times: 1, TakesEffect: true, Status: 502}, Habit{Times: 3, Status: 503}, Habit{Status: 422, Body: `{"error":"no"}`})
 	c.mailTo("a", 1)
