@@ -45,5 +45,5 @@ An effect in doubt is listed up to 10 s later. It cannot be retried or given up 
 
 This was before the wait was limited to 10 s. A tester had an operator look and resolve as soon as a call was listed, after a 502 or a cut connection, with and without a key, while the service worked on for 6 s of its 8 s time-out.
 Each effect was made once, also with an added home, a killed gateway, a restart of every process, and a restore. The earlier build made each twice in the plain case.
-Over MCP that held too, except after a JSON-RPC error in a 200, as a proxy gives.
+Over MCP that held too, except [after a JSON-RPC error in a 200](retry-after-an-mcp-proxys-error.md), as a proxy gives.
 During an outage with 200 mails owed, a doubt was listed after 3.8 s of a 3 s time-out. Effects were resolved at each step of an upgrade from 1ecd375, with a replica put back, and ten probes and two load trials of the outside check passed.

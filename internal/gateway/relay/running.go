@@ -20,10 +20,10 @@ import (
 // maxParkDelay keeps a long time-out from hiding an effect from operators. Their retry is still refused until the time-out ends.
 const maxParkDelay = 10 * time.Second
 
-// noteUnanswered takes a request that has ended with NoAnswer. A function or an MCP tool that has reported an error is over,
-// but any status over HTTP may come from a proxy.
+// noteUnanswered takes a request that has ended with NoAnswer. A function that has raised an error is over.
+// Any other error may come from a proxy whose service works on, be it an HTTP status, a JSON-RPC error or an MCP tool's result.
 func (e *retryLoop) noteUnanswered(answer driver.Answer, start, deadline time.Time) {
-	if e.kind.lookup || answer.Particular && e.service.Driver != catalog.DriverHTTP {
+	if e.kind.lookup || answer.Particular && e.service.Driver == catalog.DriverWorker {
 		return
 	}
 	e.runningUntilMs = max(e.runningUntilMs, e.TimeOfDay(deadline).UnixMilli(), e.TimeOfDay(start).Add(e.service.Timeout).UnixMilli())

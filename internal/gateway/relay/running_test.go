@@ -100,3 +100,22 @@ func TestALongTimeoutDelaysTheRetryOfAnEffectButHardlyItsListing(t *testing.T) {
 		t.Errorf("got %v after %v", doubt, pause)
 	}
 }
+
+// erring answers every request with an error that proves nothing.
+type erring struct{ *world }
+
+func (erring) Send(context.Context, time.Time, *driver.Call) driver.Answer {
+	return driver.Answer{Particular: true, Reason: "Request timed out"}
+}
+
+// An MCP proxy reports its own time-out as a server reports an error.
+func TestOnlyAFunctionsErrorShowsThatItsCallIsOver(t *testing.T) {
+	for name, over := range map[string]bool{catalog.DriverHTTP: false, catalog.DriverMCP: false, catalog.DriverWorker: true} {
+		w := newWorld(t, catalog.DedupeNone, false)
+		w.service.Driver = name
+		doubt := w.give(erring{w}, caller).Result
+		if doubt.GetKind() != wire.Result_IN_DOUBT || (doubt.RunningUntilWallMs <= w.now.UnixMilli()) != over {
+			t.Errorf("%s: got %v", name, doubt)
+		}
+	}
+}
