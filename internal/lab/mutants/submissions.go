@@ -34,6 +34,6 @@ func init() {
 		one("paused-attempt-does-not-yield", "internal/txn/approval.go", " || detachedWithoutSeal(t)", ""),
 		one("restore-reruns-submissions", "internal/txn/operator.go", "m.submissions.ParkDue(", "_ = ("),
 		one("commit-submits-nothing", "internal/txn/commit.go", "m.submissions.Add(submit)", "_ = submit"),
-		one("unknown-child-is-committed", submit, "if err := m.submissions.CheckChild(submit); err != nil {\n\t\t\treturn err", "if err := m.submissions.CheckChild(submit); false {\n\t\t\treturn err"),
+		one("unknown-child-is-committed", submit, "if err := cmp.Or(m.checkDigest(submit), m.submissions.CheckChild(submit)); err != nil {\n\t\t\treturn err", "if err := cmp.Or(m.checkDigest(submit)); err != nil {\n\t\t\treturn err"),
 	)
 }
