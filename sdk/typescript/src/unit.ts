@@ -41,6 +41,14 @@ interface Slot {
   blind?: boolean; // the function has set it without having read it
 }
 
+/** A record as it was at some moment. Its function may go on changing the object while a write is prepared. */
+interface Write {
+  slot: Slot;
+  value: unknown;
+  json: string;
+  state: string;
+}
+
 export interface Search {
   field?: string;
   equals?: unknown;
@@ -262,7 +270,7 @@ export class Unit {
   async #find(kind: Kind, search: Search): Promise<Map<string, unknown>> {
     if (this.#sending) await this.#sending;
     const own = new Map(this.#changed().filter((slot) => slot.kind.name === kind.name).map((slot) => [slot.key, slot]));
-    const documents = await Promise.all([...own.values()].map((slot) => (search.field === undefined ? slot.value : documentOf(slot))));
+    const documents = await Promise.all([...own.values()].map((slot) => (search.field === undefined ? slot.value : documentOf(writeOf(slot)))));
     const keys = [...own.keys()].filter((key, i) => matches(search, key, documents[i]));
     let wanted = (search.limit ?? Infinity) + own.size; // each of its own writes may hide a record that is found
     for (let after = search.after; wanted > 0; wanted -= pageSize) {
@@ -291,9 +299,9 @@ export class Unit {
     if (this.ending) return undefined;
     const collection = this.run.collectionOf(call);
     if (collection === undefined) this.#refuseIfItOvertakes(call);
-    const due = () => (collection ? [...this.#slots.values()].filter((slot) => covers(collection, slot.kind) && !isAsStored(slot)) : []);
-    if (!this.#sending && due().length === 0) return undefined;
-    const send = () => this.#send(due());
+    const writes = collection ? [...this.#slots.values()].filter((slot) => covers(collection, slot.kind) && (this.#sending || !isAsStored(slot))).map(writeOf) : [];
+    if (!this.#sending && writes.length === 0) return undefined;
+    const send = () => this.#send(writes.filter(({ slot, state }) => state !== slot.stored)); // an earlier call may have sent some
     const sent = this.#sending?.then(send) ?? send();
     const end = () => void (this.#sending === sending && (this.#sending = undefined));
     const sending: Promise<void> = sent.then(end, end);
@@ -310,11 +318,12 @@ export class Unit {
     });
   }
 
-  async #send(changed: Slot[]): Promise<void> {
+  async #send(changed: Write[]): Promise<void> {
     if (changed.length === 0) return;
-    const prepare = async (slot: Slot) => {
-      const [state, document] = [stateOf(slot), await documentOf(slot)];
-      return { slot, state, document, needsGuard: await dependsOnOriginal(slot, document) };
+    const latest = ({ kind, key }: Slot) => this.#slots.get(resource(kind, key))!; // it may have been set again since
+    const prepare = async (write: Write) => {
+      const document = await documentOf(write);
+      return { ...write, document, needsGuard: !latest(write.slot).blind || (await dependsOnOriginal(write, document)) };
     };
     const writes = await Promise.all(changed.map(prepare));
     this.run.refuseIfLeftBehind();
@@ -326,6 +335,7 @@ export class Unit {
       calls.push(value);
       this.run.documents.set(resource(kind, key), { document, index });
       Object.assign(slot, { stored: state, original: document, blind: false });
+      Object.assign(latest(slot), { original: latest(slot).original && document, blind: false });
     }
     this.#sent.push(Promise.allSettled(calls));
   }
@@ -340,9 +350,10 @@ export class Unit {
   async flush(): Promise<void> {
     if (this.#sending) await this.#sending;
     for (const slot of this.#changed().filter(({ kind, key, blind }) => blind && this.#mayBeOutdated(kind, key))) {
-      if (await dependsOnOriginal(slot, await documentOf(slot))) await this.#load(slot.kind, slot.key); // for the members that its schema does not know
+      const write = writeOf(slot);
+      if (await dependsOnOriginal(write, await documentOf(write))) await this.#load(slot.kind, slot.key); // for the members that its schema does not know
     }
-    await this.#send(this.#changed());
+    await this.#send(this.#changed().map(writeOf));
     for (const sent of (await Promise.all(this.#sent)).flat()) {
       if (sent.status === "rejected") throw sent.reason;
     }
@@ -366,8 +377,9 @@ function isAsStored(slot: Slot): boolean {
 }
 
 /** Reports whether what is to be stored may have a part of the record as the run last saw it. */
-async function dependsOnOriginal(slot: Slot, document: unknown): Promise<boolean> {
-  return !slot.blind || (!!slot.original && !isSame(document, await documentOf({ ...slot, original: undefined })));
+async function dependsOnOriginal(write: Write, document: unknown): Promise<boolean> {
+  const { slot } = write;
+  return !slot.blind || (!!slot.original && !isSame(document, await documentOf({ ...write, slot: { ...slot, original: undefined } })));
 }
 
 function overwrites(resource: string): SluiceError {
@@ -399,12 +411,23 @@ function jsonOf({ kind, key, value }: Slot): string {
   return encode(value, resource(kind, key));
 }
 
+function writeOf(slot: Slot): Write {
+  return { slot, json: jsonOf(slot), state: stateOf(slot), value: detach(slot.value) };
+}
+
+/** Copies a value's plain objects, lists and dates. An instance of any other class must stay one. */
+function detach(value: unknown): unknown {
+  if (Array.isArray(value)) return value.map(detach);
+  if (isObject(value)) return Object.fromEntries(Object.entries(value).map(([name, member]) => [name, detach(member)]));
+  return value instanceof Date && value.constructor === Date ? new Date(value) : value;
+}
+
 /** Returns what to store. A value that no later read could load, or would load as another, is refused now. */
-async function documentOf(slot: Slot): Promise<unknown> {
-  const { kind, key, value, original } = slot;
-  const [path, sent] = [resource(kind, key), decode(jsonOf(slot))];
+async function documentOf({ slot, value, json }: Write): Promise<unknown> {
+  const { kind, key, original } = slot;
+  const [path, sent] = [resource(kind, key), decode(json)];
   if (sent === null) return null;
-  const back = await checked(kind, `the new value of ${path}`, decode(jsonOf(slot)));
+  const back = await checked(kind, `the new value of ${path}`, decode(json));
   // A member that the schema does not know is stored all the same. One that it drops although another choice
   // of a union has it is refused: in a union of { cents } and { cents, refundedBy }, a refund would read as a payment.
   const unknown = isObject(value) && isObject(back) ? Object.entries(value).filter(([name]) => !Object.hasOwn(back, name) && !mayKnow(kind.schema, sent, name)) : [];

@@ -53,6 +53,36 @@ test("a read sees the call, and the call sees a write", async () => {
   assert.deepEqual(await stored(sku), { stock: 93, buyer: "ada and bob" });
 });
 
+test("a record may change while a call is pending", async () => {
+  const [sku, ...others] = [await stocked(), await stocked(), await stocked()];
+  await inFunction(async () => {
+    const product = (await products.get(sku!))!;
+    const calls = others.map((other) => ((product.buyer += "a"), reserve(other, 1)));
+    product.buyer += "b";
+    await Promise.all(calls);
+  });
+  assert.deepEqual(await stored(sku!), { stock: 10, buyer: "aab" });
+});
+
+test("a set does not overtake a call that is pending", async () => {
+  const [a, b] = [await stocked(), await stocked()];
+  await inFunction(async () => {
+    products.set(b, { stock: 50, buyer: "" });
+    const calls = [reserve(b, 1), reserve(a, 1)];
+    products.set(a, { stock: 100, buyer: "" });
+    await Promise.all(calls);
+  });
+  assert.deepEqual([(await stored(a))!.stock, (await stored(b))!.stock], [100, 49]);
+  const setAgain = async () => {
+    const product = { stock: 5, buyer: "" };
+    products.set(a, product);
+    const call = reserve(a, 1);
+    products.set(a, { ...product, buyer: "ada" });
+    await call;
+  };
+  await assert.rejects(inFunction(setAgain), readAgain);
+});
+
 test("a record that is found does not undo the call", async () => {
   const sku = await stocked();
   await inFunction(async () => {
