@@ -40,6 +40,9 @@ func testRecordTools(t *testing.T, command ...string) {
 	play := func(t *testing.T, config string) {
 		cmd := exec.CommandContext(t.Context(), command[0], command[1:]...)
 		cmd.Env = append(os.Environ(), "RECORD_TOOLS_GATEWAYS="+Start(t, binary, "[runtime]\nlease = '1m'\n"+config).GatewayList())
+		if config == addTools { // a statement is never refused at the call
+			cmd.Env = append(cmd.Env, "RECORD_TOOLS_REFUSE=1")
+		}
 		if output, err := cmd.CombinedOutput(); err != nil {
 			t.Fatalf("%v\n%s", err, output)
 		}

@@ -168,3 +168,52 @@ def test_writes_that_were_sent_ahead_do_not_outlast_an_error(sku):
     with pytest.raises((sluice.Refused, sluice.RefusedError)):
         app.run(carry_on)
     assert stored(sku) == Product(10)
+
+
+needs_refusals = pytest.mark.skipif(not os.environ.get("RECORD_TOOLS_REFUSE"), reason="the tool cannot refuse")
+
+
+@needs_refusals
+def test_a_refused_line_leaves_the_rest_of_its_batch(sku):
+    other = f"{sku}-other"
+    app.run(lambda: products.update({other: Product(10)}))
+
+    @app.transactional
+    def take(key: str, qty: int):
+        reserve(key, qty)
+        products[key].buyer += "a"
+
+    def batch():
+        for line in (sku, 3), (other, 11), (sku, 1), (sku, 12), (other, 2):
+            with contextlib.suppress(sluice.RefusedError):
+                take(*line)
+
+    in_function(batch)
+    assert (stored(sku), stored(other)) == (Product(6, "aa"), Product(8, "a"))
+
+
+@needs_refusals
+@pytest.mark.parametrize("writer", ["nested", "caller"])
+def test_a_write_that_a_nested_function_sends_ahead_goes_with_its_writers_error(sku, writer):
+    @app.transactional
+    def take():
+        if writer == "nested":
+            products[sku].buyer = "ada"
+        reserve(sku, 11)
+
+    @app.transactional
+    def outer():
+        if writer == "caller":
+            products[sku].buyer = "ada"
+        with contextlib.suppress(sluice.RefusedError):
+            take()
+        if writer == "caller":
+            raise sluice.Refused("there are too few")
+
+    def carry_on():
+        with contextlib.suppress(Exception):
+            outer()
+
+    with pytest.raises((sluice.Refused, sluice.RefusedError)):
+        app.run(carry_on)
+    assert stored(sku) == Product(10)

@@ -70,12 +70,14 @@ export class Unit {
   /** What the schemas of its nested functions have made of its records. */
   readonly copies = new Copies();
   readonly #sent: Promise<PromiseSettledResult<unknown>[]>[] = []; // its writes, and the reads that guard them
+  readonly #written = new Map<string, [count: number, state: string]>(); // by resource, how many writes have been sent, and the last
   #sending?: Promise<void>; // while writes are being sent ahead of a call
   readonly #objections: (() => void)[] = []; // each throws if the writes must not be sent
 
   constructor(
     readonly run: Run,
     readonly name: string,
+    readonly calls: Call[], // those of its outermost function
   ) {}
 
   /** Comes before each read. Code that a nested function has left behind may finish a look-up, whose error nobody would handle. */
@@ -117,7 +119,7 @@ export class Unit {
   disown(threw: Activation, isRunning: boolean): void {
     for (const slot of this.#slots.values()) {
       if (slot.stored !== undefined && slot.users?.includes(threw)) slot.orphaned ??= { by: threw, state: stateOf(slot) };
-      else if (isRunning && (slot.users || slot.stored === undefined)) this.#watch(slot, threw);
+      else if (isRunning && (slot.users || slot.stored === undefined || this.#written.has(resource(slot.kind, slot.key)))) this.#watch(slot, threw);
     }
   }
 
@@ -197,13 +199,15 @@ export class Unit {
    * A step that has used records must not be remembered. A repair would skip its writes, or keep what it had read.
    */
   activity(): string {
-    return `${this.#uses} ${this.writes()}`;
+    return `${this.#uses} ${this.#sent.length} ${this.writes()}`;
   }
 
-  /** Returns something that is equal to an earlier result only if the same would be written. */
+  /** Returns something that is equal to an earlier result only if the same would be written. To send a write does not change it. */
   writes(): string {
     try {
-      return JSON.stringify([this.#sent.length, this.#changed().map((slot) => [resource(slot.kind, slot.key), stateOf(slot)])]);
+      const writes = new Map(this.#written);
+      for (const slot of this.#changed()) countWrite(writes, slot, stateOf(slot));
+      return JSON.stringify([...writes.keys()].sort().map((name) => [name, writes.get(name)]));
     } catch {
       return `a value is half changed, after ${++this.#uses} uses`;
     }
@@ -331,7 +335,9 @@ export class Unit {
     for (const { slot, state, document, needsGuard } of writes) {
       const { kind, key } = slot;
       if (needsGuard && this.#mayBeOutdated(kind, key)) calls.push(this.#guard(kind, key));
-      const { index, value } = document === null ? this.run.callForUnit(`${kind.name}.delete`, { key }) : this.run.callForUnit(`${kind.name}.put`, { key, value: document });
+      const write = () => (document === null ? this.run.callForUnit(`${kind.name}.delete`, { key }) : this.run.callForUnit(`${kind.name}.put`, { key, value: document }));
+      const { index, value } = startedCalls.run(this.calls, write); // it is not the effect of a nested function that happens to be running
+      countWrite(this.#written, slot, state);
       calls.push(value);
       this.run.documents.set(resource(kind, key), { document, index });
       Object.assign(slot, { stored: state, original: document, blind: false });
@@ -358,6 +364,11 @@ export class Unit {
       if (sent.status === "rejected") throw sent.reason;
     }
   }
+}
+
+function countWrite(writes: Map<string, [count: number, state: string]>, { kind, key }: Slot, state: string): void {
+  const [count = 0] = writes.get(resource(kind, key)) ?? [];
+  writes.set(resource(kind, key), [count + 1, state]);
 }
 
 function covers(collection: string, kind: Kind): boolean {
@@ -506,7 +517,7 @@ export function runAsUnit<T>(run: Run, name: string, body: () => T | Promise<T>)
   if (!caller) queues.set(run, queue);
   const calls: Call[] = [];
   const result = Promise.resolve(queue.last).then(() => {
-    const unit = caller?.unit ?? new Unit(run, name);
+    const unit = caller?.unit ?? new Unit(run, name, calls);
     const own: Activation = { run, name };
     // Only the body has the activation, so that what the SDK does after its error is not taken for code that it has left behind.
     const activated = () => activations.run([...(caller ? activations.getStore()! : []), own], body);

@@ -140,3 +140,32 @@ test("writes that were sent ahead do not outlast an error", async () => {
   await assert.rejects(app.run(() => asFunction(sell).catch(() => {})));
   assert.deepEqual(await stored(sku), { stock: 10, buyer: "" });
 });
+
+// A statement is never refused at the call.
+const batches = { skip: process.env.RECORD_TOOLS_REFUSE ? false : "the tool cannot refuse" };
+
+test("a refused line leaves the rest of its batch", batches, async () => {
+  const [a, b] = [await stocked(), await stocked()];
+  const take = (sku: string, qty: number) => asFunction(async () => (await reserve(sku, qty), ((await products.get(sku))!.buyer += "a"), "taken"));
+  const outcomes = await inFunction(async () => {
+    const outcomes = [];
+    for (const [sku, qty] of [[a, 3], [b, 11], [a, 1], [a, 11], [b, 2]] as const) outcomes.push(await take(sku, qty).catch(() => "sold out"));
+    return outcomes;
+  });
+  assert.deepEqual(outcomes, ["taken", "sold out", "taken", "sold out", "taken"]);
+  assert.deepEqual([await stored(a), await stored(b)], [{ stock: 6, buyer: "aa" }, { stock: 8, buyer: "a" }]);
+});
+
+for (const writer of ["the nested function", "its caller"]) {
+  test(`a write that is sent ahead in a nested function goes with the error of ${writer}`, batches, async () => {
+    const sku = await stocked();
+    const write = async () => void ((await products.get(sku))!.buyer = "ada");
+    const outer = async () => {
+      if (writer === "its caller") await write();
+      await asFunction(async () => (writer === "its caller" || (await write()), reserve(sku, 11))).catch(() => {});
+      if (writer === "its caller") throw new Error("there are too few");
+    };
+    await assert.rejects(app.run(() => asFunction(outer).catch(() => {})));
+    assert.deepEqual(await stored(sku), { stock: 10, buyer: "" });
+  });
+}

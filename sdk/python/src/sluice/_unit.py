@@ -173,6 +173,8 @@ class Unit:
         self._slots: dict[tuple[str, str], Slot] = {}
         self._uses = 0
         self._sent: list[Entry] = []  # its writes
+        self._written: dict[tuple[str, str], tuple[int, object]] = {}  # how many of those each record has, and the last
+        self.calls: list[Entry] | None = None  # those of its outermost function
         self._guards: list[tuple[Entry, str, Any]] = []  # reads just before writes, and the JSON that each must find
         self._overtaking: list[tuple[int, str, set[str]]] = []  # calls of unlisted tools ahead of collections' writes
         self.failure: Exception | None = None  # of a nested function, after which its writes cannot be trusted
@@ -269,20 +271,36 @@ class Unit:
 
         A step that has used records must not be remembered. A repair would skip its writes, or keep what it had read.
         """
-        return self._uses, self.writes()
+        return self._uses, len(self._sent), self.writes()
 
     def records(self) -> dict[str, Any]:
         return {f"{name}/{key}": slot.value for (name, key), slot in self._slots.items()}
 
     def writes(self) -> object:
-        """Returns something that is equal to an earlier result only if the same would be written."""
+        """Returns something that is equal to an earlier result only if the same would be written.
+
+        To send a write does not change it.
+        """
         try:
-            return len(self._sent), {name: slot.state() for name, slot in self._changed()}
+            return self._written | {name: self._next_write(name, slot.state()) for name, slot in self._changed()}
         except (TypeError, ValueError):  # a value is half changed
             return object()
 
     def _start(self, tool: str, arguments: dict[str, Any]) -> Entry:
         return self.tx._start(tool, arguments, True, from_unit=True)
+
+    def _next_write(self, name: tuple[str, str], state: object) -> tuple[int, object]:
+        count, _ = self._written.get(name, (0, None))
+        return count + 1, state
+
+    def _start_write(self, collection: str, key: str, document: Any) -> Entry:
+        token = started_calls.set(self.calls)  # it is not the effect of a nested function that happens to be running
+        try:
+            if document is None:
+                return self._start(f"{collection}.delete", {"key": key})
+            return self._start(f"{collection}.put", {"key": key, "value": Verbatim(encode(document, ordered=True))})
+        finally:
+            started_calls.reset(token)
 
     async def _call(self, tool: str, arguments: dict[str, Any], style: Style) -> Seen:
         self.in_progress.append(f"a call of {tool}")
@@ -406,11 +424,9 @@ class Unit:
                 if self._may_be_outdated(name, key) and slot.depends_on_original(resource, document):
                     guard = self._start(f"{name}.get", {"key": key, "queue": False})
                     self._guards.append((guard, resource, documents[resource].document))
-                if document is None:
-                    entry = self._start(f"{name}.delete", {"key": key})
-                else:
-                    entry = self._start(f"{name}.put", {"key": key, "value": Verbatim(encode(document, ordered=True))})
+                entry = self._start_write(name, key, document)
             self._sent.append(entry)
+            self._written[name, key] = self._next_write((name, key), state)
             documents[resource] = Seen(document, entry.made.index)
             slot.stored, slot.original, slot.blind = state, document, False
 
@@ -504,6 +520,7 @@ async def _run_alone(unit: Unit, activation: Activation, body: Callable[[], Awai
     records_token, call_token = records_in_use.set(unit.records), before_call.set(unit.before_call)
     try:
         with _Effects(unit.tx, activation):
+            unit.calls = started_calls.get()
             value = await body()
             unit.check()
             unit.close()
