@@ -25,4 +25,10 @@ Python's warning is now printed by default, and the reason of a parked workflow 
 
 Such a workflow fails even if its question does not quote the step, or the step always has the same result. It used to commit. One that never pauses, or whose steps before the question are all pure, as a model's turns are, runs as before.
 A run keeps its second parse and a text for each part of its input until it ends, and walks that parse before it asks.
-A shared object that fills a cache at its first use counts as changed too, so the first such workflow in each process fails.
+A shared object that fills a cache at its first use counts as changed too, so the first such workflow in each process fails, unless [it fills in a `None`, a `null` or a cached property](first-use-fails-a-question.md).
+
+## The attempt to break it
+
+A developer who did not write the fix ran 19 Python and 11 TypeScript workflows that draft and ask, on a real cluster, with dda6b0bf as the control. Rich models, message histories, defaults of the day or the second, shared clients, and inputs that the run changes in place paid for one draft and committed.
+An `Iterable`, an `Intl.NumberFormat` and a shared model that every run changes fail before they ask, as intended, and catching the error does not let a workflow commit. All three committed at dda6b0bf.
+Six workflows that only filled in a shared object at its first use failed too. Five of those commit again ([first-use-fails-a-question](first-use-fails-a-question.md)), and the one that adds a key to a plain object still fails. No wrong commit was found. No worker was replaced during these runs.

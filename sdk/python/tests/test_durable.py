@@ -5,6 +5,7 @@ import contextlib
 import contextvars
 import datetime
 import enum
+import functools
 import logging
 import os
 import subprocess
@@ -434,6 +435,36 @@ def test_nobody_is_asked_about_a_step_that_the_input_would_repeat_after_each_ans
         else:
             assert f"step draft again, since in the workflow's input {part} " in status.reason
             assert status.question is None
+
+
+@pytest.mark.parametrize("filled", ["a None", "a cached property"])
+def test_a_workflow_commits_though_it_is_the_first_to_fill_in_a_shared_part_of_its_input(name, filled):
+    app = make_app()
+
+    class Settings(pydantic.BaseModel):
+        rates: dict[str, int] | None = None
+
+        @functools.cached_property
+        def region(self) -> str:
+            return "north"
+
+    shared = Settings()
+
+    @app.workflow(name=name)
+    def send(settings=shared) -> bool:
+        if filled == "a None":
+            settings.rates = settings.rates or {"north": 3}
+        else:
+            assert settings.region
+        return sluice.pause(current_tx().step("draft", None, lambda: uuid.uuid4().hex))
+
+    with app:
+        handle = send.start()
+        for _ in range(2):
+            status = handle.status(wait=MAX_WAIT_SECONDS)
+            assert status.question, status.reason
+            app.answer(status, True)
+        assert handle.result(MAX_WAIT_SECONDS)
 
 
 def test_every_process_gives_an_input_the_same_fingerprint():

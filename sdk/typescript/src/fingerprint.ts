@@ -8,6 +8,7 @@ import { describe } from "./errors.js";
 import { isObject } from "./values.js";
 
 const hidesState = /\.#|private(Field|Add)|\{\s*\[native code\]/i; // in the source of a class, as written or as compiled
+const empty = [null, undefined].map(spellPrimitive);
 const warned = new Set<string>(); // the names of workflows whose inputs cannot be read
 
 /** The place of each part of an input, such as ".order.day", and a text that stands for that part. */
@@ -36,12 +37,16 @@ export class Fingerprint {
     }
   }
 
-  /** Names a part that would give the next run another fingerprint, if the twin shows one by now. */
+  /**
+   * Names a part that would give the next run another fingerprint, if the twin shows one by now.
+   * A null or undefined that has been filled in repeats the steps only once. If another part changes too, the next run finds it.
+   */
   whyUnsteady(): string | undefined {
     if (this.#unreadable) return this.#unreadable;
     try {
-      const changed = this.#spell(this.twin, undefined).find(([, text], i) => text !== this.#spelling[i]?.[1]);
-      return changed && `input${changed[0]} differs between runs`;
+      const now = this.#spell(this.twin, undefined);
+      const changed = this.#spelling.find(([, text], i) => text !== now[i]?.[1]);
+      return changed && !empty.includes(changed[1]) ? `input${changed[0]} differs between runs` : undefined;
     } catch (error) {
       return (error as Error).message;
     }
@@ -53,7 +58,7 @@ export class Fingerprint {
     const indexes = new Map<unknown, number>(); // many paths may lead to one object
     for (const [index, [part, other, place]] of parts.entries()) {
       if (Object(part) !== part) {
-        spelling.push([place, `${typeof part} ${JSON.stringify(String(part))}`]);
+        spelling.push([place, spellPrimitive(part)]);
       } else if (indexes.has(part)) {
         spelling.push([place, `as ${indexes.get(part)}`]);
       } else {
@@ -73,6 +78,10 @@ export class Fingerprint {
     }
     return spelling;
   }
+}
+
+function spellPrimitive(part: unknown): string {
+  return `${typeof part} ${JSON.stringify(String(part))}`;
 }
 
 /** Throws if parsing has made an object whose contents nothing can read. What a shared client or pool hides is global state. */

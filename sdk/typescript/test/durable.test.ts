@@ -475,6 +475,20 @@ test("nobody is asked about a step that the input would repeat after each answer
   }
 });
 
+test("a workflow commits though it is the first to fill in a shared part of its input", async (t) => {
+  const app = makeApp();
+  t.after(() => app.stop());
+  const shared: { rates: object | null } = { rates: null };
+  const send = app.workflow(unique(), z.string().transform(() => shared), async (tenant) => {
+    tenant.rates ??= { north: 3 };
+    return pause(await step("draft", null, () => randomUUID()));
+  });
+  const handle = await send.start("acme");
+  await app.answer(await paused(handle), true);
+  await app.answer(await paused(handle), true);
+  assert.equal(await handle.result(), true);
+});
+
 test("a date that a schema drops does not hide the time that it adds", async (t) => {
   const app = makeApp();
   t.after(() => app.stop());

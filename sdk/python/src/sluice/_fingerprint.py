@@ -13,6 +13,7 @@ from collections.abc import Mapping
 from enum import Enum
 from typing import Any
 
+import pydantic
 import pydantic_core
 
 from ._host import log
@@ -24,8 +25,11 @@ _LOCKS = (type(threading.Lock()), type(threading.RLock()))
 
 _warned: set[str] = set()  # the names of workflows whose inputs cannot be read
 
-Spelling = list[tuple[str, str]]
-"""The place of each part of an input, such as `order.day`, and a text that stands for that part."""
+Spelling = list[tuple[str, str, bool]]
+"""The place of each part of an input, such as `order.day`, a text that stands for it, and whether it may be filled in.
+
+A `None` may be, and so may a model, which gains a member with each `cached_property`. That happens only once.
+"""
 
 
 class _Unreadable(Exception):
@@ -40,20 +44,26 @@ class Fingerprint:
         self._shared: dict[int, Any] = {}  # by id
         try:
             self._spelling = self._spell(loaded, twin)
-            self.digest = hashlib.sha256("\n".join(text for _, text in self._spelling).encode()).hexdigest()
+            self.digest = hashlib.sha256("\n".join(text for _, text, _ in self._spelling).encode()).hexdigest()
         except _Unreadable as error:
             self._unreadable, self.digest = str(error), secrets.token_hex()
             _warn(name, self._unreadable)
 
     def why_unsteady(self) -> str:
-        """Names a part that would give the next run another fingerprint, if the twin shows one by now."""
+        """Names a part that would give the next run another fingerprint, if the twin shows one by now.
+
+        A part that has been filled in repeats the steps only once. If another part changes too, the next run finds it.
+        """
         if self._unreadable:
             return self._unreadable
         try:
             pairs = zip(self._spelling, self._spell(self._twin, None), strict=False)
         except _Unreadable as error:
             return str(error)
-        return next((f"{place or 'it'} differs between runs" for (place, a), (_, b) in pairs if a != b), "")
+        for (place, before, may_be_filled), (_, now, _) in pairs:
+            if before != now:
+                return "" if may_be_filled else f"{place or 'it'} differs between runs"
+        return ""
 
     def _spell(self, root: Any, twin: Any) -> Spelling:
         spelling, parts = [], [(root, twin, "")]
@@ -76,7 +86,7 @@ class Fingerprint:
                     name = held[i - 1] if i % 2 and (kind is dict or (shared and has_fields(part))) else None
                     parts.append((each, others[i] if i < len(others) else None, _within(place, name)))
                 text = f"{kind.__qualname__} of {len(held)}"
-            spelling.append((place, text))
+            spelling.append((place, text, part is None or isinstance(part, pydantic.BaseModel)))
         return spelling
 
 

@@ -1,0 +1,23 @@
+# first-use-fails-a-question: the first workflow to use a shared object in its input failed at its question
+
+## How it showed
+
+A developer found it while attacking the fix of [fingerprint-asks-for-ever](fingerprint-asks-for-ever.md). A workflow's input held a shared object that is filled in at its first use: a model with a `cached_property`, a dataclass whose client starts as `None`, or a Pydantic AI agent without a name.
+The first such workflow in each process failed for good when it asked about a step. Before that fix it committed, after one needless question.
+
+## Cause
+
+A run took every change to a shared part of its input for one that the next run would make again.
+
+## Fix
+
+A run may ask if the first part that has changed was `None`, `null` or `undefined`, or is a Pydantic model that has gained a member. If another part changes in every run, the next run finds that and fails.
+The fingerprint covers all that it did, so no more steps are reused than before.
+
+## Tests
+
+`test_a_workflow_commits_though_it_is_the_first_to_fill_in_a_shared_part_of_its_input` in sdk/python/tests/test_durable.py, and "a workflow commits though it is the first to fill in a shared part of its input" in sdk/typescript/test/durable.test.ts.
+
+## Cost
+
+If the same process resumes such a workflow, it pays for its step twice, and asks once more. A shared object that changes once in another way, as a plain object does that gains a key, still fails its first workflow.
