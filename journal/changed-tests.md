@@ -106,10 +106,15 @@ They pad the arguments, so that the SDK sends the call at once. A call that an S
 The test is now `TestNoStepIsReusedWithAnotherRunsPrivateID`. It submits the same two inputs, and requires that each commits with one id in both its step's result and its own. It fails without the fix.
 
 A second reader, a developer who did not write that change, found the new test as strict about the wrong commit, since it compares the two ids themselves. It no longer asks for a refusal at `start`.
+A tester read that change too, and found the test as strict on the promise: it has the same two inputs, and it fails at dda6b0bf.
 
 Since the fix of [fingerprint-asks-for-ever](bugs/fingerprint-asks-for-ever.md), a workflow with such an input may not pause after a step. So that test now gets its second run from a retryable error in place of a pause.
 So do the inputs that cannot be compared in `test_a_step_is_reused_only_if_the_input_has_been_loaded_as_the_same_value` and in its TypeScript twin. Their expectations are unchanged, and all three fail if the keys of steps leave the fingerprint out.
-`test_every_process_gives_an_input_the_same_fingerprint` now also requires that its input may pause. These changes have had no second reader.
+`test_every_process_gives_an_input_the_same_fingerprint` now also requires that its input may pause.
+
+A second reader, a developer who did not write these changes of 5d38c851, found them as strict as before. Each test keeps its inputs and its assertions, and the retryable error forces a second run as the pause did.
+With the fingerprint left out of the keys of steps, the three tests fail. With one fixed fingerprint for all inputs that cannot be compared, the Python and TypeScript tests of such inputs fail, so a retry does reuse steps.
+`TestNoStepIsReusedWithAnotherRunsPrivateID` shows its bug at dda6b0bf both as it was and as it is. The test of the fingerprint in every process has only gained an assertion.
 
 ## The tests that wait for a mail to be parked in doubt
 

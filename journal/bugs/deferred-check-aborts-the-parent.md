@@ -20,3 +20,8 @@ Deferring the parse outside the workflow was tried first. The parent committed, 
 ## Cost
 
 If an asynchronous schema has a default of the exact time, `submit` may miss it. The parent then commits, and the child fails with the error that names the field, since each of its runs makes the whole check.
+
+## The attempt to break it
+
+A developer who did not write the fix had parents submit dated children on a real cluster, with and without a pause, and with dda6b0bf as the control. The children's schemas called a transactional function in a refinement or a transform, waited for a timer, or were synchronous. Each parent committed, and each child had its own input.
+An asynchronous schema with a random default fails the parent. One with a default of `Date.now()` showed the cost above in three of four runs, and failed the parent in the fourth. Nothing new was found.

@@ -10,13 +10,26 @@ A change notes only the job on its own thread. No loop has waited for that job, 
 
 ## Why it is open
 
-These remedies were considered, and none was built:
+[One remedy was built, and failed](#the-attempt-that-failed). These were considered, and not built:
 
 - Looking through all threads for one that waits for the job misses a thread that has not begun to wait, or that waits through a queue.
 - Refusing every change from a pool's thread would break the plain workflows that use a pool and wait for it.
-- Noting every job of the run that is under way during the change would catch this case. It would also abort a workflow that times out on a mere read beside a pool's change, and needs more private parts of each pool. It is the one left to try.
+- `sluice.bind` could note the job that calls it, and a change could then note that job too. That would catch only a job that is bound on the thread that timed out, and not one that is given a copy of the context. It is left to try.
 
 Until then, make the change on the thread that the loop waits for. Or write an async workflow, which refuses a change from any thread but that of `sluice.to_thread`.
+
+## The attempt that failed
+
+A change from a pool's thread noted every job of its run that was under way. It found those by walking the stacks of all threads, and by reading each job's context from its work item or from `bind`.
+On a real cluster it aborted all five forms of this bug that were tried, and refunded their charges. Jobs that were awaited, gathered, shielded, polled or mapped still committed.
+
+But it also aborted three ordinary programs, each of which charges one card from a pool and commits today:
+
+- one times out on a slow read in a thread, goes on without that value, and then charges;
+- one times out on such a read while the charge is under way, and awaits the charge;
+- one sends two reads, cancels the slower, and then charges.
+
+To this rule a thread that waits for a read looks the same as one that waits for the charge. So the code was left as it was.
 
 ## Tests
 
