@@ -194,8 +194,6 @@ type Tool struct {
 	Hold *Tool
 	// Lifetime is how long the service keeps a reversible tool's effect, or 0 for ever.
 	Lifetime time.Duration
-	// RepeatExtends says that a call which is answered with an earlier call's effect has started that effect's lifetime again.
-	RepeatExtends bool
 	// CommutesWith is sorted, and lists a tool if either of the two declares the other.
 	CommutesWith []string
 	// Ordered says that a held tool's effects go out after all earlier ones on their resources.

@@ -66,16 +66,6 @@ func (t *Tool) UndoTellsApart(result, other []byte) (apart bool) {
 	return apart
 }
 
-// UndoNamesSame reports whether two results are of one effect, to go by the values that the tool's undo takes from them.
-func (t *Tool) UndoNamesSame(result, other []byte) bool {
-	for _, hole := range t.Undo.holes {
-		if hole.Name == "@result" && hole.Within(result).String() != hole.Within(other).String() {
-			return false
-		}
-	}
-	return t.UndoNamesResult()
-}
-
 // CheckHold returns an error if the call's request cannot be made with this result of its hold,
 // as when the hold's id has a slash and must fill one segment of a path.
 func (c *Call) CheckHold(hold []byte) error {

@@ -124,9 +124,6 @@ func (c *Catalog) parseOpaqueTool(tool *Tool, t *table) {
 	if tool.Tier == Reversible {
 		tool.Lifetime = parseLifetime(t)
 		tool.declaresLifetime = t.has("lifetime")
-		// With it, a hold that its service extends need not be undone and made again, so its seat is never free. It is off because a false
-		// one sends a purchase on an expired hold. The gain was not measured. See journal/bugs/same-hold-counts-as-renewed.md.
-		tool.RepeatExtends = t.flag("repeat_extends")
 		parseReversible(tool, t, "@arguments", "@key")
 		// With both, reversible calls that commute share a resource before their workflows have ended. The gain was not measured. They
 		// are off because a false one gives a wrong answer, or undoes another workflow's call. Turn them on if neither the undo nor the

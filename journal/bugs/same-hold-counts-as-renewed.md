@@ -1,27 +1,31 @@
-# A hold that its service only repeated was taken for renewed
+# same-hold-counts-as-renewed: a hold that its service only repeats is taken for renewed
+
+This bug is open.
 
 ## How it showed
 
 A developer confirmed it, from a suspicion. A venue answers a second request for a seat with the hold that the buyer already has, and does not extend it.
-The outbox counted a new lifetime from that answer. The seat was free once the hold had really expired, and the purchase was sent on that hold.
+The outbox counts a new lifetime from that answer. The seat is free once the hold has really expired, and the purchase is sent on that hold.
 
 ## Cause
 
-Every successful answer to a renewal counted as a new hold.
+Every successful answer to a renewal counts as a new hold.
 
-## Fix
+## What was tried
 
-Renewals exist only at level 3. A renewal's job carries the purchase's holds that may not have run out. If the answer names one of them, by the values that the undo takes from it, the relay reports a refusal.
-The hold is then undone at its expiry and made again, as at any venue that gives one hold for a seat.
+A renewal's job carried the purchase's holds that might not have run out. If the answer named one of them, by the values that the undo takes from it, the relay reported a refusal.
+A new key, `repeat_extends`, turned that off for a venue that does extend the hold.
 
-A venue that does extend the hold can give the very same answer, so only the user can tell the two apart. `repeat_extends = true` on the hold's tool says that it does.
-If the undo takes nothing from the result, no answer identifies a hold, and the declared `lifetime` is believed for each accepted request.
-It is also believed once a hold that could not be undone must have run out, since a venue may give each hold of a seat the same id.
+A tester broke that in two ways, at venues that keep to their `lifetime`. After an outage, [a new hold with the expired one's id was disowned](new-hold-with-the-old-id-is-disowned.md), and the purchase was parked.
+And [a real second hold with the same value for the undo was not counted as a spare](second-hold-in-one-cart-is-forgotten.md), so another workflow committed on "sold out".
+At a venue that extends holds, an unanswered purchase was only delayed.
+
+A wrong commit is worse than this bug, so the change was taken out, with its key. The same answer can mean the old hold, the old hold extended, a new hold with the old id, or a second hold in one cart. No rule on the answer alone tells those apart.
+
+## What a user can do
+
+If the venue marks a repeated hold, as with another status, list that answer under `refused`. The hold is then undone at its expiry and made again.
 
 ## Tests
 
-`TestAHoldThatItsServiceOnlyRepeatsIsNotTakenForRenewed` in `internal/txn`, and `TestARenewalThatIsAnsweredWithTheOldHoldIsRefused` in the relay.
-
-## Cost
-
-Two new fields and one new key. Without that key, a venue that extends holds has the seat free for one round trip in each lifetime, and an unanswered purchase there waits until its hold must have run out.
+`TestAHoldThatItsServiceOnlyRepeatsIsNotTakenForRenewed` in `internal/txn` is expected to fail.

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"sluice/internal/catalog"
@@ -66,7 +65,6 @@ func parkWithoutHold(mayHaveLanded bool) *wire.Result {
 
 // checkRenewal takes the answer to a hold that has been made again. One that its purchase cannot use counts as no hold,
 // and is left to expire. Otherwise a 202 with no id would have the good hold undone, and the purchase parked.
-// An answer that names the old hold counts as a refusal. Otherwise the purchase could be sent after that hold has expired.
 func (c *Relay) checkRenewal(renewal *wire.Effect, hold *catalog.Tool, result *wire.Result) *wire.Result {
 	tools := c.Catalog().Tools
 	var purchase wire.Payload
@@ -76,10 +74,6 @@ func (c *Relay) checkRenewal(renewal *wire.Effect, hold *catalog.Tool, result *w
 			return ended(wire.Result_IN_DOUBT, "its hold was made again, but %v", err)
 		}
 	}
-	present := cmp.Or(tools[hold.Name], hold)
-	if !present.RepeatExtends && slices.ContainsFunc(renewal.OldHolds, func(old []byte) bool { return hold.UndoNamesSame(old, result.Value) }) {
-		result = ended(wire.Result_REFUSED, "its service answered with the old hold, and may not have extended it")
-	}
-	result.HoldLifetimeMs = present.Lifetime.Milliseconds()
+	result.HoldLifetimeMs = cmp.Or(tools[hold.Name], hold).Lifetime.Milliseconds()
 	return result
 }

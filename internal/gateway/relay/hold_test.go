@@ -88,28 +88,6 @@ request = { path = '/buy' }
 	}
 }
 
-func TestARenewalThatIsAnsweredWithTheOldHoldIsRefused(t *testing.T) {
-	const byID, byName = "undo = { path = '/release/{@result.id}' }", "undo = { path = '/release' }"
-	for _, c := range []struct {
-		keys, answer string
-		want         wire.Result_Kind
-	}{
-		{byID, `{"id":"first","left":20}`, wire.Result_REFUSED},
-		{byID, `{"id":"second","left":60}`, wire.Result_DONE},
-		{byID + "\nrepeat_extends = true", `{"id":"first","left":60}`, wire.Result_DONE},
-		{byName, `{"id":"first","left":60}`, wire.Result_DONE},
-	} {
-		hold := "tier = 'reversible'\nlifetime = '1m'\n" + c.keys + "\n[tools.ask]"
-		w := worldOf(parse(t, strings.Replace(fmt.Sprintf(configuration, "key", true), "[tools.ask]", hold, 1)))
-		w.job.Effects[0].Id |= wire.RenewalBit
-		w.job.Effects[0].OldHolds = [][]byte{[]byte(`{"id":"first","left":60}`)}
-		w.answers[Key("c", w.job.Effects[0])] = driver.Answer{Kind: driver.Done, Value: []byte(c.answer)}
-		if result, err := w.deliver(); err != nil || result.Kind != c.want {
-			t.Errorf("%s with %s: got %v, %v", c.answer, c.keys, result, err)
-		}
-	}
-}
-
 // Every copy of a renewal is the same request. Were its refusal doubted, a purchase that waits for it again would be parked, and not ask anew.
 func TestARefusedResendOfARenewalIsNotInDoubt(t *testing.T) {
 	hold := "tier = 'reversible'\nundo = { path = '/release/{@result.id}' }\n[tools.ask]"

@@ -6922,7 +6922,6 @@ type Effect struct {
 	VersionAtCommit      *uint64                `protobuf:"varint,911,opt,name=version_at_commit,json=versionAtCommit,proto3,oneof" json:"version_at_commit,omitempty"`        // its configuration_version before an operator's first retry
 	Reversible           bool                   `protobuf:"varint,3500,opt,name=reversible,proto3" json:"reversible,omitempty"`                                                // only in a job, with version_at_commit: it is a reversible call, which must not be sent without an undo
 	Purchase             []byte                 `protobuf:"bytes,910,opt,name=purchase,proto3" json:"purchase,omitempty"`                                                      // only in a job, for a renewal: the payload of the effect that is to use the hold
-	OldHolds             [][]byte               `protobuf:"bytes,951,rep,name=old_holds,json=oldHolds,proto3" json:"old_holds,omitempty"`                                      // only in a job, for a renewal: the holds that may still have the seat, which its answer must not repeat
 	Leadership           uint64                 `protobuf:"fixed64,100,opt,name=leadership,proto3" json:"leadership,omitempty"`                                                // of the entry that made it; part of its key
 	ConfigurationVersion uint64                 `protobuf:"varint,101,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"` // it is sent only on the terms that this version gave it
 	Workflow             string                 `protobuf:"bytes,2,opt,name=workflow,proto3" json:"workflow,omitempty"`
@@ -7019,13 +7018,6 @@ func (x *Effect) GetReversible() bool {
 func (x *Effect) GetPurchase() []byte {
 	if x != nil {
 		return x.Purchase
-	}
-	return nil
-}
-
-func (x *Effect) GetOldHolds() [][]byte {
-	if x != nil {
-		return x.OldHolds
 	}
 	return nil
 }
@@ -7204,7 +7196,6 @@ type Links struct {
 	HoldInherited     bool                   `protobuf:"varint,5230,opt,name=hold_inherited,json=holdInherited,proto3" json:"hold_inherited,omitempty"`             // its hold is from before a restore or a recovery, so a lost history may have undone it
 	HoldOverByUs      int64                  `protobuf:"varint,941,opt,name=hold_over_by_us,json=holdOverByUs,proto3" json:"hold_over_by_us,omitempty"`             // when its present hold, or the one that it undoes, has surely run out, by this log's clock
 	SparesOverByUs    int64                  `protobuf:"varint,942,opt,name=spares_over_by_us,json=sparesOverByUs,proto3" json:"spares_over_by_us,omitempty"`       // the same for all the holds that it has left without an undo
-	LingeringHold     []byte                 `protobuf:"bytes,952,opt,name=lingering_hold,json=lingeringHold,proto3" json:"lingering_hold,omitempty"`               // with hold_lingers, the hold whose undo has failed
 	Loose             bool                   `protobuf:"varint,845,opt,name=loose,proto3" json:"loose,omitempty"`                                                   // it is a renewal that its purchase does not wait for
 	StandIn           bool                   `protobuf:"varint,3400,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`                               // it is never sent, and only keeps a hold for a purchase that has yet to commit
 	Renewal           uint64                 `protobuf:"varint,3401,opt,name=renewal,proto3" json:"renewal,omitempty"`                                              // unless 0, the id of its renewals, which it has from its stand-in
@@ -7352,13 +7343,6 @@ func (x *Links) GetSparesOverByUs() int64 {
 		return x.SparesOverByUs
 	}
 	return 0
-}
-
-func (x *Links) GetLingeringHold() []byte {
-	if x != nil {
-		return x.LingeringHold
-	}
-	return nil
 }
 
 func (x *Links) GetLoose() bool {
@@ -9269,7 +9253,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\aPayload\x12\x12\n" +
 	"\x04tool\x18\x01 \x01(\tR\x04tool\x12\x1c\n" +
 	"\targuments\x18\x02 \x01(\fR\targuments\x12\x12\n" +
-	"\x04hold\x18\x03 \x01(\fR\x04hold\"\xd1\b\n" +
+	"\x04hold\x18\x03 \x01(\fR\x04hold\"\xb3\b\n" +
 	"\x06Effect\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x0einherited_send\x18\xc8\x06 \x01(\rR\rinheritedSend\x12'\n" +
@@ -9278,8 +9262,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"reversible\x18\xac\x1b \x01(\bR\n" +
 	"reversible\x12\x1b\n" +
-	"\bpurchase\x18\x8e\a \x01(\fR\bpurchase\x12\x1c\n" +
-	"\told_holds\x18\xb7\a \x03(\fR\boldHolds\x12\x1e\n" +
+	"\bpurchase\x18\x8e\a \x01(\fR\bpurchase\x12\x1e\n" +
 	"\n" +
 	"leadership\x18d \x01(\x06R\n" +
 	"leadership\x123\n" +
@@ -9311,7 +9294,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06record\x18\x11 \x01(\tR\x06record\x12!\n" +
 	"\x03ops\x18\x12 \x03(\v2\x0f.sluice.wire.OpR\x03opsB\x0f\n" +
 	"\r_renewed_holdB\x14\n" +
-	"\x12_version_at_commit\"\xd5\x0e\n" +
+	"\x12_version_at_commit\"\xad\x0e\n" +
 	"\x05Links\x12\x1d\n" +
 	"\tinherited\x18\xb6\x02 \x01(\bR\tinherited\x12,\n" +
 	"\x11inherited_earlier\x18\xe6\x06 \x01(\bR\x10inheritedEarlier\x12 \n" +
@@ -9324,8 +9307,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x13old_hold_maybe_used\x18\xa7\a \x01(\bR\x10oldHoldMaybeUsed\x12&\n" +
 	"\x0ehold_inherited\x18\xee( \x01(\bR\rholdInherited\x12&\n" +
 	"\x0fhold_over_by_us\x18\xad\a \x01(\x03R\fholdOverByUs\x12*\n" +
-	"\x11spares_over_by_us\x18\xae\a \x01(\x03R\x0esparesOverByUs\x12&\n" +
-	"\x0elingering_hold\x18\xb8\a \x01(\fR\rlingeringHold\x12\x15\n" +
+	"\x11spares_over_by_us\x18\xae\a \x01(\x03R\x0esparesOverByUs\x12\x15\n" +
 	"\x05loose\x18\xcd\x06 \x01(\bR\x05loose\x12\x1a\n" +
 	"\bstand_in\x18\xc8\x1a \x01(\bR\astandIn\x12\x19\n" +
 	"\arenewal\x18\xc9\x1a \x01(\x04R\arenewal\x12\x1b\n" +

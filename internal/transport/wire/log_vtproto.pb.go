@@ -7543,17 +7543,6 @@ func (m *Effect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if len(m.OldHolds) > 0 {
-		for iNdEx := len(m.OldHolds) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.OldHolds[iNdEx])
-			copy(dAtA[i:], m.OldHolds[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OldHolds[iNdEx])))
-			i--
-			dAtA[i] = 0x3b
-			i--
-			dAtA[i] = 0xba
-		}
-	}
 	if m.VersionAtCommit != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.VersionAtCommit))
 		i--
@@ -7854,15 +7843,6 @@ func (m *Links) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xd4
 		i--
 		dAtA[i] = 0xc0
-	}
-	if len(m.LingeringHold) > 0 {
-		i -= len(m.LingeringHold)
-		copy(dAtA[i:], m.LingeringHold)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LingeringHold)))
-		i--
-		dAtA[i] = 0x3b
-		i--
-		dAtA[i] = 0xc2
 	}
 	if m.SparesOverByUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SparesOverByUs))
@@ -12435,12 +12415,6 @@ func (m *Effect) SizeVT() (n int) {
 	if m.VersionAtCommit != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.VersionAtCommit))
 	}
-	if len(m.OldHolds) > 0 {
-		for _, b := range m.OldHolds {
-			l = len(b)
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	if m.HandBackWallMs != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.HandBackWallMs))
 	}
@@ -12630,10 +12604,6 @@ func (m *Links) SizeVT() (n int) {
 	}
 	if m.SparesOverByUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SparesOverByUs))
-	}
-	l = len(m.LingeringHold)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.StandIn {
 		n += 4
@@ -30949,38 +30919,6 @@ func (m *Effect) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.VersionAtCommit = &v
-		case 951:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OldHolds", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.OldHolds = append(m.OldHolds, make([]byte, postIndex-iNdEx))
-			copy(m.OldHolds[len(m.OldHolds)-1], dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
 		case 3400:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HandBackWallMs", wireType)
@@ -32241,40 +32179,6 @@ func (m *Links) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 952:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LingeringHold", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.LingeringHold = append(m.LingeringHold[:0], dAtA[iNdEx:postIndex]...)
-			if m.LingeringHold == nil {
-				m.LingeringHold = []byte{}
-			}
-			iNdEx = postIndex
 		case 3400:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StandIn", wireType)

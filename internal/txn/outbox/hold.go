@@ -2,7 +2,6 @@ package outbox
 
 import (
 	"cmp"
-	"slices"
 
 	"sluice/internal/transport/wire"
 )
@@ -72,25 +71,6 @@ func (o *Outbox) purchaseOf(r *wire.Effect) []byte {
 		return nil
 	}
 	return o.get(purchaseID(r)).GetPayload()
-}
-
-// oldHoldsOf returns, for a renewal that makes a hold, the purchase's holds that may not have run out. A service may answer
-// with one of those, and not extend it.
-func (o *Outbox) oldHoldsOf(r *wire.Effect) (holds [][]byte) {
-	if o.purchaseOf(r) == nil {
-		return nil
-	}
-	e := o.get(purchaseID(r))
-	if r.Links.FirstClockUs-latestEndUs(e) >= min(lifetimeMs(e)*1000, maxLingerUs) {
-		return nil
-	}
-	if present := e.Links.Hold.Result; present != nil {
-		holds = append(holds, present.Value)
-	}
-	if e.Links.HoldLingers {
-		holds = append(holds, e.Links.LingeringHold)
-	}
-	return holds
 }
 
 // holdLeftUs goes by whichever clock leaves less. The log's stands still while there is no leader, and the time of day can be put back.
@@ -273,7 +253,7 @@ func (o *Outbox) expiryOfNew(e, r *wire.Effect) int64 {
 // been made with a still older hold, as in a lost history, since the relay sends this undo only if it names the one hold.
 func (o *Outbox) takeHold(e, r *wire.Effect, result []byte) {
 	e.HoldExpiresWallMs, e.RenewedHold = o.expiryOfNew(e, r), append([]byte{}, result...)
-	e.Links.HoldLingers, e.Links.LingeringHold = false, nil
+	e.Links.HoldLingers = false
 	if mayUndoHold(e) || e.Links.HoldUnsent && e.Links.Hold.Result != nil {
 		undo := o.newRenewal(e, true)
 		undo.RenewedHold, undo.Links.Loose = e.RenewedHold, true
@@ -379,9 +359,7 @@ func (o *Outbox) finishRenewal(r *wire.Effect, result *wire.Result) {
 		o.renewAt(e, o.owner.ClockUs())
 	case e.Links.Noop && (r.Undo || result.Kind != wire.Result_DONE): // a stand-in that has been dismissed needs no hold
 	case r.Undo:
-		if result.Kind != wire.Result_DONE {
-			e.Links.HoldLingers, e.Links.LingeringHold = true, slices.Clone(r.References[0].Result)
-		}
+		e.Links.HoldLingers = e.Links.HoldLingers || result.Kind != wire.Result_DONE
 		o.addRenewal(e, false)
 		return
 	case result.Kind == wire.Result_DONE && e.Grants > 0 && o.expiryOfNew(e, r)-o.owner.WallMs() < lifetimeMs(e)/10:

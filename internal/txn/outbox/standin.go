@@ -29,7 +29,7 @@ func (o *Outbox) Succeed(standIn uint64, e *wire.Effect) {
 	o.correctHoldExpiry(old)
 	e.HoldExpiresWallMs, e.RenewedHold = old.HoldExpiresWallMs, old.RenewedHold
 	e.Links.Hold, e.Links.HoldRound = old.Links.Hold, old.Links.HoldRound
-	e.Links.HoldLingers, e.Links.LingeringHold, e.Links.HoldUnsent = old.Links.HoldLingers, old.Links.LingeringHold, old.Links.HoldUnsent
+	e.Links.HoldLingers, e.Links.HoldUnsent = old.Links.HoldLingers, old.Links.HoldUnsent
 	if e.Links.Home != 0 {
 		return
 	}
