@@ -99,11 +99,33 @@ func (t *Attempt) missingBases(v searchView) []string {
 	return slices.DeleteFunc(v.reads(), func(resource string) bool { return t.bases[resource] != nil })
 }
 
+// statementBefore returns an earlier SQL statement of the run that may change what a search finds, or nil.
+// The statement is held until the commit, and the database checks the search before any of the run's writes:
+//
+//	a statement gives Ada's order to Bob     a search still finds it among hers     the run writes that old value back
+//
+// Neither a statement's resources nor its text can clear it, since a trigger, a view or a function may write to any table.
+func (t *Attempt) statementBefore(c *Call) *Call {
+	if c.Tool.Searches.Embedded() || !t.gateway.atLevel(3) {
+		return nil
+	}
+	for _, earlier := range t.calls[:c.index] {
+		if earlier.writesToDecider() && earlier.Op == nil && earlier.Tool.InLane() && !earlier.Tool.OnlyNotifies() {
+			return earlier
+		}
+	}
+	return nil
+}
+
 // evaluateSearch answers with a list of keys and their values.
 //
 // It filters the records again, because their values may be from another moment than the listing.
 // If that drops one, the listing or the value is stale, and the run cannot commit on the short result.
 func (t *Attempt) evaluateSearch(c *Call) (*api.Answer, need) {
+	if statement := t.statementBefore(c); statement != nil {
+		return failed(api.Errorf(api.Error_INVALID, "%s cannot see the effect of call %d, %s, a SQL statement that is held until the commit: "+
+			"search before that call, or read the records by their keys", c.Tool.Name, statement.index, statement.Tool.Name)), needNothing
+	}
 	v := t.view(c)
 	if v.listing == nil || len(t.missingBases(v)) > 0 {
 		return nil, needListing

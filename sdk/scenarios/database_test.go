@@ -4,13 +4,16 @@ package scenarios
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"net/url"
 	"strings"
 	"testing"
 	"time"
 
+	"sluice/client"
 	"sluice/internal/gateway/driver/pgdriver/pgtest"
+	"sluice/internal/lab/knownbug"
 )
 
 const databaseTools = `
@@ -118,4 +121,89 @@ func TestASearchInPostgreSQLIsRepairedAfterAnotherProgramsInsert(t *testing.T) {
 	Await(t, "an index on each field", func() bool {
 		return db.Text(t, "SELECT count(*)::text FROM pg_index WHERE indrelid = 'records_orders'::regclass AND indisvalid") == "4"
 	})
+}
+
+const statementsOnOrders = `
+[records.orders]
+index = ["by"]
+
+[tools.hand_over]
+service = "records"
+resources = []
+request = { sql = "UPDATE records_orders SET value = json_build_object('by', $1::text)", params = ["{to}"] }
+
+[tools.announce]
+service = "records"
+resources = []
+request = { sql = "SELECT pg_notify('orders', $1)", params = ["{to}"] }
+`
+
+func dialWithOrders(t *testing.T, database string) *client.Client {
+	rig := Start(t, Build(t, "sluice/cmd/sluice"), fmt.Sprintf("[runtime]\nlease = '1m'\nrecords = %q\n%s", database, statementsOnOrders))
+	c, err := client.Dial(t.Context(), client.Config{Gateways: strings.Split(rig.GatewayList(), ",")})
+	must(t, err)
+	t.Cleanup(func() { c.Close() })
+	return c
+}
+
+func TestASearchDoesNotMissItsOwnStatement(t *testing.T) {
+	t.Parallel()
+	db := pgtest.Start(t)
+	c := dialWithOrders(t, db.URL)
+	type order struct {
+		By string `json:"by"`
+	}
+	orders := client.NewRecords[order](new(client.App), client.Collection{Name: "orders"})
+	// Each workflow hands Ada's order to Bob, and writes back whatever a search says is still hers.
+	run := func(steps ...string) error {
+		_, err := client.Run(t.Context(), c, client.Workflow{ID: strings.Join(steps, "-")}, func(ctx context.Context, tx *client.Tx) (_ any, err error) {
+			for _, step := range steps {
+				var found []client.Record[order]
+				switch step {
+				case "set":
+					err = orders.Set(ctx, tx, "1", order{"ada"})
+				case "find":
+					found, err = orders.Find(ctx, tx, client.Search{Field: "by", Equals: "ada"})
+				default:
+					_, err = client.Call[any](ctx, tx, step, client.Args{"to": "bob"})
+				}
+				for _, record := range found {
+					err = cmp.Or(err, orders.Set(ctx, tx, record.Key, record.Value))
+				}
+				if err != nil {
+					break
+				}
+			}
+			return nil, err
+		})
+		return err
+	}
+	must(t, run("set"))
+	for _, steps := range [][]string{{"hand_over", "find"}, {"find", "hand_over", "find"}} {
+		if err := run(steps...); err == nil || !strings.Contains(err.Error(), "search before that call") {
+			t.Errorf("%v: got %v, want a refusal of the search", steps, err)
+		}
+	}
+	must(t, run("announce", "find", "hand_over"))
+	equal(t, "the order's owner", db.Text(t, "SELECT value->>'by' FROM records_orders"), "bob")
+}
+
+func TestASearchSeesWhatItsOwnWriteHasTriggered(t *testing.T) {
+	if knownbug.Open(t, "search-misses-its-own-trigger") {
+		return
+	}
+	db := pgtest.Start(t)
+	db.Run(t, `CREATE TABLE records_orders (key text COLLATE "C" PRIMARY KEY, value json NOT NULL)`)
+	db.Run(t, `CREATE FUNCTION add_gift() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO records_orders VALUES ('gift', '1'); RETURN NULL; END $$`)
+	db.Run(t, `CREATE TRIGGER gift AFTER INSERT ON records_orders FOR EACH ROW WHEN (NEW.key <> 'gift') EXECUTE FUNCTION add_gift()`)
+	orders := client.NewRecords[int](new(client.App), client.Collection{Name: "orders"})
+	got, err := client.Run(t.Context(), dialWithOrders(t, db.URL), client.Workflow{ID: "1"}, func(ctx context.Context, tx *client.Tx) (int, error) {
+		if err := orders.Set(ctx, tx, "crate", 1); err != nil {
+			return 0, err
+		}
+		found, err := orders.Find(ctx, tx, client.Search{})
+		return len(found), err
+	})
+	must(t, err)
+	equal(t, "the records that the search finds", got.Value, 2)
 }

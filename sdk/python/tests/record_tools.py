@@ -87,8 +87,8 @@ def test_a_record_that_is_found_does_not_undo_the_call(sku):
 
     try:
         in_function(sell)
-    except sluice.SluiceError as error:  # a search does not see a statement
-        assert "read the record again after the call" in str(error)
+    except sluice.SluiceError as error:  # a search cannot see a statement
+        assert "search before that call" in str(error)
     else:
         assert stored(sku) == Product(4, "ada")
 

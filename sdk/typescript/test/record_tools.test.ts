@@ -90,7 +90,7 @@ test("a record that is found does not undo the call", async () => {
     (await products.find({}, { prefix: sku })).get(sku)!.buyer = "ada";
   }).then(
     async () => assert.deepEqual(await stored(sku), { stock: 4, buyer: "ada" }),
-    (error) => assert.match(error.message, readAgain), // a search does not see a statement
+    (error) => assert.match(error.message, /search before that call/), // a search cannot see a statement
   );
 });
 
