@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import os
+import threading
 import uuid
 
 import pytest
@@ -129,6 +130,42 @@ def test_a_call_beside_the_function_is_not_overwritten(sku):
     with pytest.raises(sluice.SluiceError, match="read the record again after the call"):
         asyncio.run(app.run_async(both))
     assert stored(sku) == Product(10)
+
+
+@pytest.mark.parametrize("whose", ["its own", "another"])
+def test_a_thread_without_bind_does_not_overtake_a_blind_write(sku, whose):
+    key = sku if whose == "its own" else f"{sku}/other"
+
+    def restock():
+        products[key] = Product(100)
+        thread = threading.Thread(target=current_tx().call, args=("reserve", {"sku": sku, "qty": 3}))
+        thread.start()
+        thread.join()
+
+    if key == sku:
+        with pytest.raises(sluice.SluiceError, match="in a job that has `bind`"):
+            in_function(restock)
+        assert stored(sku) == Product(10)
+    else:
+        in_function(restock)
+        assert (stored(sku), stored(key)) == (Product(7), Product(100))
+
+
+def test_a_blind_write_is_dropped_after_a_call_beside_it(sku):
+    @app.transactional
+    def restock():
+        products[sku] = Product(100)
+        thread = threading.Thread(target=current_tx().call, args=("reserve", {"sku": sku, "qty": 3}))
+        thread.start()
+        thread.join()
+        raise sluice.Refused("not today")
+
+    def carry_on():
+        with contextlib.suppress(sluice.Refused):
+            restock()
+
+    app.run(carry_on)
+    assert stored(sku) == Product(7)
 
 
 def test_a_member_that_the_type_lacks_keeps_the_add(sku):

@@ -151,6 +151,7 @@ export class Run implements Tx {
   readonly onWithdrawal: (() => void)[] = [];
   readonly afterCommit: (() => unknown)[] = [];
   readonly documents = new Map<string, Seen>(); // by resource, each record that its functions have seen
+  beforeAnyCall?: (call: Call) => void; // of the unit of the function that is running
   readonly #questionCounts = new Map<string, number>();
   readonly #steps: Steps;
   readonly #owner: OpenAttempt;
@@ -358,6 +359,7 @@ export class Run implements Tx {
         this.#delayed.delete(call);
       }
     }
+    if (!call.fromUnit) this.beforeAnyCall?.(call);
     call.index = this.calls.length;
     const abandon = () => this.#owner.life.cancel(new Error(`a call of ${tool} was abandoned`, { cause: signal?.reason }));
     this.check();

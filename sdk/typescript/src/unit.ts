@@ -70,6 +70,7 @@ export class Unit {
   /** What the schemas of its nested functions have made of its records. */
   readonly copies = new Copies();
   readonly #sent: Promise<PromiseSettledResult<unknown>[]>[] = []; // its writes, and the reads that guard them
+  readonly #overtaken = new Map<string, Promise<unknown>>(); // by resource, a read just before a call that went ahead of its write
   readonly #written = new Map<string, [count: number, state: string]>(); // by resource, how many writes have been sent, and the last
   #sending?: Promise<void>; // while writes are being sent ahead of a call
   readonly #objections: (() => void)[] = []; // each throws if the writes must not be sent
@@ -313,6 +314,24 @@ export class Unit {
     return sent;
   }
 
+  /**
+   * Reads each record that the function has only set, if other code is about to call a tool that may change it.
+   * The writes cannot go first, since that call may be a sibling's, and the function may yet throw and drop them.
+   */
+  beforeAnyCall(call: Call): void {
+    if ((currentUnit() === this && !this.ending) || !this.run.mayHaveChanged(call)) return;
+    for (const [name, { kind, key, blind }] of this.#slots) {
+      if (!blind || this.#overtaken.has(name) || !covers(this.run.collectionOf(call) ?? "*", kind)) continue;
+      this.#overtaken.set(name, this.#peek(kind, key));
+    }
+  }
+
+  /** Follows its function's end. A run cannot commit with an unawaited read, even one that an error has made needless. */
+  async end(): Promise<void> {
+    this.run.beforeAnyCall = undefined;
+    await Promise.allSettled(this.#overtaken.values());
+  }
+
   #refuseIfItOvertakes(call: Call): void {
     const unsent = [...this.#slots.values()].filter((slot) => !isAsStored(slot));
     this.#objections.push(() => {
@@ -335,6 +354,7 @@ export class Unit {
     for (const { slot, state, document, needsGuard } of writes) {
       const { kind, key } = slot;
       if (needsGuard && this.#mayBeOutdated(kind, key)) calls.push(this.#guard(kind, key));
+      if (this.#overtaken.has(resource(kind, key))) calls.push(this.#guardOvertaken(kind, key));
       const write = () => (document === null ? this.run.callForUnit(`${kind.name}.delete`, { key }) : this.run.callForUnit(`${kind.name}.put`, { key, value: document }));
       const { index, value } = startedCalls.run(this.calls, write); // it is not the effect of a nested function that happens to be running
       countWrite(this.#written, slot, state);
@@ -349,7 +369,19 @@ export class Unit {
   /** Reads a record just before it is written, and fails unless it is as the run last saw it. */
   async #guard(kind: Kind, key: string): Promise<void> {
     const { document } = this.run.documents.get(resource(kind, key))!;
-    if (!isSame(await this.run.callForUnit(`${kind.name}.get`, { key, queue: false }).value, document)) throw overwrites(resource(kind, key));
+    if (!isSame(await this.#peek(kind, key), document)) throw overwrites(resource(kind, key));
+  }
+
+  /** Fails if a call that went ahead of a record's write has changed that record. */
+  async #guardOvertaken(kind: Kind, key: string): Promise<void> {
+    const reads = [this.#overtaken.get(resource(kind, key)), this.#peek(kind, key)];
+    this.#overtaken.delete(resource(kind, key));
+    const [before, now] = await Promise.all(reads);
+    if (!isSame(before, now)) throw overtaken(resource(kind, key));
+  }
+
+  #peek(kind: Kind, key: string): Promise<unknown> {
+    return this.run.callForUnit(`${kind.name}.get`, { key, queue: false }).value;
   }
 
   /** Sends the writes. If only some of them are taken, guardEffects keeps the run from committing. */
@@ -396,6 +428,11 @@ async function dependsOnOriginal(write: Write, document: unknown): Promise<boole
 function overwrites(resource: string): SluiceError {
   const advice = "read the record again after the call, and change what that returns";
   return new SluiceError("INVALID", `a tool has changed ${resource} since it was read, and a write of the old value would undo that: ${advice}`);
+}
+
+function overtaken(resource: string): SluiceError {
+  const advice = "call the tool in the function's own code, in a job that has `bind`, or after the function has returned";
+  return new SluiceError("INVALID", `code outside a transactional function has changed ${resource}, which that function had set, and the function's write would undo that: ${advice}`);
 }
 
 function resource(kind: Kind, key: string): string {
@@ -522,7 +559,8 @@ export function runAsUnit<T>(run: Run, name: string, body: () => T | Promise<T>)
     // Only the body has the activation, so that what the SDK does after its error is not taken for code that it has left behind.
     const activated = () => activations.run([...(caller ? activations.getStore()! : []), own], body);
     const guarded = () => guardEffects(run, own, calls, () => (caller ? runNested(unit, own, activated) : runAlone(unit, activated)));
-    return current.run({ unit, nested: {} }, guarded);
+    const outcome = current.run({ unit, nested: {} }, guarded);
+    return caller ? outcome : outcome.finally(() => unit.end());
   });
   let ended = false;
   const end = () => void (ended = true);
@@ -533,6 +571,7 @@ export function runAsUnit<T>(run: Run, name: string, body: () => T | Promise<T>)
 
 async function runAlone<T>(unit: Unit, body: () => T | Promise<T>): Promise<T> {
   let value: T;
+  unit.run.beforeAnyCall = (call) => unit.beforeAnyCall(call);
   try {
     value = await recordActivity.run(
       () => unit.activity(),

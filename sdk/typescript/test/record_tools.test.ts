@@ -120,6 +120,31 @@ test("a call beside the function is not overwritten", async () => {
   await assert.rejects(app.run(both), readAgain);
 });
 
+/** Sets a record in a function, which then waits for a call that a listener makes in the workflow's context. */
+function setBesideACall(key: string, sku: string, then = () => {}): Promise<void> {
+  let hasSet!: () => void;
+  const reserved = new Promise<void>((resolve) => (hasSet = resolve)).then(() => reserve(sku, 3));
+  return asFunction(async () => {
+    await products.set(key, { stock: 100, buyer: "" });
+    hasSet();
+    await reserved;
+    then();
+  });
+}
+
+test("a listener without bind does not overtake a blind write", async () => {
+  const [sku, otherSku] = [await stocked(), await stocked()];
+  await assert.rejects(app.run(() => setBesideACall(sku, sku)), /in a job that has `bind`/);
+  await app.run(() => setBesideACall(otherSku, sku));
+  assert.deepEqual([await stored(sku), await stored(otherSku)], [{ stock: 7, buyer: "" }, { stock: 100, buyer: "" }]);
+});
+
+test("a blind write is dropped after a call beside it", async () => {
+  const sku = await stocked();
+  await app.run(() => setBesideACall(sku, sku, () => assert.fail("not today")).catch(() => {}));
+  assert.deepEqual(await stored(sku), { stock: 7, buyer: "" });
+});
+
 test("a member that the schema lacks keeps the add", async () => {
   const sku = await stocked();
   await app.run(async () => {

@@ -119,6 +119,7 @@ class Run:
         self.starting_thread = 0  # which called its function, as did this task, if any:
         self.starting_task: asyncio.Task[Any] | None = None
         self.documents: dict[str, Seen] = {}  # by resource, each record that its functions have seen
+        self.before_any_call: Callable[[str], None] | None = None  # of the unit of the function that is running
         self.agents: Any = None  # what its agents have done, if it has any: see _agent.py
         self.step_records: set[Any] = set()  # of the steps whose code is running: see note_shown
         self.streams: dict[Any, Callable[[Any], None]] = {}  # see _provisional.py for these four

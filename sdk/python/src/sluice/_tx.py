@@ -231,6 +231,8 @@ class BaseTx:
                 refuse_if_left_behind(self._run)
             if known_to_change and not repeat:
                 self._refuse_repeat(tool, arguments_json, how_to_repeat)
+            if not from_unit and (note := self._run.before_any_call):
+                note(tool)
             entry = self._run.add(tool, arguments_json, declared)
             entry.from_unit = from_unit
             if not (known_to_change or repeat or tool.endswith(COLLECTION_TOOLS)):

@@ -10,6 +10,7 @@ is read again after one. A write that was based on a value which the call has re
 """
 
 import asyncio
+import contextlib
 import dataclasses
 import weakref
 from collections.abc import Awaitable, Callable
@@ -142,6 +143,12 @@ def _overwrites(resource: str) -> SluiceError:
     return SluiceError(f"{message}: read the record again after the call, and change what that returns", Code.INVALID)
 
 
+def _overtaken(resource: str) -> SluiceError:
+    message = f"code outside a transactional function has changed {resource}, which that function had set"
+    advice = "call the tool in the function's own code, in a job that has `bind`, or after the function has returned"
+    return SluiceError(f"{message}, and the function's write would undo that: {advice}", Code.INVALID)
+
+
 def _reason(error: Exception) -> str:
     return repr(error) if isinstance(error, KeyError) else str(error)
 
@@ -176,6 +183,8 @@ class Unit:
         self._written: dict[tuple[str, str], tuple[int, object]] = {}  # how many of those each record has, and the last
         self.calls: list[Entry] | None = None  # those of its outermost function
         self._guards: list[tuple[Entry, str, Any]] = []  # reads just before writes, and the JSON that each must find
+        self._overtaken: dict[str, Entry] = {}  # by resource, a read just before a call that went ahead of its write
+        self._pairs: list[tuple[Entry, Entry, str]] = []  # each of those, and a later read that must find the same
         self._overtaking: list[tuple[int, str, set[str]]] = []  # calls of unlisted tools ahead of collections' writes
         self.failure: Exception | None = None  # of a nested function, after which its writes cannot be trusted
         # Values that code which a nested function has left behind may hold, with their state and that function's error.
@@ -403,6 +412,31 @@ class Unit:
             unsent = {name for (name, _), slot in list(self._slots.items()) if slot.state_if_whole() != slot.stored}
             self._overtaking.append((len(run.calls), tool, unsent))
 
+    def before_any_call(self, tool: str) -> None:
+        """Reads each record that the function has only set, if other code is about to call a tool that may change it.
+
+        The writes cannot go first, since that call may be a sibling's, and the function may yet raise and drop them.
+        """
+        declared = self.tx._tools.get(tool)
+        only_reads = declared.tier == "read" if declared else tool.endswith((".get", ".find"))
+        if only_reads or (current_unit.get() is self and not self.over):
+            return
+        touched = "*" if declared is None and "." not in tool else collection_of(tool, declared)
+        for (name, key), slot in list(self._slots.items()):
+            if slot.blind and f"{name}/{key}" not in self._overtaken and touched in (name, "*"):
+                self._overtaken[f"{name}/{key}"] = self._peek(name, key)
+
+    def _peek(self, collection: str, key: str) -> Entry:
+        return self._start(f"{collection}.get", {"key": key, "queue": False})
+
+    async def drop(self, style: Style) -> None:
+        """Follows its function's error. A run cannot commit with an unread answer, even one that it no longer needs."""
+        with self.tx._state.link.lock:
+            self.over, self.tx._run.before_any_call = True, None
+        for entry in self._overtaken.values():
+            with contextlib.suppress(SluiceError):
+                await BaseCall(self.tx._state, entry)._result(style)
+
     def _refuse_overtaking(self) -> None:
         for index, tool, unsent in self._overtaking:
             calls = [entry for entry in self.tx._run.calls[index:] if entry.made.tool == tool][:1]
@@ -422,13 +456,15 @@ class Unit:
             resource = f"{name}/{key}"
             with self.tx._state.link.lock:  # so that no thread's call comes between the guard and the write
                 if self._may_be_outdated(name, key) and slot.depends_on_original(resource, document):
-                    guard = self._start(f"{name}.get", {"key": key, "queue": False})
-                    self._guards.append((guard, resource, documents[resource].document))
+                    self._guards.append((self._peek(name, key), resource, documents[resource].document))
+                if resource in self._overtaken:
+                    self._pairs.append((self._overtaken.pop(resource), self._peek(name, key), resource))
+                slot.blind = False
                 entry = self._start_write(name, key, document)
             self._sent.append(entry)
             self._written[name, key] = self._next_write((name, key), state)
             documents[resource] = Seen(document, entry.made.index)
-            slot.stored, slot.original, slot.blind = state, document, False
+            slot.stored, slot.original = state, document
 
     async def flush(self, style: Style) -> None:
         """Sends the writes. If only some of them are taken, `_Effects` keeps the run from committing."""
@@ -443,6 +479,9 @@ class Unit:
         for entry, resource, document in self._guards:
             if not _same(await BaseCall(self.tx._state, entry)._result(style), document):
                 failures.append(_overwrites(resource))
+        for first, second, resource in self._pairs:
+            if not _same(*[await BaseCall(self.tx._state, entry)._result(style) for entry in (first, second)]):
+                failures.append(_overtaken(resource))
         for entry in self._sent:
             try:
                 await BaseCall(self.tx._state, entry)._result(style)
@@ -518,6 +557,7 @@ async def run_as_unit(tx: BaseTx, name: str, body: Callable[[], Awaitable[T]], s
 async def _run_alone(unit: Unit, activation: Activation, body: Callable[[], Awaitable[T]], style: Style) -> T:
     token, activity_token = current_unit.set(unit), record_activity.set(unit.activity)
     records_token, call_token = records_in_use.set(unit.records), before_call.set(unit.before_call)
+    unit.tx._run.before_any_call = unit.before_any_call
     try:
         with _Effects(unit.tx, activation):
             unit.calls = started_calls.get()
@@ -526,8 +566,12 @@ async def _run_alone(unit: Unit, activation: Activation, body: Callable[[], Awai
             unit.close()
             await unit.flush(style)
         return value
+    except Exception:
+        await unit.drop(style)
+        raise
     finally:
         unit.over = True
+        unit.tx._run.before_any_call = None
         current_unit.reset(token)
         record_activity.reset(activity_token)
         records_in_use.reset(records_token)
