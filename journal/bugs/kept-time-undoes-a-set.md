@@ -21,4 +21,4 @@ The earlier fix's TypeScript test now expects a bare day, which loses nothing, t
 
 ## Cost
 
-In TypeScript a set of a whole record drops what its type cannot hold of an indexed time, as it did before the earlier fix. Change the record in place to keep that. To assign an equal time in place is no change, so that text stays.
+In TypeScript a set of a whole record drops what its type cannot hold of an indexed time, as it did before the earlier fix. Change the record in place to keep that. To assign an equal time in place is no change, so that text stays, which is [equal-assignment-is-unseen](equal-assignment-is-unseen.md).

@@ -213,6 +213,19 @@ func TestUnboundJobChangesTheCallersObject(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py unbound_job_changes_the_callers_object")
 }
 
+func TestEqualAssignmentIsUnseen(t *testing.T) {
+	for _, script := range []string{"py_records.py", "ts_cases.mjs"} {
+		for _, name := range []string{"old_value_is_assigned_after_a_tool", "equal_time_is_assigned"} {
+			t.Run(script+" "+name, func(t *testing.T) {
+				if knownbug.Open(t, "equal-assignment-is-unseen") {
+					return
+				}
+				play(t, "$SCRIPTS/run.sh $SLUICE "+script+" "+name)
+			})
+		}
+	}
+}
+
 func TestFrozenToolSet(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs unadapted_agent_with_a_frozen_tool_set")
 }
