@@ -125,6 +125,17 @@ func TestApprovalNotWithdrawn(t *testing.T) {
 	)
 }
 
+func TestValueComputedFromAnOldObject(t *testing.T) {
+	for _, script := range []string{"py_records.py", "ts_cases.mjs"} {
+		t.Run(script, func(t *testing.T) {
+			if knownbug.Open(t, "second-read-lets-an-old-value-undo-an-add") {
+				return
+			}
+			play(t, "$SCRIPTS/run.sh $SLUICE "+script+" value_is_computed_from_an_old_object")
+		})
+	}
+}
+
 func TestStubRuns(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py stub_without_source_runs")
 }

@@ -67,6 +67,24 @@ def test_a_write_of_the_old_value_is_refused(sku, how):
     assert stored(sku) == Product(10)
 
 
+def test_a_second_read_does_not_let_the_old_value_undo_the_call(sku):
+    def sell(from_old):
+        old, _, fresh = products[sku], reserve(sku, 6), products[sku]
+        products[sku] = dataclasses.replace(old if from_old else fresh, buyer="bob")
+
+    def put_back():
+        old, _ = products[sku], reserve(sku, 1)
+        del products[sku]
+        products[sku] = dataclasses.replace(old, buyer="on purpose")
+
+    with pytest.raises(sluice.SluiceError, match="read the record again after the call"):
+        in_function(lambda: sell(from_old=True))
+    in_function(lambda: sell(from_old=False))
+    assert stored(sku) == Product(4, "bob")
+    in_function(put_back)
+    assert stored(sku) == Product(4, "on purpose")
+
+
 def test_a_read_sees_the_call_and_the_call_sees_a_write(sku):
     def sell():
         product = products[sku]

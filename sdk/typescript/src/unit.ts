@@ -72,6 +72,7 @@ export class Unit {
   readonly #sent: Promise<PromiseSettledResult<unknown>[]>[] = []; // its writes, and the reads that guard them
   readonly #overtaken = new Map<string, Promise<unknown>>(); // by resource, a read just before a call that went ahead of its write
   readonly #written = new Map<string, [count: number, state: string]>(); // by resource, how many writes have been sent, and the last
+  readonly #replaced = new Map<string, Member[]>(); // by resource, what its functions have seen and a tool has then changed
   #sending?: Promise<void>; // while writes are being sent ahead of a call
   readonly #objections: (() => void)[] = []; // each throws if the writes must not be sent
 
@@ -253,13 +254,26 @@ export class Unit {
     };
     refuseIfChanged();
     this.#objections.push(refuseIfChanged);
+    this.#replaced.set(name, [...(this.#replaced.get(name) ?? []), ...changedMembers(decode(jsonOf(slot)), decode(jsonOf(fresh)))]);
     this.#slots.set(name, fresh);
+  }
+
+  /** Nobody can see from which object a new one was made. One that puts back what a tool has changed is taken to come from the old one. */
+  #refuseIfItUndoes(slot: Slot, value: unknown): void {
+    const name = resource(slot.kind, slot.key);
+    if (value === undefined) this.#replaced.delete(name);
+    const members = this.#replaced.get(name);
+    if (!members || value === slot.value) return;
+    const [now, next] = [decode(jsonOf(slot)), decode(encode(value, name))];
+    if (!members.some(({ path, old }) => isSame(memberAt(next, path), old) && !isSame(memberAt(now, path), old))) return;
+    throw new SluiceError("INVALID", `${overwrites(name).message}. To put an old value back on purpose, assign it in place, or delete the record before you set it`);
   }
 
   set(kind: Kind, key: string, given: unknown): void {
     this.#uses++;
     const earlier = this.#slots.get(resource(kind, key));
     if (earlier) this.#reclaim(earlier);
+    if (earlier) this.#refuseIfItUndoes(earlier, given);
     const otherRecords = () => [...this.#slots.values()].filter((slot) => slot !== earlier).map((slot) => slot.value);
     const value = this.copies.toStore(given, earlier?.value, resource(kind, key), otherRecords);
     const original = earlier ? earlier.original : this.run.documents.get(resource(kind, key))?.document; // an earlier function may have read it
@@ -409,6 +423,20 @@ function covers(collection: string, kind: Kind): boolean {
 
 function isSame(a: unknown, b: unknown): boolean {
   return sameValue(encode(a ?? null, "a record"), encode(b ?? null, "a record"));
+}
+
+interface Member {
+  path: string[];
+  old: unknown;
+}
+
+function changedMembers(old: unknown, now: unknown, path: string[] = []): Member[] {
+  if (!isObject(old) || !isObject(now)) return isSame(old, now) ? [] : [{ path, old }];
+  return Object.keys({ ...old, ...now }).flatMap((name) => changedMembers(memberAt(old, [name]), memberAt(now, [name]), [...path, name]));
+}
+
+function memberAt(document: unknown, path: string[]): unknown {
+  return path.reduce((part, name) => (isObject(part) && Object.hasOwn(part, name) ? part[name] : undefined), document);
 }
 
 function isAsStored(slot: Slot): boolean {

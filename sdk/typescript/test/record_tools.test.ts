@@ -40,6 +40,26 @@ for (const how of ["in place", "set", "read again", "call again"]) {
   });
 }
 
+test("a second read does not let the old value undo the call", async () => {
+  const sku = await stocked();
+  await inFunction(async () => {
+    const old = (await products.get(sku))!;
+    await reserve(sku, 6);
+    const fresh = (await products.get(sku))!;
+    assert.throws(() => products.set(sku, { ...old, buyer: "ada" }), readAgain);
+    await products.set(sku, { ...fresh, buyer: "bob" });
+  });
+  assert.deepEqual(await stored(sku), { stock: 4, buyer: "bob" });
+  await inFunction(async () => {
+    const old = (await products.get(sku))!;
+    await reserve(sku, 1);
+    await products.has(sku);
+    await products.delete(sku);
+    await products.set(sku, { ...old, buyer: "on purpose" });
+  });
+  assert.deepEqual(await stored(sku), { stock: 4, buyer: "on purpose" });
+});
+
 test("a read sees the call, and the call sees a write", async () => {
   const sku = await stocked();
   const left = await inFunction(async () => {

@@ -138,9 +138,22 @@ def _same(a: Any, b: Any) -> bool:
     return same_value(encode(a), encode(b))
 
 
-def _overwrites(resource: str) -> SluiceError:
+def _changed_members(old: Any, now: Any, path: list[str]) -> list[tuple[list[str], Any]]:
+    if not (isinstance(old, dict) and isinstance(now, dict)):
+        return [] if _same(old, now) else [(path, old)]
+    return [member for name in old | now for member in _changed_members(old.get(name), now.get(name), [*path, name])]
+
+
+def _member_at(document: Any, path: list[str]) -> Any:
+    for name in path:
+        document = document.get(name) if isinstance(document, dict) else None
+    return document
+
+
+def _overwrites(resource: str, more_advice: str = "") -> SluiceError:
     message = f"a tool has changed {resource} since it was read, and a write of the old value would undo that"
-    return SluiceError(f"{message}: read the record again after the call, and change what that returns", Code.INVALID)
+    advice = f"read the record again after the call, and change what that returns{more_advice}"
+    return SluiceError(f"{message}: {advice}", Code.INVALID)
 
 
 def _overtaken(resource: str) -> SluiceError:
@@ -181,6 +194,8 @@ class Unit:
         self._uses = 0
         self._sent: list[Entry] = []  # its writes
         self._written: dict[tuple[str, str], tuple[int, object]] = {}  # how many of those each record has, and the last
+        # The members that its functions have seen and a tool has then changed, by path, with their old values.
+        self._replaced: dict[tuple[str, str], list[tuple[list[str], Any]]] = {}
         self.calls: list[Entry] | None = None  # those of its outermost function
         self._guards: list[tuple[Entry, str, Any]] = []  # reads just before writes, and the JSON that each must find
         self._overtaken: dict[str, Entry] = {}  # by resource, a read just before a call that went ahead of its write
@@ -359,13 +374,31 @@ class Unit:
         elif slot.state() != slot.stored:
             raise _overwrites(resource)
         else:
-            self._slots[collection, key] = Slot.read(slot.codec, resource, document)
+            fresh = self._slots[collection, key] = Slot.read(slot.codec, resource, document)
             self._watch(slot, _overwrites(resource))
+            members = _changed_members(decode(slot.json()), decode(fresh.json()), [])
+            self._replaced.setdefault((collection, key), []).extend(members)
+
+    def _refuse_if_it_undoes(self, collection: str, key: str, new: Slot) -> None:
+        """Nobody can see from which object a new one was made.
+
+        One that puts back what a tool has changed is taken to come from the old one.
+        """
+        if new.value is ABSENT:
+            self._replaced.pop((collection, key), None)
+        members = self._replaced.get((collection, key))
+        if not members or new.value is self._slots[collection, key].value:
+            return
+        now, then = decode(self._slots[collection, key].json()), decode(new.json())
+        if any(_same(_member_at(then, path), old) and not _same(_member_at(now, path), old) for path, old in members):
+            advice = ". To put an old value back on purpose, assign it in place, or delete the record before you set it"
+            raise _overwrites(f"{collection}/{key}", advice)
 
     def set(self, collection: str, codec: Codec, key: str, value: Any) -> None:
         self._uses += 1
         seen = self.tx._run.documents.get(f"{collection}/{key}")  # an earlier function may have read it
         new = Slot(codec, value, original=seen.document if seen else None, blind=True)
+        self._refuse_if_it_undoes(collection, key, new)
         slot = self._slots.setdefault((collection, key), new)
         self._reclaim(f"{collection}/{key}", slot)
         slot.value, slot.stored = value, None  # even an equal value may add members that were read as defaults
