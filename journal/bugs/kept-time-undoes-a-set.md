@@ -17,7 +17,7 @@ Python has no such rule, since it refuses to search for a time with an offset, w
 ## Tests
 
 "a time that is set is found by a search, and replaces a text that is no time" in sdk/typescript/test/records.test.ts, and `test_a_time_that_is_set_is_found_by_a_search` in sdk/python/tests/test_records.py.
-The earlier fix's TypeScript test now expects a bare day, which loses nothing, to be respelled.
+This fix also had the earlier one's TypeScript test expect a bare day to be respelled. That was a mistake, and the test is as it was again: see [untouched-naive-time-is-shifted](untouched-naive-time-is-shifted.md).
 
 ## Cost
 

@@ -1,8 +1,10 @@
-// A Date has no offset and no microseconds. So a time that another worker has stored, and that this one has not changed, keeps its stored text.
+// A Date has no offset and no microseconds, and cannot be a bare day or lack a zone. So a time that another worker has stored, and that this one has not changed, keeps its stored text.
 import { encode } from "./json.js";
 import { isObject } from "./values.js";
 
 const beyondADate = /:\d\d\.\d{3}0*[1-9]|:\d\d(\.\d+)?[+-](?!00:?00)\d\d:?\d\d$/; // digits after the milliseconds, or an offset
+const withoutAZone = /^\d{4}-\d\d-\d\d([T ][\d:.]+)?$/;
+const ofADate = /^\d{4}-\d\d-\d\dT[\d:.]+Z$/;
 
 /** Returns a record's new JSON, with each unchanged time as it was stored. known is the JSON of what the schema has made of stored. */
 export function keepTimes(stored: unknown, known: unknown, next: unknown): unknown {
@@ -34,9 +36,14 @@ function keepInList(stored: unknown[], known: unknown[], next: unknown[]): unkno
   return next.map((item, i) => (found[i] === undefined ? respell(item, "") : keepTimes(stored[found[i]], known[found[i]], item)));
 }
 
-/** Reports whether a stored text is the time that was loaded from it, with something that a Date cannot hold. */
+/** Reports whether a stored value is the time that was loaded from it, in a form that a Date cannot hold. */
 function saysMore(stored: unknown, known: unknown): boolean {
-  return typeof stored === "string" && typeof known === "string" && beyondADate.test(stored) && Date.parse(stored) === Date.parse(known);
+  if (typeof known !== "string") return false;
+  const loaded = Date.parse(known);
+  if (typeof stored === "number") return ofADate.test(known) && [stored, stored * 1000].some((ms) => Math.abs(ms - loaded) < 1);
+  if (typeof stored !== "string") return false;
+  if (withoutAZone.test(stored) && ofADate.test(known)) return [stored, `${stored}Z`].some((text) => Date.parse(text) === loaded); // a schema may take it for UTC
+  return beyondADate.test(stored) && Date.parse(stored) === loaded;
 }
 
 function enqueue<T>(queues: Map<string, T[]>, key: string, item: T): void {

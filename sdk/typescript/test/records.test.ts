@@ -542,7 +542,17 @@ test("a time that a function has not changed keeps its stored text", async (t) =
     }),
   );
   const stored = await client.run({ id: randomUUID() }, (tx) => tx.call("trips.get", { key: "1" }));
-  assert.deepEqual(stored.value, { ...value, due: "2027-02-01T00:00:00.000Z", moved: "2027-02-01T00:00:00.000Z", log: [{ ...log[3], what: "changed" }, log[2], log[1]] });
+  assert.deepEqual(stored.value, { ...value, moved: "2027-02-01T00:00:00.000Z", log: [{ ...log[3], what: "changed" }, log[2], log[1]] });
+});
+
+test("an untouched time with no zone, a bare day and a number stay as they are", async (t) => {
+  const own = new App();
+  t.after(() => own.stop());
+  const stamps = own.records("stamps", z.object({ times: z.record(z.string(), z.coerce.date()), n: z.number() }));
+  const [client, times] = [await own.client(), { naive: "2027-01-06T10:00:00", day: "2027-01-06", epoch: 1800000000000 }];
+  await client.run({ id: randomUUID() }, (tx) => tx.call("stamps.put", { key: "1", value: { times, n: 0 } }));
+  await own.run(own.transactional("count", z.void(), async () => void (await stamps.get("1"))!.n++));
+  assert.deepEqual((await client.run({ id: randomUUID() }, (tx) => tx.call("stamps.get", { key: "1" }))).value, { times, n: 1 });
 });
 
 test("a workflow that a function runs has its own writes", async () => {
