@@ -64,7 +64,7 @@ export class Records<T> {
   }
 
   async has(key: string): Promise<boolean> {
-    return (await this.get(key)) !== undefined;
+    return (await this.#unit().useToRead().get(this.#kind, this.#checked(key), false)) !== undefined;
   }
 
   /** In a transactional function it takes effect, or throws, before it returns. Anywhere else it must be awaited. */

@@ -9,7 +9,7 @@ import { isObject } from "./values.js";
 export class Copies {
   readonly #guarded = new Map<object, { refusal: string; surface: unknown[] }>();
   readonly #origins = new Map<unknown, { name: string; record: unknown; surfaces: unknown[]; parts: Set<object> }>();
-  readonly #unread = new Map<unknown, string>(); // the changed copies that have been set and not read since, with their functions' names
+  readonly #unread = new Map<unknown, { name: string; isChanged: () => boolean }>(); // the copies that have been set and not read since
 
   /** Takes objects that must stay as they are now, with the message of the error if one does not. */
   guard(refusal: string, parts: Iterable<object>): void {
@@ -35,20 +35,20 @@ export class Copies {
    */
   toStore(value: unknown, record: unknown, resource: string, otherRecords: () => unknown[]): unknown {
     const [origin, setter] = [this.#origins.get(value), this.#unread.get(record)];
-    if (setter !== undefined && value !== undefined && value !== record) {
-      throw new TypeError(`${setter} has set ${resource} to a copy, and what it changed in that would be lost: read the record again before you set it`);
+    if (value !== undefined && value !== record && setter?.isChanged()) {
+      throw new TypeError(`${setter.name} has set ${resource} to a copy, and if this value came from the old object, the copy's changes would be lost: read the record again before you set it`);
     }
     if (!origin || origin.record !== record) return this.#withoutCopies(value);
     if (!isSameList(surfacesIn(record), origin.surfaces)) {
       throw new TypeError(`${resource} has changed since the schema of ${origin.name} made a copy of it, and to set that copy would undo the change: ${advice}`);
     }
-    for (const part of objectsIn(value)) {
-      if (!origin.parts.has(part)) continue;
-      if (this.#hasChanged(part)) this.#unread.set(value, origin.name);
-      this.#guarded.delete(part);
-    }
+    const parts = [...objectsIn(value)].filter((part) => origin.parts.has(part));
+    const wasChanged = parts.some((part) => this.#hasChanged(part));
+    for (const part of parts) this.#guarded.delete(part);
     this.#origins.delete(value);
     const stored = this.#withoutCopies(value);
+    const surfaces = surfacesIn(stored);
+    this.#unread.set(stored, { name: origin.name, isChanged: () => wasChanged || !isSameList(surfacesIn(stored), surfaces) });
     const live = objectsIn([stored, otherRecords()]);
     const refusal = `${origin.name} has set ${resource} to a copy, and a change to its old object would be lost: read the record again, and change what that returns`;
     this.guard(refusal, [...objectsIn(record)].filter((part) => !live.has(part)));

@@ -158,10 +158,10 @@ export class Unit {
     return [...this.#slots.values()].map((slot) => slot.value);
   }
 
-  #handOut(kind: Kind, key: string): unknown {
+  #handOut(kind: Kind, key: string, isShown = true): unknown {
     const [slot, callers, threw] = [this.#slots.get(resource(kind, key)), activations.getStore() ?? [], this.run.leftBehindBy()];
     if (!slot) return undefined;
-    this.copies.noteRead(slot.value);
+    if (isShown) this.copies.noteRead(slot.value);
     if (!threw) this.#reclaim(slot);
     else if (!slot.users && slot.stored !== undefined) slot.orphaned = { by: threw, state: slot.stored };
     if (!threw || !slot.users) slot.users = callers.filter((caller) => slot.users?.includes(caller) ?? true);
@@ -215,11 +215,12 @@ export class Unit {
     }
   }
 
-  async get(kind: Kind, key: string): Promise<unknown> {
+  /** isShown is false if the function only learns whether there is such a record. */
+  async get(kind: Kind, key: string, isShown = true): Promise<unknown> {
     this.#uses++;
     if (this.#sending) await this.#read(`a read of ${kind.name}`, this.#sending);
     if (!this.#slots.has(resource(kind, key)) || this.#mayBeOutdated(kind, key)) await this.#read(`a read of ${kind.name}`, this.#load(kind, key));
-    return this.#handOut(kind, key);
+    return this.#handOut(kind, key, isShown);
   }
 
   /** Reports whether a tool may have changed a record since the run saw it. Any of the run's code may call one. */

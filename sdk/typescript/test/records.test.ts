@@ -451,6 +451,8 @@ test("a changed copy counts only if it is set as its own record", async () => {
   const ways: [way: (order: Order) => Promise<unknown>, refusal?: RegExp][] = [
     [async (order) => (await ship(order), orders.set("own", { ...(await orders.get("own"))!, to }))],
     [async (order) => (await ship(order), orders.set("own", { ...order, to })), /would be lost: read the record again before/],
+    [async (order) => (await ship(order), await orders.has("own"), orders.set("own", { ...order, to })), /read the record again before/],
+    [async (order) => (await nested(async (copy) => (await orders.set("own", copy), (copy.shipped = true)))(order), orders.set("own", { ...order, to })), /read the record again before/],
     [async (order) => (await ship(order), (order.to.city = "Rome")), /old object would be lost/],
     [async (order) => (await ship(order), ((await orders.get("own"))!.to.city = "Rome"))],
     [(order) => nested((copy) => anything.set("own", { stops: copy.stops }))(order).then(async () => ((await anything.get("own")).stops.push(to), await ship(order), ((await orders.get("own"))!.to = to)))],
