@@ -163,7 +163,7 @@ func (t *Attempt) overtakes(c *Call, request *catalog.Call) *api.Answer {
 //	a workflow buys a seat, and then closes the hall's sales     the purchase waits for a mail, and its hold expires
 //	the venue refuses the next hold                              the purchase is parked
 //
-// Another purchase's hold is let through, since it has been granted beside the first: see outbox/neighbours.go.
+// Another purchase's hold is let through, since it has been granted beside the first.
 func (t *Attempt) blocksRenewal(c *Call) *api.Answer {
 	if c.Tool.Hold != nil {
 		return nil

@@ -117,9 +117,5 @@ func (m *Machine) homeOfHeld(t *attempts.Attempt, seal *wire.Seal) uint32 {
 	if slices.ContainsFunc(t.PendingCalls, func(c *attempts.Call) bool { return m.outbox.IsRenewing(c.StandIn) }) {
 		return dispatch.BuiltIn
 	}
-	home := m.dispatch.HomeOfHeld(t.Id.Workflow, seal.Held)
-	if m.log.Level() >= 3 && slices.ContainsFunc(t.PendingCalls, func(c *attempts.Call) bool { return len(c.Commutes) > 0 && hasNeighbours(t, c) }) {
-		return min(home, 1) // neighbours can give way to each other only in one outbox, and the first home has a share of every service
-	}
-	return home
+	return m.dispatch.HomeOfHeld(t.Id.Workflow, seal.Held)
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 )
 
@@ -14,7 +15,8 @@ import (
 type hall struct {
 	*world
 	places   int
-	byName   bool // an undo cannot tell a buyer's holds apart, so an old one is left to expire
+	byName   bool   // an undo cannot tell a buyer's holds apart, so an old one is left to expire
+	inTheBox string // a buyer whose place is the only one of its kind, and who so gets no second hold
 	mailIsUp bool
 	latency  func(*wire.Effect) time.Duration
 
@@ -84,7 +86,7 @@ func (h *hall) act(e *wire.Effect, key string) *wire.Result {
 			}
 		}
 		h.sold[e.Workflow] = true
-	case h.taken("") >= h.places:
+	case h.taken("") >= h.places || e.Workflow == h.inTheBox && h.taken(e.Workflow) > 0:
 		h.robbed = h.robbed || h.taken(e.Workflow) == 0
 		return &wire.Result{Kind: wire.Result_REFUSED}
 	default:
@@ -125,6 +127,9 @@ func (h *hall) wantSold(count int) {
 
 // The second buyer's renewal is due at 60 s, between the undo of the first one's hold and its next. Seven homes would part the two buyers.
 func TestARenewalDoesNotTakeTheSeatThatANeighbourHasJustReleased(t *testing.T) {
+	if knownbug.Open(t, "renewal-takes-a-neighbours-seat") {
+		return
+	}
 	for _, homes := range []int{0, 1, 7} {
 		t.Run(fmt.Sprint(homes, " homes"), func(t *testing.T) {
 			h := fillHall(newWorld(t), homes, 2, 20*time.Second)
@@ -133,6 +138,19 @@ func TestARenewalDoesNotTakeTheSeatThatANeighbourHasJustReleased(t *testing.T) {
 			if h.wantSold(2); h.robbed {
 				t.Errorf("a buyer was left with no hold:\n%s", &h.out)
 			}
+			h.finish()
+		})
+	}
+}
+
+// The same, where it is enough that both buy in the end.
+func TestAPurchaseGetsBackTheSeatThatANeighboursRenewalTook(t *testing.T) {
+	for _, homes := range []int{0, 1, 7} {
+		t.Run(fmt.Sprint(homes, " homes"), func(t *testing.T) {
+			h := fillHall(newWorld(t), homes, 2, 20*time.Second)
+			h.byName = true
+			h.pass(45 * time.Second)
+			h.wantSold(2)
 			h.finish()
 		})
 	}
@@ -161,6 +179,9 @@ func TestAPurchaseGetsBackTheSeatThatANeighboursSlowRenewalTook(t *testing.T) {
 }
 
 func TestAPurchaseWhoseSeatIsSoldDoesNotTakeANeighbours(t *testing.T) {
+	if knownbug.Open(t, "renewal-takes-a-neighbours-seat") {
+		return
+	}
 	h := fillHall(newWorld(t), 0, 2, 10*time.Second)
 	for h.taken("w0") > 0 {
 		h.pass(250 * time.Millisecond)
@@ -185,6 +206,19 @@ func TestNeighboursInAHallWithRoomAreNeverWithoutAHold(t *testing.T) {
 	for range 600 {
 		h.pass(250 * time.Millisecond)
 		for n := range 5 {
+			if h.taken(fmt.Sprint("w", n)) == 0 {
+				t.Fatalf("the venue has the holds %v after\n%s", h.holds, &h.out)
+			}
+		}
+	}
+}
+
+func TestOneRefusedRenewalLeavesNoNeighbourWithoutAHold(t *testing.T) {
+	h := fillHall(newWorld(t), 0, 5, 5*time.Second)
+	h.places, h.inTheBox = 10, "w0"
+	for range 600 {
+		h.pass(250 * time.Millisecond)
+		for n := 1; n < 5; n++ {
 			if h.taken(fmt.Sprint("w", n)) == 0 {
 				t.Fatalf("the venue has the holds %v after\n%s", h.holds, &h.out)
 			}

@@ -13,7 +13,7 @@ A reversible call fails if it would overtake a held call of its run on the same 
 ## Fix
 
 From level 3 such a call fails, and the error names three ways out (`blocksRenewal` in `internal/gateway/answer.go`). Reads are not affected, since they change nothing.
-Nor is the hold of another purchase, so a workflow can still buy two seats in one hall. Those purchases [give way to each other](renewal-takes-a-neighbours-seat.md).
+Nor is the hold of another purchase, so a workflow can still buy two seats in one hall. One's renewal [can take the other's seat](renewal-takes-a-neighbours-seat.md).
 
 ## Tests
 
@@ -22,3 +22,8 @@ Nor is the hold of another purchase, so a workflow can still buy two seats in on
 ## Cost
 
 A workflow whose later reversible call on the hold's resource is harmless must now say so with `commutes_with`, or make that call first.
+
+## The attempt to break it
+
+A tester compared thirteen short workflows with 31b9ab33. Only a reversible call on the hold's resource or a wider one now fails, which includes a direct call of the hold's own tool if that does not commute with itself.
+The other order, other resources, a declared commutation, a hold that lasts forever, two purchases and a call after a refused purchase all commit as before. Repairs and upgrades were not tried.

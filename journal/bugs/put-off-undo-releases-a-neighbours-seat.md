@@ -24,3 +24,8 @@ One window is older than that fix, and was found by reading. The undo of an old 
 ## Cost
 
 [spare-holds-run-out](spare-holds-run-out.md) is open again. Others wait on the purchase's resources until such a hold has run out.
+
+## The attempt to break it
+
+A tester ran the finder's script again at 2ef48f07, and it passed. A variant in which the undo recovers before the next renewal still released the neighbour's seat there, as it does on 31b9ab33.
+That showed the older window on real processes.

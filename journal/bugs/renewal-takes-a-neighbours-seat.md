@@ -1,4 +1,6 @@
-# One purchase's renewal took the seat that another's had just released
+# renewal-takes-a-neighbours-seat: one purchase's renewal can take the seat that another's has just released
+
+This bug is open. It no longer parks a purchase in the finder's cases.
 
 ## How it showed
 
@@ -11,28 +13,35 @@ If the venue released holds by id, the place was soon free again, but nothing as
 A renewal takes no lock. A purchase [keeps other workflows off its hold's resources](renewal-locks-nothing.md), but not the renewals of purchases that have already committed.
 And a refusal after the undo of the old hold was taken as final.
 
-## Fix
+## What is fixed
 
-Purchases are neighbours if their holds expire and may share a resource: the holds commute, or belong to one workflow. See `internal/txn/outbox/neighbours.go`. Renewals exist only at level 3.
+Purchases are neighbours if their holds expire and may share a resource: the holds commute, or belong to one workflow. For those, a refusal is not final until any spare hold must have run out,
+and the hold is asked for again with pauses (`patienceUs` in `internal/txn/outbox/hold.go`). Renewals exist only at level 3.
 
-- A purchase whose hold is good asks for no second one from the time that a neighbour's is refused, or expires, until that neighbour has a new hold.
-- A request that has already left can still land in the gap. So a refusal is not final until any spare hold must have run out, and the hold is asked for again with pauses.
-- Such a repeated request waits while a neighbour's hold is being replaced. Otherwise a purchase whose seat another program has bought would take its neighbour's.
-- With added homes, the effects of a workflow with such a commuting hold all go to home 1, so that one outbox knows all the neighbours.
+With that alone, three of the finder's cases pass that fail without it: two places with an undo by name, two with an undo by id and a later customer, and a full hall of 20.
 
-Never asking for a second hold that commutes would be simpler. It would leave every seat free once in each lifetime, even in a hall with room.
+## What is left
+
+- A renewal still takes the place that a neighbour has just released. That neighbour has no hold until the spare one is undone or has run out, and another program can get there first.
+- A purchase whose seat another program has bought asks again too, and can take a neighbour's place in that neighbour's gap. One purchase is parked either way, but it is then the neighbour.
+  Before, only the one request at the purchase's turn could do that. The repeated request is kept because without it purchases are parked though the venue has no other customer.
+
+## What was tried
+
+Neighbours gave way to each other. None asked for a second hold from the time that a neighbour's was refused, or expired, until that neighbour had a new one. A repeated request waited while a neighbour's hold was being replaced.
+With added homes, all their effects went to home 1, so that one outbox knew them all.
+
+A tester attacked that. A full hall of 100 buyers with no other customer sold every seat, and so did a hall whose undo names the buyer. Two runs of 50 commuting purchases with failing requests, one with two added homes and killed nodes, made each purchase once.
+But [one neighbour's refusal made ten others give up their second holds](one-refusal-costs-every-neighbour-its-seat.md), so that all were parked when other customers came, or stalled while the undo failed. That is worse than this bug, so the giving way was taken out.
+
+Never asking for a second hold that commutes would leave every seat free once in each lifetime, even in a hall with room.
+To give way only while a neighbour has no hold has not been tried.
 
 ## Tests
 
-In `internal/txn`, `TestARenewalDoesNotTakeTheSeatThatANeighbourHasJustReleased`, `TestAPurchaseGetsBackTheSeatThatANeighboursSlowRenewalTook` and `TestEveryBuyerInAFullHallGetsAPlace` fail without the fix.
-`TestAPurchaseWhoseSeatIsSoldDoesNotTakeANeighbours` and `TestNeighboursInAHallWithRoomAreNeverWithoutAHold` guard against simpler ones.
-
-The finder's scripts with no other customer pass. In the one with a customer, that customer now arrives between the undo of the second purchase's own hold and its next, and still gets the seat.
-[That gap has no fix](hold-expires.md#the-attempt-to-break-it) in a full hall, and the second purchase had escaped it only by taking its neighbour's seat. A customer who comes outside the gaps finds no seat.
+In `internal/txn`, `TestARenewalDoesNotTakeTheSeatThatANeighbourHasJustReleased` and `TestAPurchaseWhoseSeatIsSoldDoesNotTakeANeighbours` are expected to fail.
+`TestAPurchaseGetsBackTheSeatThatANeighboursRenewalTook`, `TestAPurchaseGetsBackTheSeatThatANeighboursSlowRenewalTook` and `TestEveryBuyerInAFullHallGetsAPlace` fail without the repeated request.
 
 ## Cost
 
-One new field and one new table. A purchase with neighbours whose seat really is sold is parked later, by a lifetime and then another lifetime or two minutes, whichever is less.
-While it asks, and while any neighbour's refused hold runs out, the others on that resource keep their holds until expiry, and so have the gap.
-Workflows with commuting holds that expire and name a resource get only home 1's share of each service's `concurrency`.
-A stand-in, or a purchase from before the first home was added, is in another outbox than its later neighbours. Between those, only the repeated request applies.
+One new field. A purchase with neighbours whose seat really is sold is parked later, by a lifetime and then another lifetime or two minutes, whichever is less.

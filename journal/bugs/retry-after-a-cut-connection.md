@@ -47,3 +47,6 @@ This was before the wait was limited to 10 s. A tester had an operator look and 
 Each effect was made once, also with an added home, a killed gateway, a restart of every process, and a restore. The earlier build made each twice in the plain case.
 Over MCP that held too, except [after a JSON-RPC error in a 200](retry-after-an-mcp-proxys-error.md), as a proxy gives.
 During an outage with 200 mails owed, a doubt was listed after 3.8 s of a 3 s time-out. Effects were resolved at each step of an upgrade from 1ecd375, with a replica put back, and ten probes and two load trials of the outside check passed.
+
+A tester tried again with the wait limited to 10 s, and a time-out of 26 s. Thirteen kinds of failed call were listed after 10 to 15 s, and an operator's retry was refused for the 22 s that the service worked on.
+Each effect was made once in five runs, which included an added home, a killed gateway, a restart of every process and a restore.

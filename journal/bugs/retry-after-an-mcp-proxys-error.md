@@ -20,3 +20,8 @@ From protocol level 3, only an error that a worker's function has raised proves 
 ## Cost
 
 An MCP call that is in doubt because of an error is listed up to 10 s later, and cannot be retried or given up until its `timeout` has passed. An error that shows a declared refusal is not affected.
+
+## The attempt to break it
+
+A tester ran the finder's script again at 2ef48f07, and it passed. With a time-out of 26 s, calls that were answered with JSON-RPC errors or an `isError` result were each made once,
+also with an added home, a killed gateway, a restart of every process and a restore.

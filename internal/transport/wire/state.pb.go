@@ -25,58 +25,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type NeedRow_Kind int32
-
-const (
-	NeedRow_NONE      NeedRow_Kind = 0
-	NeedRow_EXPIRING  NeedRow_Kind = 1 // a second hold has been refused, so the first will be replaced at its expiry
-	NeedRow_REPLACING NeedRow_Kind = 2 // its hold has expired, and the next has yet to be answered
-	NeedRow_REFUSED   NeedRow_Kind = 3 // that has been refused, and it is asking again
-)
-
-// Enum value maps for NeedRow_Kind.
-var (
-	NeedRow_Kind_name = map[int32]string{
-		0: "NONE",
-		1: "EXPIRING",
-		2: "REPLACING",
-		3: "REFUSED",
-	}
-	NeedRow_Kind_value = map[string]int32{
-		"NONE":      0,
-		"EXPIRING":  1,
-		"REPLACING": 2,
-		"REFUSED":   3,
-	}
-)
-
-func (x NeedRow_Kind) Enum() *NeedRow_Kind {
-	p := new(NeedRow_Kind)
-	*p = x
-	return p
-}
-
-func (x NeedRow_Kind) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (NeedRow_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_transport_wire_state_proto_enumTypes[0].Descriptor()
-}
-
-func (NeedRow_Kind) Type() protoreflect.EnumType {
-	return &file_internal_transport_wire_state_proto_enumTypes[0]
-}
-
-func (x NeedRow_Kind) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use NeedRow_Kind.Descriptor instead.
-func (NeedRow_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{39, 0}
-}
-
 type ClusterRow struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Identity        *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
@@ -3672,67 +3620,6 @@ func (x *LingeringRow) GetResult() Result_Kind {
 	return Result_DONE
 }
 
-// NeedRow is a purchase that needs a place on its hold's resources: see outbox/neighbours.go.
-type NeedRow struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Effect        uint64                 `protobuf:"varint,1,opt,name=effect,proto3" json:"effect,omitempty"` // the purchase, or its renewal
-	Kind          NeedRow_Kind           `protobuf:"varint,2,opt,name=kind,proto3,enum=sluice.wire.NeedRow_Kind" json:"kind,omitempty"`
-	Resources     []string               `protobuf:"bytes,3,rep,name=resources,proto3" json:"resources,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *NeedRow) Reset() {
-	*x = NeedRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *NeedRow) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*NeedRow) ProtoMessage() {}
-
-func (x *NeedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use NeedRow.ProtoReflect.Descriptor instead.
-func (*NeedRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{39}
-}
-
-func (x *NeedRow) GetEffect() uint64 {
-	if x != nil {
-		return x.Effect
-	}
-	return 0
-}
-
-func (x *NeedRow) GetKind() NeedRow_Kind {
-	if x != nil {
-		return x.Kind
-	}
-	return NeedRow_NONE
-}
-
-func (x *NeedRow) GetResources() []string {
-	if x != nil {
-		return x.Resources
-	}
-	return nil
-}
-
 // SpanRow counts the owed effects whose ids are close together.
 type SpanRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3745,7 +3632,7 @@ type SpanRow struct {
 
 func (x *SpanRow) Reset() {
 	*x = SpanRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3757,7 +3644,7 @@ func (x *SpanRow) String() string {
 func (*SpanRow) ProtoMessage() {}
 
 func (x *SpanRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3770,7 +3657,7 @@ func (x *SpanRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanRow.ProtoReflect.Descriptor instead.
 func (*SpanRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{40}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SpanRow) GetSpan() uint64 {
@@ -3807,7 +3694,7 @@ type RelayRow struct {
 
 func (x *RelayRow) Reset() {
 	*x = RelayRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3819,7 +3706,7 @@ func (x *RelayRow) String() string {
 func (*RelayRow) ProtoMessage() {}
 
 func (x *RelayRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3832,7 +3719,7 @@ func (x *RelayRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRow.ProtoReflect.Descriptor instead.
 func (*RelayRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{41}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RelayRow) GetGateway() uint64 {
@@ -3881,7 +3768,7 @@ type Detour struct {
 
 func (x *Detour) Reset() {
 	*x = Detour{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3893,7 +3780,7 @@ func (x *Detour) String() string {
 func (*Detour) ProtoMessage() {}
 
 func (x *Detour) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3906,7 +3793,7 @@ func (x *Detour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detour.ProtoReflect.Descriptor instead.
 func (*Detour) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{42}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Detour) GetService() string {
@@ -4295,16 +4182,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x06due_us\x18\x03 \x01(\x03R\x05dueUs\"q\n" +
 	"\fLingeringRow\x12/\n" +
 	"\bpurchase\x18\x01 \x01(\v2\x13.sluice.wire.EffectR\bpurchase\x120\n" +
-	"\x06result\x18\x02 \x01(\x0e2\x18.sluice.wire.Result.KindR\x06result\"\xaa\x01\n" +
-	"\aNeedRow\x12\x16\n" +
-	"\x06effect\x18\x01 \x01(\x04R\x06effect\x12-\n" +
-	"\x04kind\x18\x02 \x01(\x0e2\x19.sluice.wire.NeedRow.KindR\x04kind\x12\x1c\n" +
-	"\tresources\x18\x03 \x03(\tR\tresources\":\n" +
-	"\x04Kind\x12\b\n" +
-	"\x04NONE\x10\x00\x12\f\n" +
-	"\bEXPIRING\x10\x01\x12\r\n" +
-	"\tREPLACING\x10\x02\x12\v\n" +
-	"\aREFUSED\x10\x03\"G\n" +
+	"\x06result\x18\x02 \x01(\x0e2\x18.sluice.wire.Result.KindR\x06result\"G\n" +
 	"\aSpanRow\x12\x12\n" +
 	"\x04span\x18\x01 \x01(\x04R\x04span\x12\x12\n" +
 	"\x04owed\x18\x02 \x01(\x03R\x04owed\x12\x14\n" +
@@ -4332,117 +4210,113 @@ func file_internal_transport_wire_state_proto_rawDescGZIP() []byte {
 	return file_internal_transport_wire_state_proto_rawDescData
 }
 
-var file_internal_transport_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_internal_transport_wire_state_proto_goTypes = []any{
-	(NeedRow_Kind)(0),            // 0: sluice.wire.NeedRow.Kind
-	(*ClusterRow)(nil),           // 1: sluice.wire.ClusterRow
-	(*WaitingListsRow)(nil),      // 2: sluice.wire.WaitingListsRow
-	(*WaitingList)(nil),          // 3: sluice.wire.WaitingList
-	(*Place)(nil),                // 4: sluice.wire.Place
-	(*LeaseRow)(nil),             // 5: sluice.wire.LeaseRow
-	(*AttemptRow)(nil),           // 6: sluice.wire.AttemptRow
-	(*SubmissionRow)(nil),        // 7: sluice.wire.SubmissionRow
-	(*Waiter)(nil),               // 8: sluice.wire.Waiter
-	(*TakerRow)(nil),             // 9: sluice.wire.TakerRow
-	(*WorkflowNameRow)(nil),      // 10: sluice.wire.WorkflowNameRow
-	(*UndoCountRow)(nil),         // 11: sluice.wire.UndoCountRow
-	(*BlobRow)(nil),              // 12: sluice.wire.BlobRow
-	(*ClaimsRow)(nil),            // 13: sluice.wire.ClaimsRow
-	(*ReadQueueRow)(nil),         // 14: sluice.wire.ReadQueueRow
-	(*ApprovalRow)(nil),          // 15: sluice.wire.ApprovalRow
-	(*DecisionsRow)(nil),         // 16: sluice.wire.DecisionsRow
-	(*BalanceUseRow)(nil),        // 17: sluice.wire.BalanceUseRow
-	(*ContradictionsRow)(nil),    // 18: sluice.wire.ContradictionsRow
-	(*PendingIntent)(nil),        // 19: sluice.wire.PendingIntent
-	(*LaneRow)(nil),              // 20: sluice.wire.LaneRow
-	(*RetryState)(nil),           // 21: sluice.wire.RetryState
-	(*ApprovalRequest)(nil),      // 22: sluice.wire.ApprovalRequest
-	(*Claim)(nil),                // 23: sluice.wire.Claim
-	(*Wait)(nil),                 // 24: sluice.wire.Wait
-	(*ResourceRow)(nil),          // 25: sluice.wire.ResourceRow
-	(*ResourcesRow)(nil),         // 26: sluice.wire.ResourcesRow
-	(*NarrowedRow)(nil),          // 27: sluice.wire.NarrowedRow
-	(*IndexRow)(nil),             // 28: sluice.wire.IndexRow
-	(*OrderingKeyRow)(nil),       // 29: sluice.wire.OrderingKeyRow
-	(*BalanceTracker)(nil),       // 30: sluice.wire.BalanceTracker
-	(*Reconciliation)(nil),       // 31: sluice.wire.Reconciliation
-	(*Unchanged)(nil),            // 32: sluice.wire.Unchanged
-	(*Reading)(nil),              // 33: sluice.wire.Reading
-	(*OutcomeRow)(nil),           // 34: sluice.wire.OutcomeRow
-	(*Pointer)(nil),              // 35: sluice.wire.Pointer
-	(*ServiceRow)(nil),           // 36: sluice.wire.ServiceRow
-	(*JobRow)(nil),               // 37: sluice.wire.JobRow
-	(*PostponedRow)(nil),         // 38: sluice.wire.PostponedRow
-	(*LingeringRow)(nil),         // 39: sluice.wire.LingeringRow
-	(*NeedRow)(nil),              // 40: sluice.wire.NeedRow
-	(*SpanRow)(nil),              // 41: sluice.wire.SpanRow
-	(*RelayRow)(nil),             // 42: sluice.wire.RelayRow
-	(*Detour)(nil),               // 43: sluice.wire.Detour
-	(*Identity)(nil),             // 44: sluice.wire.Identity
-	(*Settings)(nil),             // 45: sluice.wire.Settings
-	(*Mark)(nil),                 // 46: sluice.wire.Mark
-	(*api.Resolution)(nil),       // 47: sluice.v1.Resolution
-	(*Digest)(nil),               // 48: sluice.wire.Digest
-	(*Attempt)(nil),              // 49: sluice.wire.Attempt
-	(*Standing)(nil),             // 50: sluice.wire.Standing
-	(api.Submission_State)(0),    // 51: sluice.v1.Submission.State
-	(*api.Question)(nil),         // 52: sluice.v1.Question
-	(*BuriedRead)(nil),           // 53: sluice.wire.BuriedRead
-	(*api.ApprovalDecision)(nil), // 54: sluice.v1.ApprovalDecision
-	(*Base)(nil),                 // 55: sluice.wire.Base
-	(*api.Error)(nil),            // 56: sluice.v1.Error
-	(*Ask)(nil),                  // 57: sluice.wire.Ask
-	(*Op)(nil),                   // 58: sluice.wire.Op
-	(*Command)(nil),              // 59: sluice.wire.Command
-	(*api.Outcome)(nil),          // 60: sluice.v1.Outcome
-	(*Effect)(nil),               // 61: sluice.wire.Effect
-	(Result_Kind)(0),             // 62: sluice.wire.Result.Kind
-	(*Offers)(nil),               // 63: sluice.wire.Offers
+	(*ClusterRow)(nil),           // 0: sluice.wire.ClusterRow
+	(*WaitingListsRow)(nil),      // 1: sluice.wire.WaitingListsRow
+	(*WaitingList)(nil),          // 2: sluice.wire.WaitingList
+	(*Place)(nil),                // 3: sluice.wire.Place
+	(*LeaseRow)(nil),             // 4: sluice.wire.LeaseRow
+	(*AttemptRow)(nil),           // 5: sluice.wire.AttemptRow
+	(*SubmissionRow)(nil),        // 6: sluice.wire.SubmissionRow
+	(*Waiter)(nil),               // 7: sluice.wire.Waiter
+	(*TakerRow)(nil),             // 8: sluice.wire.TakerRow
+	(*WorkflowNameRow)(nil),      // 9: sluice.wire.WorkflowNameRow
+	(*UndoCountRow)(nil),         // 10: sluice.wire.UndoCountRow
+	(*BlobRow)(nil),              // 11: sluice.wire.BlobRow
+	(*ClaimsRow)(nil),            // 12: sluice.wire.ClaimsRow
+	(*ReadQueueRow)(nil),         // 13: sluice.wire.ReadQueueRow
+	(*ApprovalRow)(nil),          // 14: sluice.wire.ApprovalRow
+	(*DecisionsRow)(nil),         // 15: sluice.wire.DecisionsRow
+	(*BalanceUseRow)(nil),        // 16: sluice.wire.BalanceUseRow
+	(*ContradictionsRow)(nil),    // 17: sluice.wire.ContradictionsRow
+	(*PendingIntent)(nil),        // 18: sluice.wire.PendingIntent
+	(*LaneRow)(nil),              // 19: sluice.wire.LaneRow
+	(*RetryState)(nil),           // 20: sluice.wire.RetryState
+	(*ApprovalRequest)(nil),      // 21: sluice.wire.ApprovalRequest
+	(*Claim)(nil),                // 22: sluice.wire.Claim
+	(*Wait)(nil),                 // 23: sluice.wire.Wait
+	(*ResourceRow)(nil),          // 24: sluice.wire.ResourceRow
+	(*ResourcesRow)(nil),         // 25: sluice.wire.ResourcesRow
+	(*NarrowedRow)(nil),          // 26: sluice.wire.NarrowedRow
+	(*IndexRow)(nil),             // 27: sluice.wire.IndexRow
+	(*OrderingKeyRow)(nil),       // 28: sluice.wire.OrderingKeyRow
+	(*BalanceTracker)(nil),       // 29: sluice.wire.BalanceTracker
+	(*Reconciliation)(nil),       // 30: sluice.wire.Reconciliation
+	(*Unchanged)(nil),            // 31: sluice.wire.Unchanged
+	(*Reading)(nil),              // 32: sluice.wire.Reading
+	(*OutcomeRow)(nil),           // 33: sluice.wire.OutcomeRow
+	(*Pointer)(nil),              // 34: sluice.wire.Pointer
+	(*ServiceRow)(nil),           // 35: sluice.wire.ServiceRow
+	(*JobRow)(nil),               // 36: sluice.wire.JobRow
+	(*PostponedRow)(nil),         // 37: sluice.wire.PostponedRow
+	(*LingeringRow)(nil),         // 38: sluice.wire.LingeringRow
+	(*SpanRow)(nil),              // 39: sluice.wire.SpanRow
+	(*RelayRow)(nil),             // 40: sluice.wire.RelayRow
+	(*Detour)(nil),               // 41: sluice.wire.Detour
+	(*Identity)(nil),             // 42: sluice.wire.Identity
+	(*Settings)(nil),             // 43: sluice.wire.Settings
+	(*Mark)(nil),                 // 44: sluice.wire.Mark
+	(*api.Resolution)(nil),       // 45: sluice.v1.Resolution
+	(*Digest)(nil),               // 46: sluice.wire.Digest
+	(*Attempt)(nil),              // 47: sluice.wire.Attempt
+	(*Standing)(nil),             // 48: sluice.wire.Standing
+	(api.Submission_State)(0),    // 49: sluice.v1.Submission.State
+	(*api.Question)(nil),         // 50: sluice.v1.Question
+	(*BuriedRead)(nil),           // 51: sluice.wire.BuriedRead
+	(*api.ApprovalDecision)(nil), // 52: sluice.v1.ApprovalDecision
+	(*Base)(nil),                 // 53: sluice.wire.Base
+	(*api.Error)(nil),            // 54: sluice.v1.Error
+	(*Ask)(nil),                  // 55: sluice.wire.Ask
+	(*Op)(nil),                   // 56: sluice.wire.Op
+	(*Command)(nil),              // 57: sluice.wire.Command
+	(*api.Outcome)(nil),          // 58: sluice.v1.Outcome
+	(*Effect)(nil),               // 59: sluice.wire.Effect
+	(Result_Kind)(0),             // 60: sluice.wire.Result.Kind
+	(*Offers)(nil),               // 61: sluice.wire.Offers
 }
 var file_internal_transport_wire_state_proto_depIdxs = []int32{
-	44, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
-	45, // 1: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
-	46, // 2: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
-	47, // 3: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
-	48, // 4: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
-	3,  // 5: sluice.wire.WaitingListsRow.lists:type_name -> sluice.wire.WaitingList
-	4,  // 6: sluice.wire.WaitingList.places:type_name -> sluice.wire.Place
-	49, // 7: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
-	24, // 8: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
-	50, // 9: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
-	51, // 10: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
-	52, // 11: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
-	8,  // 12: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
-	8,  // 13: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
-	53, // 14: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
-	23, // 15: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
-	23, // 16: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
-	32, // 17: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
-	22, // 18: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
-	54, // 19: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
-	32, // 20: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
-	54, // 21: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
-	33, // 22: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
-	55, // 23: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
-	56, // 24: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
-	24, // 25: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
-	57, // 26: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
-	58, // 27: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	59, // 28: sluice.wire.Wait.command:type_name -> sluice.wire.Command
-	31, // 29: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
-	60, // 30: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
-	21, // 31: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
-	61, // 32: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
-	62, // 33: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
-	0,  // 34: sluice.wire.NeedRow.kind:type_name -> sluice.wire.NeedRow.Kind
-	63, // 35: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
-	43, // 36: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	42, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
+	43, // 1: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
+	44, // 2: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
+	45, // 3: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
+	46, // 4: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
+	2,  // 5: sluice.wire.WaitingListsRow.lists:type_name -> sluice.wire.WaitingList
+	3,  // 6: sluice.wire.WaitingList.places:type_name -> sluice.wire.Place
+	47, // 7: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
+	23, // 8: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
+	48, // 9: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
+	49, // 10: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
+	50, // 11: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
+	7,  // 12: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
+	7,  // 13: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
+	51, // 14: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
+	22, // 15: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
+	22, // 16: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
+	31, // 17: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
+	21, // 18: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
+	52, // 19: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
+	31, // 20: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
+	52, // 21: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
+	32, // 22: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
+	53, // 23: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
+	54, // 24: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
+	23, // 25: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
+	55, // 26: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
+	56, // 27: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	57, // 28: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	30, // 29: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
+	58, // 30: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	20, // 31: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
+	59, // 32: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
+	60, // 33: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
+	61, // 34: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	41, // 35: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_state_proto_init() }
@@ -4458,14 +4332,13 @@ func file_internal_transport_wire_state_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_state_proto_rawDesc), len(file_internal_transport_wire_state_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   43,
+			NumEnums:      0,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_transport_wire_state_proto_goTypes,
 		DependencyIndexes: file_internal_transport_wire_state_proto_depIdxs,
-		EnumInfos:         file_internal_transport_wire_state_proto_enumTypes,
 		MessageInfos:      file_internal_transport_wire_state_proto_msgTypes,
 	}.Build()
 	File_internal_transport_wire_state_proto = out.File

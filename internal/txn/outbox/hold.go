@@ -22,7 +22,7 @@ import (
 //     refusal proves nothing until then, and the new hold is asked for again. The same goes for a hold whose undo has failed.
 //   - If that is refused too, the hold is tried once more at the purchase's turn. Only then is the purchase parked.
 //
-// The purchase keeps its key throughout, so it is never made twice. Purchases whose holds share a resource also follow the rules in neighbours.go.
+// The purchase keeps its key throughout, so it is never made twice.
 //
 // A renewal is loose if the purchase does not wait for it: the undo of an old hold, or a request for a hold that went unanswered
 // while the old one was good. A hold that the purchase cannot use is undone, in the same way as an old one.
@@ -110,7 +110,6 @@ func (o *Outbox) cancelRenewal(e *wire.Effect) {
 	if row := o.holds.Get(e.Id); row != nil {
 		o.aging.Delete(dueEffect{row.DueUs, e.Id})
 		o.holds.Delete(e.Id)
-		o.dropNeed(e.Id)
 	}
 }
 
@@ -194,14 +193,9 @@ func waiveHold(e *wire.Effect) {
 // longer than it has promised.
 func (o *Outbox) renew(e *wire.Effect) {
 	o.cancelRenewal(e)
-	if o.forgoesSecondHold(e) {
-		o.renewLater(e)
-		return
-	}
 	e.Links.Blockers++
 	if loose := o.edit(renewalID(e)); loose != nil && !loose.Undo {
 		loose.RenewedHold, loose.Links.Loose = nil, false
-		o.noteExpiry(e)
 		return
 	} else if loose != nil {
 		// An undo that keeps failing must not cost the purchase its seat. Nor may it be kept for later: its hold has run out by then,
@@ -216,15 +210,7 @@ func (o *Outbox) addRenewal(e *wire.Effect, undo bool) {
 	if undo {
 		e.Links.Hold.Result, e.Links.HoldEndsUs = nil, min(e.Links.HoldEndsUs, o.owner.ClockUs())
 	}
-	o.noteExpiry(e)
 	o.Add(r, 0)
-}
-
-// noteExpiry takes a purchase that has just begun to wait for a renewal.
-func (o *Outbox) noteExpiry(e *wire.Effect) {
-	if o.holdLeftUs(e) <= expiryMarginUs {
-		o.addNeed(renewalID(e), e, wire.NeedRow_REPLACING)
-	}
 }
 
 func (o *Outbox) newRenewal(e *wire.Effect, undo bool) *wire.Effect {
@@ -352,7 +338,7 @@ func (o *Outbox) finishRenewal(r *wire.Effect, result *wire.Result) {
 	if result.Kind == wire.Result_DONE {
 		o.noteLatestEnd(e, r)
 	}
-	overdueUs := r.Links.FirstClockUs - latestEndUs(e) // a service may repeat what it said to the first request
+	overdueUs := r.Links.FirstClockUs - max(e.Links.HoldEndsUs, e.Links.HoldLastsUs) // a service may repeat what it said to the first request
 	switch {
 	case r.Links.Inherited: // a restore has ended it, and says nothing of the hold
 		o.resume(e)
@@ -365,20 +351,17 @@ func (o *Outbox) finishRenewal(r *wire.Effect, result *wire.Result) {
 	case result.Kind == wire.Result_DONE && e.Grants > 0 && o.expiryOfNew(e, r)-o.owner.WallMs() < lifetimeMs(e)/10:
 		// It is too old to use, and may be young enough to be in the way of the next. Once the purchase had it, it could not be undone.
 		r.RenewedHold = sparedHold(e)
-		o.noteExpiry(e)
 		o.undoUnusedHold(e, r, result.Value)
 		return
 	case result.Kind == wire.Result_DONE:
 		o.takeHold(e, r, result.Value)
 	case o.holdLeftUs(e) > expiryMarginUs:
 		o.renewAtExpiry(e)
-		o.addNeed(e.Id, e, wire.NeedRow_EXPIRING)
 	case mayUndoHold(e): // it expired meanwhile, and has not been undone
 		o.addRenewal(e, true)
 		return
 	case result.Kind == wire.Result_REFUSED && patienceUs(e) > 0 && overdueUs < patienceUs(e):
 		again := o.newRenewal(e, false)
-		o.addNeed(again.Id, e, wire.NeedRow_REFUSED)
 		again.Detach()
 		o.postpone(again, &wire.Postponement{PauseUs: max(expiryMarginUs, overdueUs/8, -overdueUs/8), Failing: &wire.Failing{}})
 		return
@@ -388,10 +371,11 @@ func (o *Outbox) finishRenewal(r *wire.Effect, result *wire.Result) {
 	o.stopWaiting(e)
 }
 
-func latestEndUs(e *wire.Effect) int64 { return max(e.Links.HoldEndsUs, e.Links.HoldLastsUs) }
-
 // patienceUs returns for how long after the end of a purchase's hold a refusal of the next proves nothing, because
-// that hold may still have the seat, or a neighbour's spare hold may.
+// that hold may still have the seat, or a neighbour's spare hold may. Neighbours are purchases whose holds share a resource:
+//
+//	a hall has two places, which A and B hold     A's second hold is refused, so its first is undone at its expiry
+//	B asks for a second hold, and gets one        A's next hold is refused, until B's first is undone or has run out
 func patienceUs(e *wire.Effect) int64 {
 	lifetimeUs := lifetimeMs(e) * 1000
 	switch {

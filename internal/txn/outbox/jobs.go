@@ -70,7 +70,7 @@ func (o *Outbox) Dispatch() {
 			// While it queued, a late report may have finished it, or a resumed call taken it.
 			if e := o.preferPurchase(o.edit(id)); e != nil && o.awaitsRenewal(e) {
 				o.resume(e)
-			} else if e != nil && e.Parked == nil && o.jobs.Get(e.Id) == nil && !o.giveWay(e) {
+			} else if e != nil && e.Parked == nil && o.jobs.Get(e.Id) == nil {
 				o.push(e)
 			}
 		}

@@ -53,13 +53,11 @@ type Outbox struct {
 	postponed *table.Table[uint64, wire.PostponedRow, *wire.PostponedRow]
 	holds     *table.Table[uint64, wire.PostponedRow, *wire.PostponedRow] // when each purchase's hold is to be made again
 	lingering *table.Table[uint64, wire.LingeringRow, *wire.LingeringRow] // by the id of their renewals
-	needs     *table.Table[uint64, wire.NeedRow, *wire.NeedRow]
 	spans     *table.Table[uint64, wire.SpanRow, *wire.SpanRow]
 
 	due     map[string]*btree.BTreeG[dueEffect] // the postponed effects, by service
 	aging   *btree.BTreeG[dueEffect]            // the rows of holds
 	leaving *btree.BTreeG[dueEffect]            // the rows of lingering that have no renewal left
-	needed  *btree.BTreeG[need]                 // the rows of needs
 	load    map[uint64]int                      // jobs by gateway
 	direct  map[string][]uint64                 // the effects of direct jobs, by workflow
 	dirty   map[string]bool                     // services that may have work and room for it
@@ -87,8 +85,6 @@ func Load(set *table.Set, owner Owner) *Outbox {
 		holds:     table.Resident[uint64, wire.PostponedRow](set, 'H'),
 		lingering: table.Resident[uint64, wire.LingeringRow](set, 'Y'),
 		leaving:   btree.NewG(16, dueEffect.before),
-		needs:     table.Resident[uint64, wire.NeedRow](set, 'V'),
-		needed:    btree.NewG(16, need.before),
 		aging:     btree.NewG(16, dueEffect.before),
 		due:       map[string]*btree.BTreeG[dueEffect]{},
 		load:      map[uint64]int{},
@@ -106,9 +102,6 @@ func Load(set *table.Set, owner Owner) *Outbox {
 	}
 	for row := range o.lingering.All() {
 		o.indexLingering(row.Purchase)
-	}
-	for row := range o.needs.All() {
-		o.indexNeed(row)
 	}
 	o.listStaying()
 	return o
@@ -224,7 +217,6 @@ func (o *Outbox) finish(e *wire.Effect, result *wire.Result, inJob uint64) {
 	o.service(e.Service).Owed--
 	if isRenewal(e.Id) {
 		o.noteSpareHold(e, result)
-		o.dropNeed(e.Id)
 		o.finishRenewal(e, result)
 		o.endLingering(e.Id)
 		return

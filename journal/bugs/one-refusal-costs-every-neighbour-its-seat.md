@@ -1,0 +1,24 @@
+# one-refusal-costs-every-neighbour-its-seat: one refused renewal left every purchase on its resource without a hold
+
+## How it showed
+
+A tester found it while attacking the fix of [renewal-takes-a-neighbours-seat](renewal-takes-a-neighbours-seat.md), which had caused it. Ten workflows bought places in the stalls, which had room for 25, and one bought the only box.
+Their holds commuted on the hall, and the mail service was down for longer than a hold lasted. The box's second hold was refused.
+When other customers bought the free places, all ten purchases were parked. When instead the venue's releases failed for 45 s, all ten waited that long with no hold.
+Each happened in 3 of 3 runs, and in none of 2 before that fix.
+
+## Cause
+
+No purchase asked for a second hold while a neighbour's had been refused, although that neighbour still had its seat. So each kept its hold until it expired, which made the next give way in turn.
+
+## Fix
+
+Purchases no longer give way to each other, and their effects may go to any home again. Only the repeated request for a refused hold is kept.
+
+## Tests
+
+`TestOneRefusedRenewalLeavesNoNeighbourWithoutAHold` in `internal/txn`, and the finder's script in both of its forms.
+
+## Cost
+
+[renewal-takes-a-neighbours-seat](renewal-takes-a-neighbours-seat.md) is open again, in part.
