@@ -183,7 +183,7 @@ func (t *Attempt) evaluateOpaqueRead(c *Call) (*api.Answer, need) {
 	}
 	l := t.opaqueReads[t.name(c)]
 	switch {
-	case l == nil || l.failed():
+	case l == nil:
 		return nil, needOpaqueRead
 	case l.result.Kind != wire.Result_DONE && !l.confirmed && len(c.Resources) > 0:
 		return nil, needConfirmedOpaqueRead

@@ -257,7 +257,7 @@ func (t *Attempt) Answer(ctx context.Context, c *Call) (*api.CallResponse, error
 	var failure *api.Error
 	switch {
 	case errors.As(err, &failure):
-		answer, c.failure = t.failedAnswer(c, failure), failure
+		answer, c.failure = c.failed(failure), failure
 	case err != nil:
 		failure = unavailable(err)
 	}

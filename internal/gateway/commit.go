@@ -277,8 +277,7 @@ func (t *Attempt) answerAgain(ctx context.Context, told []tag) (*api.Repair, err
 	var unknown []*Call
 	for i, c := range t.calls {
 		if told[i].kind() == failedTag {
-			reconfigured := told[i] == invalidTag && c.invalid == nil
-			if reconfigured || told[i].ofFailedRead() && t.failedRead(c, told[i]) == nil {
+			if told[i] == invalidTag && c.invalid == nil { // the configuration has changed
 				repair.Changes = append(repair.Changes, c.change(nil))
 			}
 			repair.Answers[i] = &api.Answer{}
@@ -331,9 +330,6 @@ func (c *Call) change(answer *api.Answer) *api.Change {
 func (t *Attempt) footprint() (seal *wire.Seal, opaqueReads []callName) {
 	seal = &wire.Seal{Ask: t.approval(), Submissions: t.submissions, Tools: t.tools()}
 	for _, c := range t.calls {
-		if l := t.failedRead(c, c.told); l != nil {
-			seal.OpaqueReads, opaqueReads = append(seal.OpaqueReads, l.OpaqueRead), append(opaqueReads, t.name(c))
-		}
 		if !c.counts() {
 			continue
 		}

@@ -168,17 +168,14 @@ func (t *Attempt) opaqueRead(ctx context.Context, c *Call) (err error) {
 		}
 	}
 	l.askedAt = t.answers
-	err = t.callService(ctx, c, func() (waits []*api.ServiceWait, err *api.Error) {
+	if err := t.callService(ctx, c, func() (waits []*api.ServiceWait, err *api.Error) {
 		l.result, waits, err = t.gateway.Relay.Read(t.asCaller(ctx, c.Call), c.Call)
-		if err != nil && !err.Retryable {
-			l.result = failedResult(err)
-		}
 		return waits, err
-	})
-	if err == nil || l.failed() && len(c.Resources) > 0 && t.gateway.atLevel(3) {
-		t.keepOpaqueRead(t.name(c), l)
+	}); err != nil {
+		return err
 	}
-	return err
+	t.keepOpaqueRead(t.name(c), l)
+	return nil
 }
 
 func (t *Attempt) keepOpaqueRead(name callName, l *opaqueRead) {

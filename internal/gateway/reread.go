@@ -78,7 +78,7 @@ func (t *Attempt) bury(ctx context.Context, room int) (reads []*wire.BuriedRead,
 		}
 		name := t.name(c)
 		first := t.opaqueReads[name]
-		if first == nil || first.provisional || first.failed() {
+		if first == nil || first.provisional {
 			continue
 		}
 		second, digest, err := t.readInPlace(ctx, c)
@@ -205,7 +205,6 @@ func (t *Attempt) reread(ctx context.Context, stale *wire.Stale) error {
 }
 
 // opaqueReadsToForget returns the reads, of any run, that have resources and that no decider is about to make again.
-// A failed read that is buried stays too, since it has no result to compare, and to make it anew would undo approved calls.
 func (t *Attempt) opaqueReadsToForget() map[callName]bool {
 	names := map[callName]bool{}
 	for name, l := range t.opaqueReads {
@@ -214,7 +213,7 @@ func (t *Attempt) opaqueReadsToForget() map[callName]bool {
 		}
 	}
 	for _, c := range t.calls {
-		if c.opaqueRead() && c.Tool.Rechecked || t.failedRead(c, c.told) != nil && t.buried(c) {
+		if c.opaqueRead() && c.Tool.Rechecked {
 			delete(names, t.name(c))
 		}
 	}

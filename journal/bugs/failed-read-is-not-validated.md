@@ -1,25 +1,38 @@
 # A workflow committed on a read's failure that was no longer true
 
+This bug is open.
+
 ## How it showed
 
 A developer saw it in the code, and confirmed it with a test. A read function raised because a customer had no order, and the workflow caught the error. Another workflow then opened an order, set a record and committed.
 The first read that record, and committed too. No serial order gives both answers.
 
+A tester showed that a workflow which gives up can likewise report a failure together with a later read, though another program ended the failure in between. A failure also [outlives a wait for approval](buried-failure-outlives-a-yes.md).
+
 ## Cause
 
-Every failure was taken for an outage, which says nothing of any state, and was left out of the seal. But a function that raises, an MCP tool that reports an error, and an answer that cannot be used may all depend on what the service holds.
+Every failure is taken for an outage, which says nothing of any state, and is left out of the seal. But a function that raises, an MCP tool that reports an error, and an answer that cannot be used may all depend on what the service holds.
 
-## Fix
+## What was tried
 
-From protocol level 3, an opaque read whose service answers with a failure is in the seal, and the log validates it as it does any other (I10). If it is stale, the run is repaired, and the next run asks again.
-So it is after a person's yes, unless one of the run's reversible calls lies on the read. The failure is never reused as an answer, and a read that got no answer is still not validated.
+**The failed read was put in the seal.** If it was stale, or a person had said yes since, the run was repaired, and the service was not asked first.
+A tester found the anomaly gone in workflows that read, write or give up, and over a killed gateway. The test of a failed load of a record was inconclusive.
+But workflows that were right before now [asked for ever](failed-read-asks-for-ever.md) or [paid for a cancelled order](failed-read-repair-commits-without-its-order.md), with no fault and no rival,
+and a workflow of 6 s on a busy resource took seven runs. That was worse than the bug, so the change was undone.
+
+**The failed read was then treated as an answered one is.** The review asked the service again, and any second failure counted as no change. Beneath a later call the read was compared before and after the yes, and kept in the log for an adopted run.
+With real processes, that mended this bug, the wait for approval, and most forms of the two regressions. It was not kept, because these still went wrong, and are right without it:
+
+- If one caught failure had really ended, the repair made every other failed read again too, and undid the calls on top of it. The workflow then committed a payment for its cancelled order. A read that returns "none" is reused by the repair, and its order stands.
+- A submitted workflow that had caught a failure was now run again after each yes. If the error had a request id and the effect quoted a step, or if the effect had a time stamp, the person was asked again each time.
+
+What is left to try is to give a later run the failure from beneath a standing call as its answer, and to give an adopted run the failure in its first words.
+That needs a way to tell a failure that is an answer from an outage, which a workflow must be able to try again within one run.
+
+## The safe way
+
+Have the read return "none" as a value, or refuse. Both are answers, and are validated. Do not take a caught failure for a fact about the service.
 
 ## Tests
 
-`TestAReadThatFailedIsValidated`, `TestAReadThatFailedIsMadeAgainAfterAYes` and `TestAFailureThatStillHoldsCostsNoRepair`.
-
-## Cost
-
-Such a workflow is repaired if another has changed the read's resources, and once after a yes, even if the read would fail again. Its failed answer now has a receipt.
-
-A failure is validated only against other workflows when a run declines, or when one of its calls lies on the read over a wait for approval. A failed load of a record is still taken for an outage.
+In `internal/gateway`, `TestAReadThatFailedIsValidated` is expected to fail. The passing tests beside it say what a fix must keep.
