@@ -57,24 +57,34 @@ func (t *Tool) checkNotRenamed(request *Request, values *template.Values) error 
 			named = append(named, hole.Parts())
 		}
 	}
-	if path := unknownMember(gjson.ParseBytes(values.Arguments), gjson.Parse(t.schema.source), named); path != nil {
+	root := gjson.Parse(t.schema.source)
+	if path, reshaped := unknownMember(gjson.ParseBytes(values.Arguments), root, []gjson.Result{root}, named); reshaped {
+		return fmt.Errorf("it has nothing for %s, and its %q has another shape than the tool's requests expect",
+			request.holes[missing], strings.Join(path, "."))
+	} else if path != nil {
 		return fmt.Errorf("it has nothing for %s, and has %q, which neither the tool's requests nor its schema name",
 			request.holes[missing], strings.Join(path, "."))
 	}
 	return nil
 }
 
-// unknownMember returns the path of a member that the schema does not list, and at which none of the named paths arrives.
-// It looks inside a member only if a request takes a part of it, and none takes all of it.
-func unknownMember(value, schema gjson.Result, named [][]string) []string {
+// unknownMember returns the path of a member that none of a value's schemas lists, and at which none of the named paths arrives.
+// It looks inside a member only if a request takes a part of it, and none takes all of it. If the member can have no such
+// part, as a string has no id, its path is returned as reshaped. The root is the tool's whole schema.
+func unknownMember(value, root gjson.Result, schemas []gjson.Result, named [][]string) (path []string, reshaped bool) {
 	if !value.IsObject() && !value.IsArray() {
-		return nil
+		return nil, false
 	}
+	schemas = withBranches(root, schemas)
 	for key, member := range value.ForEach {
 		name := key.String()
-		own, listed := schema.Get("properties").Map()[name]
-		if value.IsArray() {
-			own, listed = schema.Get("items"), true // an index is not a name
+		var own []gjson.Result
+		for _, schema := range schemas {
+			if value.IsArray() {
+				own = append(own, schema.Get("items")) // an index is not a name, so every item counts as listed
+			} else if property, listed := schema.Get("properties").Map()[name]; listed {
+				own = append(own, property)
+			}
 		}
 		var inner [][]string
 		for _, path := range named {
@@ -82,15 +92,42 @@ func unknownMember(value, schema gjson.Result, named [][]string) []string {
 				inner = append(inner, path[1:])
 			}
 		}
-		if len(inner) == 0 && !listed {
-			return []string{name}
+		if len(inner) == 0 && len(own) == 0 && value.IsObject() {
+			return []string{name}, false
 		}
 		if len(inner) == 0 || slices.ContainsFunc(inner, func(path []string) bool { return len(path) == 0 }) {
 			continue
 		}
-		if path := unknownMember(member, own, inner); path != nil {
-			return append([]string{name}, path...)
+		if !slices.ContainsFunc(inner, func(path []string) bool { return mayHave(member, path[0]) }) {
+			return []string{name}, true
+		}
+		if path, reshaped := unknownMember(member, root, own, inner); path != nil {
+			return append([]string{name}, path...), reshaped
 		}
 	}
-	return nil
+	return nil, false
+}
+
+// mayHave reports whether a value is of a kind that can have a part. A null stands for a value of any kind that was left out.
+func mayHave(value gjson.Result, part string) bool {
+	isIndex := strings.Trim(part, "0123456789") == ""
+	return value.Type == gjson.Null || value.IsObject() || value.IsArray() && isIndex
+}
+
+// withBranches returns schemas together with all that they refer to within the root, or are combined from.
+func withBranches(root gjson.Result, schemas []gjson.Result) []gjson.Result {
+	all, followed := slices.Clone(schemas), map[string]bool{}
+	for i := 0; i < len(all); i++ {
+		schema := all[i].Map()
+		all = slices.Concat(all, schema["anyOf"].Array(), schema["oneOf"].Array(), schema["allOf"].Array())
+		if pointer, local := strings.CutPrefix(schema["$ref"].Str, "#"); local && !followed[pointer] {
+			followed[pointer] = true
+			target := root
+			for _, name := range strings.Split(pointer, "/")[1:] {
+				target = target.Map()[name]
+			}
+			all = append(all, target)
+		}
+	}
+	return all
 }

@@ -23,3 +23,7 @@ A developer found that the retry of an aborted workflow's reversible call would 
 ## Cost
 
 A job has a new field. The check needs the version of the commit, which is kept from protocol level 3. The old templates are not kept, so a retry on new terms that leaves out an optional argument, and has another that the tool does not name, is held back until the schema lists that one.
+
+## The attempt to break it
+
+A nested rename was parked. But an argument that had changed its shape was still dropped, and a retry that did fit was parked if its schema listed a member through `$ref` or `anyOf` ([retry-drops-an-argument-that-changed-shape](retry-drops-an-argument-that-changed-shape.md)).

@@ -68,6 +68,8 @@ func TestARetryOnNewTermsIsSentOnlyIfItFitsThem(t *testing.T) {
 
 func TestARetryOnNewTermsKeepsItsNestedArguments(t *testing.T) {
 	const listed = "schema = { properties = { to = { properties = { city = {}, zip = {}, floor = {} } } } }\n"
+	const referred = "schema = { properties = { to = { anyOf = [{ '$ref' = '#/$defs/To' }, { type = 'null' }] } }, " +
+		"'$defs' = { To = { properties = { zip = {}, floor = {}, next = { '$ref' = '#/$defs/To' } } } } }\n"
 	for name, c := range map[string]struct {
 		schema, body, arguments string
 		fits                    bool
@@ -76,11 +78,19 @@ func TestARetryOnNewTermsKeepsItsNestedArguments(t *testing.T) {
 		"in an object of any form": {schema: "schema = { properties = { to = {} } }\n", body: "zip = '{to.postcode}'", arguments: `{"to":{"zip":"1"}}`},
 		"moved out":                {body: "city = '{to.city}', zip = '{zip}'", arguments: `{"to":{"city":"Hull","zip":"1"}}`},
 		"in a list":                {body: "zip = '{stops.0.postcode}'", arguments: `{"stops":[{"zip":"1"}]}`},
+		"a string for an object":   {body: "customer = '{customer.id}'", arguments: `{"customer":"c17"}`},
+		"a string for a list":      {body: "to = '{to.0}'", arguments: `{"to":"a@x"}`},
+		"a list for an object":     {body: "to = '{to.email}'", arguments: `{"to":["a@x"]}`},
+		"not in a definition":      {schema: referred, body: "zip = '{to.zip}'", arguments: `{"to":{"postcode":"1"}}`},
 
 		"left out":                     {body: "city = '{to.city}', zip = '{to.zip}'", arguments: `{"to":{"city":"Hull"}}`, fits: true},
 		"beside one in the schema":     {schema: listed, body: "zip = '{to.zip}'", arguments: `{"to":{"floor":2}}`, fits: true},
 		"in an object that goes whole": {body: "to = '{to}', zip = '{to.zip}'", arguments: `{"to":{"floor":2}}`, fits: true},
 		"beside further items":         {body: "city = '{stops.0.city}', cc = '{cc}'", arguments: `{"stops":[{"city":"Hull"},{"city":"Leith"}]}`, fits: true},
+		"beside one in a definition":   {schema: referred, body: "zip = '{to.zip}'", arguments: `{"to":{"floor":2}}`, fits: true},
+		"a null for an object":         {body: "zip = '{to.zip}'", arguments: `{"to":null}`, fits: true},
+		"an empty list":                {body: "to = '{to.0}'", arguments: `{"to":[]}`, fits: true},
+		"a string that goes whole":     {body: "to = '{to}', zip = '{to.zip}'", arguments: `{"to":"Hull"}`, fits: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := retriedUnder(t, plainService+"[tools.act]\nservice = 's'\n"+c.schema+"request = { path = '/', body = { "+c.body+" } }")

@@ -1,0 +1,24 @@
+# A retry on new terms lost an argument that had changed its shape
+
+## How it showed
+
+A tester found it, with real processes. After a forced change of `{customer}` to `{customer.id}`, a retried effect went out with an empty body, and counted as delivered. So it did after `{to}` became `{to.0}`, and `{to.0}` became `{to.email}`.
+
+The tester also saw a retry that did fit parked again. It lacked an optional value, and its schema listed another member through `$ref` or `anyOf`, as Pydantic writes it.
+
+## Cause
+
+[The check for a renamed argument](retry-on-new-terms-drops-arguments.md) looked only for members that nothing names. A string has no members, and every item of a list counted as named. The check also read only a schema's own `properties`.
+
+## Fix
+
+A retry is also held back if its request takes only parts of an argument, and the argument can have none of them. A null still counts as left out.
+The check follows `anyOf`, `oneOf`, `allOf` and references within the schema.
+
+## Tests
+
+`TestARetryOnNewTermsKeepsItsNestedArguments`.
+
+## Cost
+
+A retry on new terms is held back for such an argument even if the old request dropped it too. A new call with such an argument is still accepted, unless the tool's schema gives its type.
