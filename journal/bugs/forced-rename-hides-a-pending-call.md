@@ -22,3 +22,7 @@ From protocol level 3, a tool cannot lose a resource while anything is owed thro
 A route has a new field. An operator who must force a change makes it in two steps: the other terms first, and the resources when all that was parked has been resolved.
 
 A tool may still be dropped by force. Its successor must then name the same resources until the parked calls are resolved, as any two tools that touch one thing must.
+
+## The attempt to break it
+
+With a call pending, forced renames of the resources of a tool and of a purchase were refused, and were accepted after the undo. Adding or reordering resources, changing a path and renaming the resources of an idle tool still worked. Giving a purchase another hold with other resources passed by force, which is the case of a successor above.

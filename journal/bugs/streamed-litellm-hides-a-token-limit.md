@@ -22,3 +22,7 @@ The tests do not install LiteLLM. The fix was also tried with LiteLLM itself, bu
 ## Cost
 
 The Python adapters wrap five more methods of their frameworks, which behave as before outside a workflow. The TypeScript adapter asks every provider for raw chunks, and passes them on only if its caller has asked too.
+
+## The attempt to break it
+
+With the real LiteLLM and a scripted Gemini, 27 streams that were cut short all aborted, and 9 whole ones all committed. They went through `ChatLiteLLM` and its router, sync, async and with `streaming=True`, and through the Agents SDK. The tester only read the changes for TypeScript and Pydantic AI.
