@@ -226,6 +226,8 @@ type Tool struct {
 	refusal                             refusal // of a held tool
 	order                               *template.Text
 	op                                  *operation
+
+	sparesRecords bool // its statement neither reads nor changes a collection of documents
 }
 
 // Held reports whether a call is kept until the commit and answered with a placeholder.

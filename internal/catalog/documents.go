@@ -150,7 +150,7 @@ func (t *Tool) Collection() string {
 		return ""
 	case t.Records != nil && t.Records.Documents:
 		return t.Records.Name
-	case t.Records == nil && t.Tier == Bufferable && t.Service.keepsDocuments:
+	case t.Records == nil && t.Tier == Bufferable && t.Service.keepsDocuments && !t.sparesRecords:
 		return "*"
 	}
 	return ""

@@ -73,3 +73,21 @@ func TestADeclarationOfACollectionTakesNothingAway(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAStatementMayTouchAnyCollectionUnlessItSaysOtherwise(t *testing.T) {
+	const audit = "[runtime]\nrecords = 'postgres://db.invalid/shop'\n[tools.audit]\nservice = 'records'\nresources = []\nrequest.sql = 'INSERT INTO audit DEFAULT VALUES'\n"
+	terms := map[uint64]bool{}
+	for setting, want := range map[string]string{"": "*", "touches_records = true": "*", "touches_records = false": ""} {
+		c, err := Parse("test", []byte(audit+setting))
+		if err != nil {
+			t.Fatal(err)
+		}
+		terms[c.Tools["audit"].Terms] = true
+		if got, err := c.Tools["audit"].Collection(), c.CheckKnownAt(2); got != want || (err == nil) != (setting == "") {
+			t.Errorf("with %q the collection is %q, and level 2 says %v", setting, got, err)
+		}
+	}
+	if len(terms) != 1 {
+		t.Error("the setting changes the tool's terms")
+	}
+}

@@ -5,6 +5,7 @@ package scenarios
 import (
 	"crypto/tls"
 	"encoding/pem"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -13,6 +14,8 @@ import (
 	"os/exec"
 	"testing"
 	"time"
+
+	"sluice/internal/lab/knownbug"
 )
 
 // `make test-python` installs it.
@@ -94,4 +97,30 @@ func TestPythonRecordsGuide(t *testing.T) { testRecordsGuide(t, "python", ".", p
 
 func TestPythonRecordTools(t *testing.T) {
 	testRecordTools(t, python, "-m", "pytest", "-q", "-p", "no:cacheprovider", "../python/tests/record_tools.py")
+}
+
+func TestPythonStatementThatSparesRecords(t *testing.T) {
+	t.Parallel()
+	auditEachRecord(t, "touches_records = false")
+}
+
+func TestPythonUnrelatedStatement(t *testing.T) {
+	if startDatabase != nil && knownbug.Open(t, "unrelated-statement-sends-records-ahead") {
+		return
+	}
+	auditEachRecord(t, "")
+}
+
+// auditEachRecord has one function change 100 records, and make a statement that uses none of them after each.
+func auditEachRecord(t *testing.T, setting string) {
+	if startDatabase == nil {
+		t.Skip("it needs PostgreSQL")
+	}
+	const audit = "[tools.audit]\nservice = 'records'\nresources = []\nrequest = { sql = 'SELECT $1::text', params = ['{what}'] }\n"
+	config := fmt.Sprintf("[runtime]\nlease = '1m'\nrecords = %q\n%s%s", startDatabase(t), audit, setting)
+	cmd := exec.CommandContext(t.Context(), python, "../python/tests/audit_each_record.py")
+	cmd.Env = append(os.Environ(), "SLUICE_GATEWAY="+Start(t, Build(t, "sluice/cmd/sluice"), config).GatewayList())
+	if output, err := cmd.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
 }
