@@ -140,3 +140,28 @@ func TestADraftTakesNoValueThatItWouldMisspell(t *testing.T) {
 		}
 	}
 }
+
+func TestAWordThatWasOnceABooleanIsDraftedAsIfItWereQuoted(t *testing.T) {
+	draft := func(n, on, no, yes string) string {
+		text, err := importer.FromOpenAPI(importer.Service{Name: "s"}, fmt.Appendf(nil, `
+openapi: 3.0.3
+servers: [{url: "http://example.com/v1"}]
+paths:
+  /count:
+    post:
+      servers: [{url: /v1}]
+      parameters:
+        - &count {name: %[1]s, in: query, required: %[4]s, schema: {type: integer, maximum: 9007199254740993}}
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, properties: {%[2]s: {type: string, enum: [%[3]s]}, fast: {type: boolean, default: %[4]s}}}
+    get: {parameters: [*count]}
+`, n, on, no, yes))
+		must(t, err)
+		return text
+	}
+	if got, want := draft("n", "on", "NO", "yes"), draft(`"n"`, `"on"`, `"NO"`, "true"); got != want || strings.Contains(got, "Left out") {
+		t.Errorf("got\n%s\nwant both operations, as in\n%s", got, want)
+	}
+}

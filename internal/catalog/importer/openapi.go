@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -34,7 +35,7 @@ type spec struct{ root object }
 // make is left out, with a comment that says why.
 func FromOpenAPI(service Service, document []byte) (string, error) {
 	var s spec
-	if err := yaml.Unmarshal(document, &s.root, func(d *json.Decoder) *json.Decoder { d.UseNumber(); return d }); err != nil {
+	if err := yaml.Unmarshal(quoteWords(document), &s.root, func(d *json.Decoder) *json.Decoder { d.UseNumber(); return d }); err != nil {
 		return "", err
 	}
 	if !strings.HasPrefix(fmt.Sprint(s.root["openapi"]), "3") {
@@ -73,13 +74,20 @@ func servers(node any) (urls []string) {
 
 func firstServer(node any) string { return cmp.Or(servers(node)...) }
 
+var origin = regexp.MustCompile(`^https?://[^/]+`)
+
 // checkServer leaves out an operation that has servers of its own, since a service has one URL.
 func (o *operation) checkServer(url string, item object, method string) {
 	own := servers(item[method])
 	if len(own) == 0 {
 		own = servers(item)
 	}
-	isOurs := func(server string) bool { return strings.TrimSuffix(server, "/") == strings.TrimSuffix(url, "/") }
+	isOurs := func(server string) bool {
+		if strings.HasPrefix(server, "/") && !strings.HasPrefix(server, "//") {
+			server = origin.FindString(url) + server
+		}
+		return strings.TrimSuffix(server, "/") == strings.TrimSuffix(url, "/")
+	}
 	if len(own) > 0 && !slices.ContainsFunc(own, isOurs) && !slices.Equal(own, servers(o.root)) {
 		o.obstacle = fmt.Errorf("it has its own server, %q: import the document again as another service, with that as --url, and keep only this tool", own[0])
 	}
