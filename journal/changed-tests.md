@@ -128,3 +128,12 @@ The fix of [retry-after-a-cut-connection](bugs/retry-after-a-cut-connection.md),
 ## The tests of spare holds
 
 When the fix of [spare-holds-run-out](bugs/spare-holds-run-out.md) was taken out, its three tests in `internal/txn` were marked as expected to fail, and its two tests in the relay went with their code.
+
+## The tests of kept times and of copies
+
+A tester of recent fixes was the second reader of 8d005105, and tried the behaviour of b12c7db2.
+
+| test | verdict |
+| --- | --- |
+| "a time that a function has not changed keeps its stored text" | 8d005105 had made it laxer, since it expected a bare day to be respelled. That hid [untouched-naive-time-is-shifted](bugs/untouched-naive-time-is-shifted.md). The test is exactly as it was again |
+| "a changed copy counts only if it is set as its own record" | b12c7db2 had it expect a refusal where the caller goes on with its old object, and a commit where a copy is changed after its `set`. The tester found the refusal to be as documented, and found two losses that the test missed. It now has [both cases](bugs/set-after-a-copy-is-refused.md), and has lost none |

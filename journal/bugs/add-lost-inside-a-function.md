@@ -31,3 +31,7 @@ Merging the function's changes into the tool's, field by field, was rejected: `p
 After such a tool, each record of its collection that the function uses again takes one more call. A function that has written to the collection before the call can no longer drop its writes,
 so its error ends the workflow even if the tool refused. If the tool was configured after the worker connected, a call that follows such a write is an error until the worker restarts.
 A search did not see the run's statements, which is [search-misses-its-own-statement](search-misses-its-own-statement.md).
+
+## The attempt to break it
+
+A tester of recent fixes tried it, and compared it with dda6b0bf. In Python and TypeScript, with an add and with statements, 120 contending sales kept the right stock (dda6b0bf lost 60), and stale writes after a read or a search were refused. But it brought [write-ahead-races-with-a-change](write-ahead-races-with-a-change.md), [write-ahead-fails-a-batch](write-ahead-fails-a-batch.md) and [unrelated-statement-sends-records-ahead](unrelated-statement-sends-records-ahead.md), and it misses [second-read-lets-an-old-value-undo-an-add](second-read-lets-an-old-value-undo-an-add.md). Go's part was only read.

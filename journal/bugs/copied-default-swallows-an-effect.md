@@ -20,3 +20,7 @@ TypeScript never copied an instance of the program's own class.
 ## Cost
 
 A tool's default, and a workflow's default that is a dataclass or a model, is one object for all calls, as in any Python function. Make it in the function if the function changes it.
+
+## The attempt to break it
+
+A workflow's list default was separate in two runs. The rest was only read, and showed no fault.

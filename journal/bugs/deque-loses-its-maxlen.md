@@ -19,3 +19,7 @@ It compares their `maxlen`, and their items as it does those of a list. The erro
 ## Cost
 
 Such a value is now refused, as a record, an argument or a result, until its type restores the bound.
+
+## The attempt to break it
+
+A bound from __post_init__ and an unbounded deque are stored. A bound from a default factory, or one beside Field(max_length), is refused as documented.

@@ -20,3 +20,7 @@ Further cases of "a record that would read back as another choice of its union i
 ## Cost
 
 A value with an extra top-level member is refused if its schema starts with `z.unknown()` or `z.any()` and drops that member. Leave the member out.
+
+## The attempt to break it
+
+An enum-tagged order could be set as returned, an ambiguous union with a nullable enum was refused, and an extra member behind a preprocess was stored.

@@ -21,3 +21,7 @@ if its path has a style other than `simple`, or if it has another server. A comm
 ## Cost
 
 Such parameters must be written by hand, even for a service that would have understood Sluice's spelling. Files that were drafted earlier are not changed.
+
+## The attempt to break it
+
+Enums and references are drafted, a form's list is ruled out, and lists in a path or a header are refused at the call. An operation's relative server URL is left out needlessly, and an older bug is [import-drops-a-parameter-named-n](import-drops-a-parameter-named-n.md).

@@ -19,3 +19,7 @@ A unit counts only in its own run. A new run also starts with no list of its cal
 ## Cost
 
 A read in the inner workflow now needs a transactional function of its own, as in any workflow. It used to be answered from the outer function's records, and was not validated for the inner one.
+
+## The attempt to break it
+
+Records still work from a step in both languages and from a bound thread in Python. In TypeScript an inner workflow's write outlasts the outer error, and one on a record that the outer has read is repaired rightly.

@@ -21,3 +21,7 @@ In "code that a failed function has left waiting outside Sluice cannot change it
 
 Until the outermost function ends, each callback of left-behind code, or of a connection that a refused function opened, encodes all that function's records twice.
 A batch of 100 such records took 0.8 seconds with a refusal and 0.6 without. The time grows with the callbacks times the records, so a long loop that is left behind over large records holds up the process.
+
+## The attempt to break it
+
+A tester of recent fixes tried it, and compared it with dda6b0bf. A batch of 200 records with fetch and one refusal committed rightly, in 1.0 s against 0.7 s at dda6b0bf.

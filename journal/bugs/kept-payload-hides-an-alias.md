@@ -20,3 +20,7 @@ If the copy has the same classes and the same fields set, the aliases were only 
 ## Cost
 
 A value whose free-form dict has a key that is an alias is validated twice.
+
+## The attempt to break it
+
+A tester of recent fixes tried it, and compared it with dda6b0bf. Seven of eight records with aliases as keys of dicts came back equal. The eighth, with an alias that is another field's name and a validator that demands the dict's key, is now refused, and worked at dda6b0bf.

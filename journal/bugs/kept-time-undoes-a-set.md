@@ -22,3 +22,7 @@ This fix also had the earlier one's TypeScript test expect a bare day to be resp
 ## Cost
 
 In TypeScript a set of a whole record drops what its type cannot hold of an indexed time, as it did before the earlier fix. Change the record in place to keep that. To assign an equal time in place is no change, so that text stays, which is [equal-assignment-is-unseen](equal-assignment-is-unseen.md).
+
+## The attempt to break it
+
+A tester of recent fixes tried it, and compared it with dda6b0bf. In TypeScript an untouched time with no zone, a bare day and an epoch number are rewritten again, as at dda6b0bf: see [untouched-naive-time-is-shifted](untouched-naive-time-is-shifted.md). Python's part was only read.

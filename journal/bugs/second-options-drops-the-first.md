@@ -19,3 +19,7 @@ It replaces only those that are given. TypeScript and Go take a workflow's optio
 ## Cost
 
 None.
+
+## The attempt to break it
+
+An id survives a second call, and delay=0 clears a delay. options(delay=600).options(at=now) now waits, since both apply.

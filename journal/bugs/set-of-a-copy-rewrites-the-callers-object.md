@@ -22,3 +22,7 @@ In "a changed copy counts only if it is set as its own record", a caller that go
 ## Cost
 
 After such a `set` the caller must read the record again before it changes or sets it, even if its new value has the change. The error says so.
+
+## The attempt to break it
+
+A tester of recent fixes tried it, and compared it with dda6b0bf. After a nested function has set its changed copy, the caller's set of a wholly new value is now a TypeError, as documented, where dda6b0bf committed it. Two nested sets from one old object, which lost a change, are now refused. But a set that is built from the stored copy is refused too, and two losses are missed: see [set-after-a-copy-is-refused](set-after-a-copy-is-refused.md).
