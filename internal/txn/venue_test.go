@@ -554,3 +554,102 @@ func TestAHoldThatItsServiceOnlyRepeatsIsNotTakenForRenewed(t *testing.T) {
 		v.wantOneBooking()
 	})
 }
+
+// The purchase is made at 43 s. Its first hold runs out at 60 s, and the undo of that fails, or its relay keeps it.
+func TestAFailingUndoKeepsNobodyWaitingOnceItsHoldHasRunOut(t *testing.T) {
+	for _, kept := range []bool{false, true} {
+		inEachHome(t, func(w *world, withHome bool) {
+			v := sellSeat(w, false, withHome)
+			v.pass(43*time.Second, only(func(e *wire.Effect) bool { return isMail(e) || e.Undo }, turnedAway))
+			undosFail := only(func(e *wire.Effect) bool { return e.Undo }, turnedAway)
+			v.pass(6*time.Second, undosFail)
+			if got := w.playSeam("b: has timeout=1h", "b: call hold seat/1"); strings.Contains(got, "to send") {
+				w.t.Fatalf("the other hold goes out, though the venue has a spare one:\n%s", &w.out)
+			}
+			effects := len(w.effects)
+			for range 13 {
+				if kept {
+					w.step("tick 1s")
+				} else {
+					v.pass(time.Second, undosFail)
+				}
+			}
+			if len(w.effects) == effects {
+				w.t.Fatalf("the other hold still waits:\n%s", &w.out)
+			}
+		})
+	}
+}
+
+// The spare hold is the first, which ends at 60 s, or one that the purchase has gone without, and that is reported by 51 s.
+func TestTheUndoOfASpareHoldIsNotSentOnceThatHasRunOut(t *testing.T) {
+	for name, c := range map[string]struct {
+		renewal, mail fate
+		endsAfter     time.Duration
+	}{
+		"the purchase still waits":     {answered, turnedAway, time.Minute},
+		"the purchase has been made":   {answered, answered, time.Minute},
+		"the purchase went without it": {answerLost, answered, 111 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inEachHome(t, func(w *world, withHome bool) {
+				v := sellSeat(w, false, withHome)
+				ends, undos := v.now()+c.endsAfter.Milliseconds(), 0
+				play := func(d time.Duration, mail, renewal fate) {
+					v.pass(d, func(e *wire.Effect) fate {
+						switch {
+						case e.Undo && v.now() > ends:
+							w.t.Fatalf("the undo is sent after\n%s", &w.out)
+						case e.Undo:
+							undos++
+							return turnedAway
+						case isMail(e):
+							return mail
+						case !isPurchase(e):
+							return renewal
+						}
+						return answered
+					})
+				}
+				play(43*time.Second, turnedAway, c.renewal)
+				play(6*time.Second, c.mail, c.renewal)
+				play(c.endsAfter-35*time.Second, c.mail, answered)
+				if undos == 0 {
+					w.t.Fatalf("no undo is sent in time:\n%s", &w.out)
+				}
+			})
+		})
+	}
+}
+
+// The purchase is made at 43 s with its first hold. The request for a second is never answered.
+func TestAFailingRequestForASpareHoldKeepsNobodyWaitingForLong(t *testing.T) {
+	if knownbug.Open(t, "failing-spare-request-closes-the-hall") {
+		return
+	}
+	w := newWorld(t)
+	v := sellSeat(w, false, false)
+	v.pass(43*time.Second, func(*wire.Effect) fate { return requestLost })
+	renewalFails := only(func(e *wire.Effect) bool { return e.Id&wire.RenewalBit != 0 }, requestLost)
+	v.pass(6*time.Second, renewalFails)
+	w.playSeam("b: has timeout=1h", "b: call hold seat/1")
+	effects := len(w.effects)
+	v.pass(4*time.Minute, renewalFails)
+	if len(w.effects) == effects && w.machine.outbox.CountParked() == 0 {
+		t.Fatalf("after %d bookings the other hold still waits, and nothing is parked", v.bookings)
+	}
+}
+
+// The venue refuses a second hold, and its undo names the seat. The only hold runs out at 60 s, and its undo fails until 70 s.
+func TestTheUndoOfAPurchasesOnlyHoldDoesNotReleaseANeighboursSeat(t *testing.T) {
+	if knownbug.Open(t, "late-undo-releases-a-neighbours-seat") {
+		return
+	}
+	v := sellSeat(newWorld(t), true, false)
+	v.pass(70*time.Second, only(func(e *wire.Effect) bool { return isMail(e) || e.Undo }, turnedAway))
+	v.holds["result-of-e1"] = v.now() + venueLifetimeMs // the neighbour's
+	v.pass(5*time.Second, only(isMail, turnedAway))
+	if v.holds["result-of-e1"] == 0 {
+		t.Fatal("the neighbour's seat has been released")
+	}
+}

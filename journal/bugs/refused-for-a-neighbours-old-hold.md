@@ -33,4 +33,8 @@ A hold that only a lost history knew of keeps nobody waiting, since nothing is k
 ## Cost
 
 After such a purchase, others wait on its resources for the undo, or for up to one `lifetime` if a hold is left to expire. So do the effects that follow it in other homes, and the undo of its hold if an operator has given it up.
-A request that keeps failing keeps them waiting for as long as it is resent, since it could still take or release a seat. The purchase counts as owed for that time. A purchase whose hold was never asked for again is not affected. There are two new fields and one new table, which is in memory.
+A request for a hold that keeps failing [keeps them waiting](failing-spare-request-closes-the-hall.md) for as long as it is resent, since it could still take a seat. The purchase counts as owed for that time. A purchase whose hold was never asked for again is not affected. There are two new fields and one new table, which is in memory.
+
+## The attempt to break it
+
+A tester attacked the fix. Seven runs of 50 purchases with holds of 3 s, late and refusing deciders, failing undos, lost answers, a paused gateway, killed nodes and restarts of every process all drained, and each committed purchase was made once. A lingering purchase was also given up, and had its service dropped, with and without homes, and it ended. But while an undo or a request for a spare hold keeps failing, others wait long after that hold has run out, in 5 of 5 runs and in none of 3 before the fix ([failing-spare-undo-closes-the-hall](failing-spare-undo-closes-the-hall.md)). The code for a restore was only read.

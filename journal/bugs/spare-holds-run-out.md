@@ -6,7 +6,7 @@ This bug is open.
 
 It was found by reading, during the fix of [another bug](holds-left-after-an-unanswered-purchase.md). These holds are never undone, although they might be, so each reserves its seat until it runs out, within one `lifetime`:
 
-- one whose undo is still unanswered when the purchase's next renewal is due
+- one whose undo is still unanswered when the hold ends, or when the purchase's next renewal is due
 - one that its relay finds expired, after an earlier request for the purchase went unanswered
 - the newest hold of a purchase that a relay reports as made after its lease has ended
 

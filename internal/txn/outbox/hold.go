@@ -104,7 +104,7 @@ func (o *Outbox) renewAt(e *wire.Effect, us int64) {
 }
 
 func (o *Outbox) cancelRenewal(e *wire.Effect) {
-	if e.Links.Hold == nil {
+	if e.Links.Hold == nil && !isRenewal(e.Id) {
 		return
 	}
 	if row := o.holds.Get(e.Id); row != nil {
@@ -123,6 +123,8 @@ func (o *Outbox) renewHolds() {
 			return
 		}
 		switch e := o.edit(first.effect); {
+		case isRenewal(e.Id): // see addSpareUndo
+			o.finishJob(e, &wire.Result{Kind: wire.Result_IN_DOUBT})
 		case lifetimeMs(e) == 0:
 			o.cancelRenewal(e)
 		case e.Parked != nil || o.withholds(e):
@@ -238,12 +240,16 @@ func (o *Outbox) expiryOfNew(e, r *wire.Effect) int64 {
 // takeHold gives a purchase the hold that a renewal has made, and undoes its old one. It does so even if the purchase may have
 // been made with a still older hold, as in a lost history, since the relay sends this undo only if it names the one hold.
 func (o *Outbox) takeHold(e, r *wire.Effect, result []byte) {
+	oldEndsUs := e.Links.HoldOverByUs
+	if e.RenewedHold == nil { // for a workflow's own hold that counts from the commit, and so can be half a lifetime late
+		oldEndsUs = min(oldEndsUs, o.owner.ClockUs()+o.holdLeftUs(e))
+	}
 	e.HoldExpiresWallMs, e.RenewedHold = o.expiryOfNew(e, r), append([]byte{}, result...)
 	e.Links.HoldLingers = false
 	if mayUndoHold(e) || e.Links.HoldUnsent && e.Links.Hold.Result != nil {
 		undo := o.newRenewal(e, true)
 		undo.RenewedHold, undo.Links.Loose = e.RenewedHold, true
-		o.Add(undo, 0)
+		o.addSpareUndo(undo, oldEndsUs)
 	} else if e.Links.Hold.Result != nil {
 		e.Links.OldHoldMaybeUsed = true
 		leaveSpare(e, e.Links.HoldOverByUs)
@@ -424,7 +430,13 @@ func (o *Outbox) undoUnusedHold(e, r *wire.Effect, result []byte) {
 	if e != nil {
 		e.Links.HoldRound++
 	}
-	o.Add(undo, 0)
+	purchase := o.purchaseOrLingering(r)
+	if !r.Links.Loose || purchase == nil {
+		o.Add(undo, 0)
+		return
+	}
+	undo.Links.HoldOverByUs = o.newHoldOverByUs(purchase)
+	o.addSpareUndo(undo, undo.Links.HoldOverByUs)
 }
 
 // skipHoldRounds follows a restore. Under a key that a lost history has used, a service would answer with a hold that has expired.

@@ -29,13 +29,28 @@ func (o *Outbox) noteSpareHold(r *wire.Effect, result *wire.Result) {
 	if result.Kind == wire.Result_DONE || !r.Undo && !mayHaveHeld {
 		return
 	}
-	e := o.edit(purchaseID(r))
-	if e == nil {
-		e = o.lingering.Edit(r.Id).GetPurchase()
-	}
-	if e != nil {
+	if e := o.purchaseOrLingering(r); e != nil {
 		leaveSpare(e, cmp.Or(r.Links.HoldOverByUs, o.newHoldOverByUs(e)))
 	}
+}
+
+func (o *Outbox) purchaseOrLingering(r *wire.Effect) *wire.Effect {
+	if e := o.edit(purchaseID(r)); e != nil {
+		return e
+	}
+	return o.lingering.Edit(r.Id).GetPurchase()
+}
+
+// addSpareUndo adds a loose undo. No relay sends it from its hold's end on, and it is dropped once that hold must have run out. Otherwise:
+//
+//	the undo of A's old hold keeps failing, and the hold runs out     the venue gives that seat to B
+//	the undo, which names the seat, gets through                      B's seat is released
+//
+// And if it never got through, others would wait for a hold that is long gone.
+func (o *Outbox) addSpareUndo(undo *wire.Effect, holdEndsUs int64) {
+	undo.HoldExpiresWallMs = max(1, o.owner.WallMs()+(holdEndsUs-o.owner.ClockUs())/1000)
+	o.renewAt(undo, undo.Links.HoldOverByUs)
+	o.Add(undo, 0)
 }
 
 func (o *Outbox) mayHaveSpares(e *wire.Effect) bool {

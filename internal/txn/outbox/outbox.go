@@ -51,7 +51,7 @@ type Outbox struct {
 	jobs      *table.Table[uint64, wire.JobRow, *wire.JobRow]
 	relays    *table.Table[uint64, wire.RelayRow, *wire.RelayRow]
 	postponed *table.Table[uint64, wire.PostponedRow, *wire.PostponedRow]
-	holds     *table.Table[uint64, wire.PostponedRow, *wire.PostponedRow] // when each purchase's hold is to be made again
+	holds     *table.Table[uint64, wire.PostponedRow, *wire.PostponedRow] // when each purchase's hold is to be made again, and each spare hold's undo dropped
 	lingering *table.Table[uint64, wire.LingeringRow, *wire.LingeringRow] // by the id of their renewals
 	spans     *table.Table[uint64, wire.SpanRow, *wire.SpanRow]
 
@@ -216,6 +216,7 @@ func (o *Outbox) finish(e *wire.Effect, result *wire.Result, inJob uint64) {
 	o.effects.Delete(e.Id)
 	o.service(e.Service).Owed--
 	if isRenewal(e.Id) {
+		o.cancelRenewal(e)
 		o.noteSpareHold(e, result)
 		o.finishRenewal(e, result)
 		o.endLingering(e.Id)
