@@ -90,7 +90,8 @@ func (t *Attempt) checkDecider(c *Call) *api.Error {
 	for _, earlier := range t.calls[:c.index] {
 		if c.Tool.Held() && earlier.stands() && t.mayRenewOn(earlier, c) {
 			return api.Errorf(api.Error_INVALID, "%s is applied at the commit, so it would overtake call %d, %s, whose hold may be made again on its resource: "+
-				"use another workflow, or a tool that is sent after the commit", c.Tool.Name, earlier.index, earlier.Tool.Name)
+				"to keep both in one workflow, make it reversible and call it first, or, if it cannot change that hold's answer, "+
+				"give it and the hold resources that do not overlap", c.Tool.Name, earlier.index, earlier.Tool.Name)
 		}
 	}
 	if earlier := t.sameNotification(c); earlier != nil {

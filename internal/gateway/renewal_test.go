@@ -1,6 +1,11 @@
 package gateway
 
-import "testing"
+import (
+	"strings"
+	"testing"
+
+	"sluice/api"
+)
 
 // The hold names a hall, and its purchase only a ticket.
 const hallTools = `
@@ -51,4 +56,49 @@ func TestAReversibleCallCannotOvertakeItsWorkflowsHoldThatMayBeMadeAgain(t *test
 			r.want(call, r.count(call), want)
 		}
 	})
+}
+
+func TestADecidingCallThatFitsInNoOrderIsToldHowToStayInItsWorkflow(t *testing.T) {
+	onRig(t, hallTools, func(r *rig) {
+		a := r.begin("a")
+		a.call("buy", 1, 0)
+		c, err := a.attempt.Accept(&api.CallRequest{Run: 1, Index: 1, Tool: "close_now", ArgumentsJson: arguments(1, 0)})
+		r.must(err)
+		response, err := a.attempt.Answer(t.Context(), c)
+		r.must(err)
+		for _, way := range []string{"make it reversible and call it first", "resources that do not overlap"} {
+			if got := response.GetAnswer().GetError().GetMessage(); !strings.Contains(got, way) {
+				t.Errorf("%q does not say %q", got, way)
+			}
+		}
+	})
+}
+
+// The company refuses a pin once its key has two lines, and a hold adds one.
+func TestBothWaysOutKeepAPurchaseAndAPaymentAllOrNothing(t *testing.T) {
+	for _, refused := range []bool{false, true} {
+		onRig(t, hallTools, func(r *rig) {
+			a := r.begin("a")
+			a.call("pause_sales", 1, 0)
+			a.call("buy", 1, 0)
+			want := []int{1, 0, 1, 0}
+			if refused {
+				a.abort()
+				want = []int{1, 1, 0, 1}
+			} else {
+				r.want("the commit", a.commit(), "COMMITTED")
+			}
+			r.want("after a reversible call", []int{r.count("pause_sales 1 0"), r.count("undo pause_sales 1 0"), r.count("buy 1 0"), r.count("undo hold 1 0")}, want)
+		})
+		onRig(t, hallTools+`pin = { service = "company", decides = true, resources = ["payment/{key}"], request = { path = "/" } }`, func(r *rig) {
+			a, end, want := r.begin("a"), "COMMITTED", []int{1, 1, 0}
+			if refused {
+				r.lines["1"], end, want = 1, "ABORTED REFUSED_AT_COMMIT", []int{1, 0, 1}
+			}
+			a.call("buy", 1, 0)
+			a.call("pin", 1, 0)
+			r.want("the end", a.commit(), end)
+			r.want("after a deciding call", []int{r.count("pin 1 0"), r.count("buy 1 0"), r.count("undo hold 1 0")}, want)
+		})
+	}
 }

@@ -1,0 +1,22 @@
+# buy-and-pay-fit-in-no-order: a purchase and a deciding payment were refused in both orders, with no safe way out
+
+## How it showed
+
+A tester found it while attacking the fix of [held-call-overtakes-a-renewal](held-call-overtakes-a-renewal.md), which had caused it. A hold and a deciding payment named an order, and the purchase only a seat.
+With the payment first, the error said to call the purchase first. With the purchase first, it said to use another workflow or a tool that is sent after the commit. Both of those give up all-or-nothing.
+
+## Cause
+
+The refusal is right, since a venue may refuse to make a hold again on an order that has been paid. But its error named no safe way to do the job.
+
+## Fix
+
+The error names two ways that keep both calls in one workflow: make the payment reversible and call it first, or, if it cannot change the hold's answer, give the two resources that do not overlap.
+
+## Tests
+
+`TestADecidingCallThatFitsInNoOrderIsToldHowToStayInItsWorkflow` and `TestBothWaysOutKeepAPurchaseAndAPaymentAllOrNothing` in `internal/gateway`.
+
+## Cost
+
+The program is still refused until its configuration is changed. A payment that has no undo, and that really can change the hold's answer, cannot share a workflow with that purchase.
