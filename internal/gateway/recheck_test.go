@@ -13,11 +13,18 @@ import (
 )
 
 func TestADeclineDoesNotRestOnAnOpaqueReadThatAnotherProgramHasChanged(t *testing.T) {
-	for _, buried := range []bool{false, true} {
+	for _, c := range []struct {
+		buried, ordersAgain bool
+		end                 string
+	}{
+		{false, false, "ABORTED REQUESTED"},
+		{true, true, "ABORTED REQUESTED"},
+		{true, false, "ABORTED SERVICE_FAILED"}, // see TestARepairedDeclineWithFewerCallsEndsWithItsOwnError
+	} {
 		onRig(t, "", func(r *rig) {
 			a := r.begin("a")
 			a.call("profile", "ann", 0)
-			if buried {
+			if c.buried {
 				a.call("open_order", "ann", 0)
 			}
 			r.profile++
@@ -25,13 +32,31 @@ func TestADeclineDoesNotRestOnAnOpaqueReadThatAnotherProgramHasChanged(t *testin
 			r.want("the balance", a.call("balance", "ann", 0), 100)
 			r.want("the decline", a.decline(), "REPAIR")
 			r.want("the profile", a.call("profile", "ann", 0)[:2], "[1")
-			if buried {
+			if c.ordersAgain {
 				a.call("open_order", "ann", 0)
 			}
 			a.call("balance", "ann", 0)
-			r.want("the next decline", a.decline(), "ABORTED REQUESTED")
+			r.want("the next decline", a.decline(), c.end)
 		})
 	}
+}
+
+// Another program changes the profile, so the next run opens no order. Its reason is the same, and is true.
+func TestARepairedDeclineWithFewerCallsEndsWithItsOwnError(t *testing.T) {
+	if knownbug.Open(t, "decline-guard-fails-a-rightful-run") {
+		return
+	}
+	onRig(t, "", func(r *rig) {
+		a := r.begin("a")
+		a.call("profile", "ann", 0)
+		a.call("open_order", "ann", 0)
+		r.profile++
+		a.call("balance", "ann", 0)
+		r.want("the decline", a.decline(), "REPAIR")
+		a.call("profile", "ann", 0)
+		a.call("balance", "ann", 0)
+		r.want("the next decline", a.decline(), "ABORTED REQUESTED")
+	})
 }
 
 func TestADeclineDoesNotRestOnARefusalThatAnotherProgramHasLifted(t *testing.T) {

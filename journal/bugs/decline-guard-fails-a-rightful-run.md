@@ -6,6 +6,9 @@ This bug is open.
 
 A tester of recent fixes found it. A function read a price, added a line, read its total and raised. The price dropped, the next run added another line and read another total, and was refused its commit. So was a run that met the same refusal as the first.
 
+Another tester found a third form, which is the cost of [decline-guard-same-prefix](decline-guard-same-prefix.md). A function read the stock, reserved an item and raised "your card has expired". Another program took the last item,
+so the next run reserved nothing and raised the same, true error. Its caller got `SERVICE_FAILED`, which quotes that error.
+
 ## Cause
 
 The second form of [the guard](decline-commits-past-the-guard.md) took every new answer and every refusal on those resources for a trace.
@@ -20,7 +23,7 @@ What is left to try is to compare such an answer by the number of calls beneath 
 
 ## Tests
 
-`TestARepairedDeclineMayCommitOnWhatItReadsAfterItsNewCall`, in `internal/gateway`, is expected to fail.
+`TestARepairedDeclineMayCommitOnWhatItReadsAfterItsNewCall` and `TestARepairedDeclineWithFewerCallsEndsWithItsOwnError`, in `internal/gateway`, are expected to fail.
 
 ## The attempt to break it
 
