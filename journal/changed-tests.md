@@ -86,6 +86,9 @@ Two tests of the guard were new with that change, and a second reader found them
 `TestNoRunCommitsOnARefusalThatItsDeclinesCheckHasCaused` declines with another reason, since a run that gave the first reason again was then believed.
 
 That excuse [has gone](bugs/decline-guard-same-prefix.md). So the second run of `TestADeclineDoesNotRestOnAnOpaqueReadThatAnotherProgramHasChanged` now opens the order that its first run opened, and still must end with its own error.
+A second reader, the tester of that fix, found that the old test was not wrong: it asserted what the documents then promised, and the behaviour was changed on purpose. The new form is as strict for what its name says,
+but no longer had a next run with fewer calls after another program's change. That program now gets another answer, so the old form is back as a third case, which expects `SERVICE_FAILED`.
+`TestARepairedDeclineWithFewerCallsEndsWithItsOwnError` keeps the old expectation, and is marked as [an open bug](bugs/decline-guard-fails-a-rightful-run.md).
 
 ## The list of unset fields
 
@@ -125,6 +128,10 @@ The fix of [retry-after-a-cut-connection](bugs/retry-after-a-cut-connection.md),
 | `TestAProxys503IsNoProofForAServiceWithoutKeys`, `TestAStored500IsParkedOnceOtherRequestsAreAnswered` and `TestAJobThatIsHandedBackRemembersThatItMayHaveBeenSent` | They were right, and their timing should not have been changed. They only wait for the mail to be listed, which the fix had put off for a whole `timeout`. They are exactly as they were again, and the system now lists such a mail within 10 s |
 | `TestAnEffectThatItsServiceKeepsTurningAwayIsParked` | It was wrong, since it retried the mail at once, while its service might still be at work on it. It keeps the `timeout` of 10 s, so that its retry comes after that, and it checks all that it did before |
 
+That commit also changed four tests of `internal/node`, in `history_test.go`, `homebackup_test.go`, `poison_test.go` and `restoredwaits_test.go`. A second reader found that they had been wrong, since they resolved an effect
+within the time-out that follows a restore. They now wait for that, and are stricter: three of them also check the reply, which they used to ignore.
+That reader found its two changed tests of the relay, `TestTheDoubtAboutAnotherRelaysRequestLastsUntilItsDeadline` and `TestTheDoubtAboutARequestThatWasCutOffLastsUntilItsDeadline`, as strict as before.
+
 ## The tests of spare holds
 
 When the fix of [spare-holds-run-out](bugs/spare-holds-run-out.md) was taken out, its three tests in `internal/txn` were marked as expected to fail, and its two tests in the relay went with their code.
@@ -137,3 +144,9 @@ A tester of recent fixes was the second reader of 8d005105, and tried the behavi
 | --- | --- |
 | "a time that a function has not changed keeps its stored text" | 8d005105 had made it laxer, since it expected a bare day to be respelled. That hid [untouched-naive-time-is-shifted](bugs/untouched-naive-time-is-shifted.md). The test is exactly as it was again |
 | "a changed copy counts only if it is set as its own record" | b12c7db2 had it expect a refusal where the caller goes on with its old object, and a commit where a copy is changed after its `set`. The tester found the refusal to be as documented, and found two losses that the test missed. It now has [both cases](bugs/set-after-a-copy-is-refused.md), and has lost none |
+
+## The probe of agents
+
+Commit 7cbd1ddd keeps the only worker of the probe `agents` alive until its undos have been judged, since a hosted undo needs a live worker. A second reader, a developer who did not write that change, read it and found the probe as strict.
+The workload, the faults, the limit of 240 s, the 10 s for each undo and every judgement are unchanged, and the worker must still exit with 0. The faults now stop when the worker prints its last line, and not when it exits.
+So no fault falls on the worker's shutdown, and the probe no longer demands that every undo has been made by then, which nothing promises.

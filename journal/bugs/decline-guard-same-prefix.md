@@ -18,9 +18,13 @@ A digest of the whole text would have missed an error's attributes. To hand the 
 
 A new case of `TestNoRunEndsOnTheTraceOfItsDeclinesCheck` in `internal/gateway`, and the finder's script.
 
-`TestADeclineDoesNotRestOnAnOpaqueReadThatAnotherProgramHasChanged` relied on the excuse: its second run left out the order that its first had opened. It now opens the order in both runs.
+`TestADeclineDoesNotRestOnAnOpaqueReadThatAnotherProgramHasChanged` relied on the excuse: its second run left out the order that its first had opened. It now has a case that opens the order in both runs, and keeps the old one, which expects `SERVICE_FAILED`.
 
 ## Cost
 
 If another program has really changed the read, and the next run makes fewer calls and raises the same error, the caller gets `SERVICE_FAILED`, which quotes that error and names the ways out.
 That was already so for a run with another reason. Nothing commits in either case.
+
+## The attempt to break it
+
+A tester attacked the fix. A function that reads, reserves and raises still got its own error with no other program, with one that restocked, and with a timestamp in its read. When another program took the last item, it got SERVICE_FAILED, where the earlier build gave its own, true error, in 4 of 4 runs ([decline-guard-fails-a-rightful-run](decline-guard-fails-a-rightful-run.md)).

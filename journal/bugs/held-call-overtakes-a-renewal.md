@@ -25,3 +25,7 @@ Ordering keys were not used, because they would send all the purchases in one ha
 
 Such a commit waits for as long as the purchase does, and can run out of time. A workflow can no longer make a deciding call or a statement on a resource that only the hold of one of its earlier purchases names.
 Each such resource takes one more row while its purchase is owed. A hold that shares its purchase's resources, or lasts for ever, is not affected.
+
+## The attempt to break it
+
+A tester attacked the fix. A later call on the hall waited for the purchase across a restart of every process, with and without a home. Calls on the hall and on all halls were not starved by a stream of buyers, and 30 buyers of one hall took about as long as before. A purchase and a deciding payment on a resource that only the hold names are now refused in both orders ([buy-and-pay-fit-in-no-order](buy-and-pay-fit-in-no-order.md)).

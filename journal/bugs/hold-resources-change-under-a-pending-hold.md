@@ -19,3 +19,7 @@ Inherited resources count among a hold's terms, so the change is refused while s
 ## Cost
 
 A route has a new field, from protocol level 3. To change a busy purchase's resources, an operator must retire it and wait for its holds too.
+
+## The attempt to break it
+
+A tester attacked the fix. While a hold was pending, a comment, a new lifetime, reordered resources, a retirement, a purchase under another name and a successor with its own hold were all accepted, and only the renamed resource was refused.

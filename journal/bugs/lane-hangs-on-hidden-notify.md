@@ -19,3 +19,7 @@ The new session takes over what the old one has found out about notifications.
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A tester attacked the fix. With hidden and visible notifications and with a setting, 80 of 80 workflows committed in about 3 s, and a listener that had started beforehand got 80 notifications. The finder's script can count fewer, because its listener starts too late.

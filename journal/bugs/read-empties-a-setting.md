@@ -19,3 +19,7 @@ If the database's code reads a custom setting that is undefined, a read that ano
 ## Cost
 
 In such a database, each of those reads takes a session of the pool once more, and a workflow that only reads, in several steps, starts a new transaction. This was not measured. Reading the setting within `nullif`, or giving it a default, avoids both.
+
+## The attempt to break it
+
+A tester attacked the fix. Sixteen callers ran reads, increments, reads that define a setting and a TRUNCATE, with the default pool and with one connection. All 1,152 workflows of each run committed, no update was lost, and no row had an empty author, where the earlier build stored 230. With a computed setting name, workflows took about a quarter longer and 30% more sessions, in one pair of runs on a busy machine.

@@ -19,3 +19,7 @@ A write, or the load for a deferred one, is parked again unless its collection h
 ## Cost
 
 None. The checks apply at every protocol level, since none of these requests could be made.
+
+## The attempt to break it
+
+A tester attacked the fix. The finder's cases for a store that decides and for embedded records pass, and no gateway ended. Nothing new was tried.

@@ -27,3 +27,5 @@ A job has a new field. The check needs the version of the commit, which is kept 
 ## The attempt to break it
 
 A nested rename was parked. But an argument that had changed its shape was still dropped, and a retry that did fit was parked if its schema listed a member through `$ref` or `anyOf` ([retry-drops-an-argument-that-changed-shape](retry-drops-an-argument-that-changed-shape.md)).
+
+Another tester attacked it too. After a change of paths only, undos with {@result} in a path, a text, a query and a header, a purchase with {@hold}, and a call with a placeholder were all sent correctly. A call and an undo of tools with no schema, which left out an optional argument and had one that only their resources name, were parked again, as the entry's cost says; the earlier build sent both correctly. The finder's three cases pass.
