@@ -21,7 +21,7 @@ RULE_OF_KEY = {"a": "balances replay", "p": "balances replay", "d": "collections
 CODES = "UNSPECIFIED INVALID UNKNOWN_TOOL TOO_LARGE ID_REUSED NOT_FOUND SEALED REFUSED SERVICE_FAILED OVERLOADED LEASE_LOST DEADLINE DEADLOCK REQUESTED".split()
 CODES += "EXTERNAL_WRITE UNAVAILABLE DENIED REFUSED_AT_COMMIT SUSPENDED FAILED FORGOTTEN".split()
 # What the workload itself asks for. Any other ending that is not to be retried is the system's doing.
-OWN_ENDINGS = re.compile(r"on purpose|already in use with other input|other input|db answered (23514|23505)|venue answered 422|denied|said no|cannot see the effect of call")
+OWN_ENDINGS = re.compile(r"on purpose|already in use with other input|other input|db answered (23514|23505)|venue answered 422|denied|said no|held until the commit: call it first")
 ANY = object()
 
 
