@@ -150,3 +150,18 @@ A tester of recent fixes was the second reader of 8d005105, and tried the behavi
 Commit 7cbd1ddd keeps the only worker of the probe `agents` alive until its undos have been judged, since a hosted undo needs a live worker. A second reader, a developer who did not write that change, read it and found the probe as strict.
 The workload, the faults, the limit of 240 s, the 10 s for each undo and every judgement are unchanged, and the worker must still exit with 0. The faults now stop when the worker prints its last line, and not when it exits.
 So no fault falls on the worker's shutdown, and the probe no longer demands that every undo has been made by then, which nothing promises.
+
+## The tests of a record that is found
+
+The fix of [search-misses-its-own-statement](bugs/search-misses-its-own-statement.md), in 91c14b54, changed the error that "a record that is found does not undo the call" accepts, in Python and in TypeScript.
+A second reader, a tester who did not write that change, found both as strict. Each keeps its workflow, still requires a stock of 4 if that commits, and still accepts only one error, which now comes at the search and not at the write.
+The Python test passes with an add and with a statement, and with a statement it fails at dda6b0bf, with a stock of 10. The TypeScript test was only read. Neither now reaches the SDK's own guard of a record that is found after a statement, which a cluster at level 2 still relies on.
+
+## Searches in the outside check
+
+Since that fix, a workflow of the trials `database` and `wild_database` was refused if it searched after `pg_order`. The checker took that for an ending on purpose, since the error begins like that of a read after a held write, and so those searches were no longer replayed.
+Such a workflow now makes the same calls with its searches ahead of its first `pg_order`, and a wild one that has both is not shuffled. The checker excuses only the older error, so a search that is refused is a violation.
+A tester made this change, and it has had no second reader.
+
+With it, `database`, `wild_database`, `wild`, `holds` and `retyped` passed at 4780903a with 18 s of faults each, and 14,738 of their 20,779 workflows committed. So did the probes `columns`, `trigger`, `strangers`, `large`, `declines` and `renewals`.
+An earlier run of the old workflows, three trials at once on seven cores, showed the refusals. It was overloaded, and was stopped before it gave a verdict.

@@ -21,3 +21,11 @@ The fingerprint covers all that it did, so no more steps are reused than before.
 ## Cost
 
 If the same process resumes such a workflow, it pays for its step twice, and asks once more. A shared object that changes once in another way, as a plain object does that gains a key, still fails its first workflow.
+
+## The attempt to break it
+
+A tester ran 11 Python and 9 TypeScript workflows that draft and ask, on a real server, with dda6b0bf as the control, where each asked once and committed. The fix is better than its bug, and no wrong commit was found.
+A `None`, a `null` or an `undefined` that is filled in, and two cached properties, commit after a second question. A counter fails before it asks, and a counter or a time behind a part that is filled in fails after one question.
+
+Two shapes get past the check in every run, so they pay for nine drafts, ask eight times and are parked, as in [fingerprint-asks-for-ever](fingerprint-asks-for-ever.md).
+One is a shared object with a counter and, before that, a field that each run fills in and sets back to `None` or `null` in a `finally`. The other is a shared Pydantic model that gains an extra member in each run. Only the first part that has changed is judged. No worker was replaced during these runs.

@@ -23,3 +23,12 @@ To see the statement, the search would have to be rehearsed after the run's writ
 ## Cost
 
 A search is refused even after a statement that changes only other tables, such as an insert into an audit log. Make that call after the search.
+
+## The attempt to break it
+
+A tester ran ten Python workflows and one in TypeScript on a real server with PostgreSQL, with dda6b0bf as the control. The fix is better than its bug: a search after a statement that took 3 of 10 committed on a stock of 10 there, and is now refused.
+A search still commits before a statement, and after a SQL read, an irreversible statement, a notification or a `set`. A read by key sees the statement. The Python program of the guide to records runs as before, and no program in `examples` calls `find`. No wrong commit was found.
+
+Two correct programs that committed are now refused: a search after an insert into an audit log, and a loop that makes a statement for each page of a search. That loop must fetch all its pages first.
+So were the workflows of the outside check that insert an order and then search, in the trials `database` and `wild_database`. They [now search first](../changed-tests.md#searches-in-the-outside-check).
+No frozen promise is narrowed. D22 speaks of what a search finds, and the documents then said that it missed the workflow's statements. The refusal is a call's error, like that of a SQL read after a held write, so D40 covers it in the same way.
