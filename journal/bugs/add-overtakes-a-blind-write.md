@@ -30,7 +30,7 @@ Each such record takes two more calls, and is then read as well as written, so a
 A tester ran 17 Python and 12 TypeScript workflows on a real server, with an `add` tool and with SQL statements, and with dda6b0bf as the control. The fix is better than its bug.
 Each workflow that lost an add there now ends with an error, also if the function reads the record after it has set it. A set or a delete beside a call on another record commits, as does a set after the call. No wrong commit was found.
 
-Two correct programs that committed, also just before this fix, now abort and leave nothing behind:
+Two correct programs that committed, also just before this fix, aborted after it and left nothing behind:
 
-- In Python, `asyncio.wait_for` cancels a function that has set a record, after a sibling task has called a tool on another record. The workflow aborts over an unread `get` that it never made, since the unit awaits its own reads after an `Exception`, and a cancellation is none. It commits without the sibling's call.
+- In Python, `asyncio.wait_for` cancels a function that has set a record, after a sibling task has called a tool on another record. The workflow aborts over an unread `get` that it never made, since the unit awaits its own reads after an `Exception`, and a cancellation is none. It commits without the sibling's call. That [has been fixed](cancelled-function-leaves-a-read-unread.md).
 - A function sets 100 records while a sibling makes one call, which in PostgreSQL may be any statement. The two reads of each record take the run past its 256 calls. With 80 records it commits. Make that call before or after the function.

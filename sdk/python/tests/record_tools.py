@@ -186,6 +186,31 @@ def test_a_blind_write_is_dropped_after_a_call_beside_it(sku):
     assert stored(sku) == Product(7)
 
 
+@pytest.mark.parametrize("read", ["answered", "in flight"])
+def test_a_blind_write_is_cancelled_after_a_call_beside_it(sku, read):
+    async def give_up():
+        has_set = asyncio.Event()
+
+        @app.transactional
+        async def restock():
+            products[sku] = Product(100)
+            has_set.set()
+            await asyncio.Event().wait()
+
+        restocking = asyncio.create_task(restock())
+        await has_set.wait()
+        call = current_tx().start("reserve", {"sku": sku, "qty": 3})
+        if read == "answered":
+            await call.result()
+        restocking.cancel()
+        with pytest.raises(asyncio.CancelledError):
+            await restocking
+        await call.result()
+
+    asyncio.run(app.run_async(give_up))
+    assert stored(sku) == Product(7)
+
+
 def test_a_member_that_the_type_lacks_keeps_the_add(sku):
     @dataclasses.dataclass
     class Sale:

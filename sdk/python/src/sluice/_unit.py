@@ -599,7 +599,7 @@ async def _run_alone(unit: Unit, activation: Activation, body: Callable[[], Awai
             unit.close()
             await unit.flush(style)
         return value
-    except Exception:
+    except (Exception, asyncio.CancelledError):
         await unit.drop(style)
         raise
     finally:
