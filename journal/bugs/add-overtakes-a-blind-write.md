@@ -33,4 +33,4 @@ Each workflow that lost an add there now ends with an error, also if the functio
 Two correct programs that committed, also just before this fix, aborted after it and left nothing behind:
 
 - In Python, `asyncio.wait_for` cancels a function that has set a record, after a sibling task has called a tool on another record. The workflow aborts over an unread `get` that it never made, since the unit awaits its own reads after an `Exception`, and a cancellation is none. It commits without the sibling's call. That [has been fixed](cancelled-function-leaves-a-read-unread.md).
-- A function sets 100 records while a sibling makes one call, which in PostgreSQL may be any statement. The two reads of each record take the run past its 256 calls. With 80 records it commits. Make that call before or after the function.
+- A function sets 100 records while a sibling makes one call, which in PostgreSQL may be any statement. The two reads of each record take the run past its 256 calls. With 80 records it commits. That is the open [many-sets-beside-a-call](many-sets-beside-a-call.md).

@@ -28,4 +28,4 @@ A tester ran 11 Python and 9 TypeScript workflows that draft and ask, on a real 
 A `None`, a `null` or an `undefined` that is filled in, and two cached properties, commit after a second question. A counter fails before it asks, and a counter or a time behind a part that is filled in fails after one question.
 
 Two shapes get past the check in every run, so they pay for nine drafts, ask eight times and are parked, as in [fingerprint-asks-for-ever](fingerprint-asks-for-ever.md).
-One is a shared object with a counter and, before that, a field that each run fills in and sets back to `None` or `null` in a `finally`. The other is a shared Pydantic model that gains an extra member in each run. Only the first part that has changed is judged. No worker was replaced during these runs.
+One is a shared object with a counter and, before that, a field that each run fills in and sets back to `None` or `null` in a `finally`. The other is a shared Pydantic model that gains an extra member in each run. Only the first part that has changed is judged. Both are open, as a part of [input-differs-between-workers](input-differs-between-workers.md). No worker was replaced during these runs.

@@ -158,6 +158,27 @@ func TestAnotherWorkerDoesNotAskAgain(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py another_worker_asks_again")
 }
 
+func TestCounterBehindAFilledFieldDoesNotAskAgain(t *testing.T) {
+	if knownbug.Open(t, "input-differs-between-workers") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py counter_behind_a_filled_field_asks_again")
+}
+
+func TestGrowingModelDoesNotAskAgain(t *testing.T) {
+	if knownbug.Open(t, "input-differs-between-workers") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py growing_model_asks_again")
+}
+
+func TestManySetsBesideACall(t *testing.T) {
+	if knownbug.Open(t, "many-sets-beside-a-call") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py many_sets_beside_a_call")
+}
+
 func TestCallJoinsAnother(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs call_joins_another_workflow")
 }
