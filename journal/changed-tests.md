@@ -161,7 +161,7 @@ The Python test passes with an add and with a statement, and with a statement it
 
 Since that fix, a workflow of the trials `database` and `wild_database` was refused if it searched after `pg_order`. The checker took that for an ending on purpose, since the error begins like that of a read after a held write, and so those searches were no longer replayed.
 Such a workflow now makes the same calls with its searches ahead of its first `pg_order`, and a wild one that has both is not shuffled. The checker excuses only the older error, so a search that is refused is a violation.
-A tester made this change, and it has had no second reader.
+A tester made this change, and a developer was its [second reader](outside-check.md#changes-to-the-check-after-a-failure).
 
 With it, `database`, `wild_database`, `wild`, `holds` and `retyped` passed at 4780903a with 18 s of faults each, and 14,738 of their 20,779 workflows committed. So did the probes `columns`, `trigger`, `strangers`, `large`, `declines` and `renewals`.
 An earlier run of the old workflows, three trials at once on seven cores, showed the refusals. It was overloaded, and was stopped before it gave a verdict.

@@ -233,6 +233,15 @@ These are the changes that followed the earlier runs. No limit, rate or seed was
   The new rule let a copy pass that lands after the undo, which only the rule for undos then caught. Now the later effect must also be kept by a commit, or be undone.
   With that, the kept record passes this rule, and a forged copy breaks it both before and after the undo. The other records were not checked again.
 
+Later, 8b4034d2 moved a workflow's searches [ahead of its first SQL statement](changed-tests.md#searches-in-the-outside-check), since Sluice now refuses a search after one.
+A second reader, a developer who did not write that change, read it without running it, and found the check as strict as before:
+
+- Each job makes the same calls, and no random draw, limit, rate or fault has changed. Children and wild jobs are reordered too. `pg_order` is the only bufferable statement in those jobs, and trials with embedded records are untouched.
+- The checker's excuse now matches only the error of a read after a held write, which is all that it matched before searches could be refused.
+- The HTTP worker still lets a wild job pass over either error. But the job then raises on the missing result of its search, and that is a violation too.
+
+The workload is narrower in two ways. With records in PostgreSQL no search follows a `pg_order`, so the check would not notice if that refusal were lost, and the tests of [its fix](bugs/search-misses-its-own-statement.md) must. And a wild job there that has both is no longer shuffled.
+
 ## How the check was ported and widened
 
 The tools and functions now say how they can be refused, how they deduplicate and what they touch. The store `shop`, and in most trials the accounts, say `may_refuse`, although they never do, and no rule excuses a refusal for that.

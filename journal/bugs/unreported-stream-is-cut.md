@@ -2,7 +2,7 @@
 
 ## How it showed
 
-**Open.** It is what remains of [ollama-cut-stream-commits](ollama-cut-stream-commits.md), whose author noted it. A model's class reads a stream within `_generate`, and joins it as plain text, or in a thread that lacks the request's context.
+**Open.** A developer found it while fixing [ollama-cut-stream-commits](ollama-cut-stream-commits.md), and noted it in 3bde3bf3 as what remains of that bug. A model's class reads a stream within `_generate`, and joins it as plain text, or in a thread that lacks the request's context.
 The connection is lost at "Paid. Now I will bo", the class returns that with no reason for its end, and the payment commits without the booking.
 
 ## Cause
