@@ -20,3 +20,7 @@ The importer quotes those words before it decodes the document, except where Ope
 ## Cost
 
 The program links a second YAML library, `go.yaml.in/yaml/v3`. Import a document again if it has such a word.
+
+## The attempt to break it
+
+A tester of recent fixes tried it, and compared it with dda6b0bf. Merge keys, comments and dates were drafted as before. But a document that has one of those words is written out again, which brought new faults. It was rejected as invalid if a block of text in a list's item began with a blank line or with spaces. An empty `default` in braces became an empty string, a folded text gained a blank line, and `enum: [yes, no]` became strings under `type: [boolean, "null"]`. The fix is narrowly better than its bug, since the worst of these is a visible error and not a wrong request.

@@ -23,3 +23,7 @@ To refuse every `set` after a second read would catch those. That was rejected, 
 
 A function that means to restore a field by `set` must assign it in place, or delete the record first.
 A delete after the tool's change also needs a second read, as the tester noted. That stays, since the function may have decided on the delete because of the old value.
+
+## The attempt to break it
+
+A tester of recent fixes tried it, and compared it with dda6b0bf. A set of the old value was refused after a search, after two calls, after the function's own write and after a read beside the call. The fix is better than its bug. `Object.assign(fresh, old)` still undoes the tool's change, since it is a change in place. A function that takes 2 and then sets the fresh stock plus 2 is refused, and so is one that sets a constant stock which equals the old one. The last of these committed rightly at dda6b0bf.

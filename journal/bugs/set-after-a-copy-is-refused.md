@@ -24,3 +24,7 @@ Two new cases in "a changed copy counts only if it is set as its own record", in
 ## Cost
 
 A function that sets a changed copy, and then a value made from it, needs a `get` in between. That makes no call.
+
+## The attempt to break it
+
+A tester of recent fixes tried it, and compared it with dda6b0bf. A value from the old object was refused after `has`, after the copy had been sent ahead of a call, and in a second nested function, and a `get` made the `set` acceptable. The fix is better than its bug. But if a tool changes the record after the copy was set, `has` counted as a read again, and a value from the old object lost the copy's change, as it does at dda6b0bf.

@@ -25,3 +25,7 @@ A statement may now say `touches_records = false`. The gateway then names no col
 
 The configuration has a new key, which needs protocol level 3. Sluice cannot check that it is true.
 Without it, each record that has changed since the last statement takes a read and a write at the next, so one record that changes between 100 statements takes about 300 calls in place of 102.
+
+## The attempt to break it
+
+A tester of recent fixes tried it, and compared it with dda6b0bf. With the setting, 100 records with a statement after each committed in Python and TypeScript, and the change is better than its bug. It showed two gaps. A search after such a statement was still refused. And when `sluice config apply` removed the setting and made the statement change a record, a worker that was already connected still kept its writes back, so that a set of 50 overwrote the statement's 49. A worker that connected afterwards committed 49.

@@ -20,3 +20,7 @@ Python is unchanged. Its types hold a time with no zone, and a bare day, as they
 ## Cost
 
 A search for a `Date` does not find a time that is kept in such a form, as it did not before the write.
+
+## The attempt to break it
+
+A tester of recent fixes tried it, and compared it with dda6b0bf. Workers in UTC and in Oslo changed a record with nine forms of a time, one of them in the hour that summer time skips. Seven untouched forms were kept, and every time that was changed, even by a millisecond, was written. `2027-01` and `01/06/2027 10:00` are still rewritten, as at dda6b0bf. The fix is better than its bug.

@@ -21,3 +21,7 @@ A nested function that has itself changed a record still fails the outermost fun
 ## Cost
 
 The unit keeps the last state that it has sent of each record.
+
+## The attempt to break it
+
+A tester of recent fixes tried it, and compared it with dda6b0bf. Batches with refused lines kept the right stock in Python and TypeScript, also when the caller changed a record between the lines, and in TypeScript when the lines ran side by side. No wrong commit showed, and the fix is better than its bug. Two functions that committed at dda6b0bf still end with a nested function's caught error. In one, the nested function changes a record, has its call refused, and restores the record. In the other, in TypeScript, the caller changes a record both before and after it starts a call, and a nested function throws while that call is pending.

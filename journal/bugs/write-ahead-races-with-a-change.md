@@ -20,3 +20,7 @@ The unit copies the records at the moment of the call, and checks and sends thos
 ## Cost
 
 Each write copies its record once more. An instance of a class other than `Date` is not copied, so a change inside one just after the call can still be a `TypeError`. Await the call first.
+
+## The attempt to break it
+
+A tester of recent fixes tried it, and compared it with dda6b0bf. The tester ran 840 random TypeScript functions that mix reads, changes, sets and pending calls, with an add and with a statement, and checked each against its sequential meaning. None committed a wrong value, where dda6b0bf did so in 126 of 500. The fix is better than its bug. One needless abort is left, which [write-ahead-fails-a-batch](write-ahead-fails-a-batch.md) describes.
