@@ -165,3 +165,14 @@ A tester made this change, and a developer was its [second reader](outside-check
 
 With it, `database`, `wild_database`, `wild`, `holds` and `retyped` passed at 4780903a with 18 s of faults each, and 14,738 of their 20,779 workflows committed. So did the probes `columns`, `trigger`, `strangers`, `large`, `declines` and `renewals`.
 An earlier run of the old workflows, three trials at once on seven cores, showed the refusals. It was overloaded, and was stopped before it gave a verdict.
+
+## The tests of three fixes that were undone
+
+A second reader, a tester who wrote none of these changes, read them, and ran the marked tests without their marks. Each fails for the reason that its bug gives. All the tests that were changed or removed are newer than 31b9ab33.
+
+- 95612089 marked two tests of [renewal-takes-a-neighbours-seat](bugs/renewal-takes-a-neighbours-seat.md) as expected to fail, and left their bodies alone. The model of the hall has a new refusal, which only a new test turns on.
+  A new passing test keeps the part of the first that still holds, that both buyers buy. They are as strict.
+- 60c7d342 removed `TestARenewalThatIsAnsweredWithTheOldHoldIsRefused`, which tested only the field and the key that went with it. It marked the test of [same-hold-counts-as-renewed](bugs/same-hold-counts-as-renewed.md), and kept one of its three cases.
+  The other two, an unanswered purchase and refused undos, fail today in the same way, so no passing check was lost. But that test is now narrower, and a fix should bring those two back.
+- 0794b4f9 marked `TestAReadThatFailedIsValidated`, and left its body alone. It replaced `TestAReadThatFailedIsMadeAgainAfterAYes`, which required a repair after a yes although the read still failed. That was [itself the bug](bugs/failed-read-asks-for-ever.md), so the test was wrong.
+  One new test requires a commit there, and a marked one requires a repair if the failure has really ended. Together they are stricter.

@@ -20,3 +20,8 @@ The error names two ways that keep both calls in one workflow: make the payment 
 ## Cost
 
 The program is still refused until its configuration is changed. A payment that has no undo, and that really can change the hold's answer, cannot share a workflow with that purchase.
+
+## The attempt to break it
+
+A tester followed both ways that the error names, with real processes at 1a568505. Each committed a hold, a payment and a purchase.
+When the payment or the hold was refused instead, nothing was bought, and whatever had been made was undone. The finder's program is still refused in both orders.

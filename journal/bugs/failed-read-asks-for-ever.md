@@ -19,3 +19,7 @@ That fix was undone before any release. All six forms of the tester's script, th
 ## Cost
 
 The first bug is open again.
+
+## The attempt to break it
+
+A tester ran three forms of the finder's script at 1a568505, with an order id, a step and a time stamp in the effect. Each ran once, asked once and paid once. The gateway's source has no remains of the undone fix. Submitted workflows were not tried again.

@@ -21,3 +21,7 @@ That fix was undone before any release. The tester's workflows commit in one run
 ## Cost
 
 The first bug is open again.
+
+## The attempt to break it
+
+A tester ran the finder's two cases at 1a568505, after a yes and beside a rival. Each committed in one run, with its order open. No new case was tried.

@@ -25,3 +25,13 @@ Two related bugs are open: [a failing request for a hold](failing-spare-request-
 ## Cost
 
 A spare hold that a venue keeps for longer than its `lifetime` is not undone after that time. Each such undo takes one row in memory. No format changes, and renewals exist only at level 3.
+
+## The attempt to break it
+
+A tester ran the finder's script at 1a568505 with both kinds of failing undo, one of them with an added home. The other workflow waited for 1.1 s. The script of [the put-off undo](put-off-undo-releases-a-neighbours-seat.md) passed too.
+Thirty purchases then waited for 20 s while most undos failed, answers were lost, and nodes were killed, at last all at once. With none, one and two added homes, each was made once, and a later read saw no spare hold. At 31b9ab33 that read saw one.
+Some undos still arrived after their hold's end, by up to 1.1 s, where it was 3.7 s before.
+
+The cost above is real, and reaches a commit. With a `lifetime` of 6 s at a venue that kept holds for 60 s, the spare hold stayed, and a later workflow committed on "sold out" with a place unsold. Nothing was parked.
+That took releases that failed for 3 s, or a renewal that took 2.5 s, or only a `clock_error` of over a third of the lifetime. In the last two cases no undo was sent at all.
+It happened in 4 of 4 runs, and in none of 4 at 31b9ab33. With failing releases and a true `lifetime`, the later workflow bought its place. So a `lifetime` that is too short is no longer harmless.

@@ -21,3 +21,7 @@ That fix is taken out.
 ## Cost
 
 [same-hold-counts-as-renewed](same-hold-counts-as-renewed.md) is open again.
+
+## The attempt to break it
+
+A tester ran the finder's script at 1a568505, with a lifetime of 9 s and an outage of 22 s. The purchase was made, and nothing was parked. A search of the code and the documents found no remains of the key or the fields that were taken out.

@@ -22,3 +22,8 @@ Purchases no longer give way to each other, and their effects may go to any home
 ## Cost
 
 [renewal-takes-a-neighbours-seat](renewal-takes-a-neighbours-seat.md) is open again, in part.
+
+## The attempt to break it
+
+A tester ran both forms of the finder's script at 1a568505. All eleven purchases were made, and the ten in the stalls went as soon as their mails had.
+Two buyers in a hall of two, and 20 in a hall of 20 whose undo names the buyer, all bought. So did 30 neighbours while nodes were killed, with none, one and two added homes. No code or setting of the giving way is left.

@@ -22,3 +22,8 @@ The check follows `anyOf`, `oneOf`, `allOf` and references within the schema.
 ## Cost
 
 A retry on new terms is held back for such an argument even if the old request dropped it too. A new call with such an argument is still accepted, unless the tool's schema gives its type.
+
+## The attempt to break it
+
+A tester retried sixteen effects after a forced change at 1a568505. A change of shape was held back at the top, in a nested member and in a list's item. A null, an empty list, an object that now goes whole, and schemas with `$ref`, `anyOf` or a reference to their own root were sent.
+One rename still gets through. After `{to.zip}` became `{to.postcode}`, the retry went out with an empty body, because an `anyOf` in the schema listed both names. A member that any branch of the schema lists counts as known, as one in its own `properties` does.

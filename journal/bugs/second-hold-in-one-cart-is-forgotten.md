@@ -21,3 +21,7 @@ That fix is taken out.
 ## Cost
 
 [same-hold-counts-as-renewed](same-hold-counts-as-renewed.md) is open again.
+
+## The attempt to break it
+
+A tester ran the finder's script at 1a568505. The second workflow waited until the spare hold had run out, and then bought its item. No other venue was tried.
