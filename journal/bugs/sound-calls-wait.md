@@ -17,6 +17,10 @@ outage would otherwise leave in doubt, and so does a committed effect, for which
 
 `TestAWorkflowsFirstRequestDoesNotQueueForAProbeUnlessItCannotBeRepeated` in `internal/gateway/relay`, and `TestSoundCallsWait` in `internal/lab/repro`.
 
+That script failed in two of three runs of `make test`, and the fault was its own. Its services shared one Python process with its 6,000 callers, and could not accept connections in time.
+In six watched runs their queue was full for up to ten seconds, with up to 2,500 connections waiting for the kernel to try again. So chance decided whether the first sound charge or its control got through sooner.
+The services now have a process of their own. The calls, their timing and the limit are the same. The sound charges now take under a second, and took 4 to 36 s with the fix taken out.
+
 ## Cost
 
 A service that is down gets the first request of each read and keyed call, which is at most its usual load. It used to get twenty a second from each gateway.
