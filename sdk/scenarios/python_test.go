@@ -124,3 +124,8 @@ func auditEachRecord(t *testing.T, setting string) {
 		t.Fatalf("%v\n%s", err, output)
 	}
 }
+
+func TestPythonWithdrawnSetting(t *testing.T) {
+	t.Parallel()
+	withdrawSetting(t, python, "../python/tests/withdrawn_setting.py")
+}

@@ -14,6 +14,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"sluice/internal/lab/knownbug"
 )
 
 func TestTypeScript(t *testing.T) { testRunner(t, "node", compiled(t, "runner.js")) }
@@ -164,4 +166,16 @@ func testInEmptyCluster(t *testing.T, file string) {
 
 func TestTypeScriptRecordTools(t *testing.T) {
 	testRecordTools(t, "node", compiled(t, "record_tools.test.js"))
+}
+
+func TestTypeScriptWithdrawnSetting(t *testing.T) {
+	t.Parallel()
+	withdrawSetting(t, "node", compiled(t, "withdrawn_setting.js"), "function")
+}
+
+func TestTypeScriptWithdrawnSettingBesideAFunction(t *testing.T) {
+	if startDatabase != nil && knownbug.Open(t, "withdrawn-setting-misses-a-running-worker") {
+		return
+	}
+	withdrawSetting(t, "node", compiled(t, "withdrawn_setting.js"), "sibling")
 }

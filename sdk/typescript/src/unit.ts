@@ -318,7 +318,8 @@ export class Unit {
   beforeCall(call: Call): Promise<void> | undefined {
     if (this.ending) return undefined;
     const collection = this.run.collectionOf(call);
-    if (collection === undefined) this.#refuseIfItOvertakes(call);
+    // The list of tools is from when the worker connected. Only the answer says what a tool uses now.
+    if (collection === undefined || (collection === "" && this.run.mayHaveChanged(call))) this.#refuseIfItOvertakes(call);
     const writes = collection ? [...this.#slots.values()].filter((slot) => covers(collection, slot.kind) && (this.#sending || !isAsStored(slot))).map(writeOf) : [];
     if (!this.#sending && writes.length === 0) return undefined;
     const send = () => this.#send(writes.filter(({ slot, state }) => state !== slot.stored)); // an earlier call may have sent some

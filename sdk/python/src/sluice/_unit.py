@@ -200,7 +200,7 @@ class Unit:
         self._guards: list[tuple[Entry, str, Any]] = []  # reads just before writes, and the JSON that each must find
         self._overtaken: dict[str, Entry] = {}  # by resource, a read just before a call that went ahead of its write
         self._pairs: list[tuple[Entry, Entry, str]] = []  # each of those, and a later read that must find the same
-        self._overtaking: list[tuple[int, str, set[str]]] = []  # calls of unlisted tools ahead of collections' writes
+        self._overtaking: list[tuple[int, str, set[str]]] = []  # calls that went ahead of collections' writes
         self.failure: Exception | None = None  # of a nested function, after which its writes cannot be trusted
         # Values that code which a nested function has left behind may hold, with their state and that function's error.
         self._watched: list[tuple[Slot, object, Exception]] = []
@@ -441,7 +441,8 @@ class Unit:
         if touched := collection_of(tool, declared):
             slots = [(name, slot) for name, slot in list(self._slots.items()) if touched in (name[0], "*")]
             self._send([(name, slot) for name, slot in slots if slot.state() != slot.stored])
-        elif declared is None and "." not in tool:
+        elif (declared.tier == "bufferable") if declared else ("." not in tool):
+            # The list of tools is from when the worker connected. Only the answer says what a tool uses now.
             unsent = {name for (name, _), slot in list(self._slots.items()) if slot.state_if_whole() != slot.stored}
             self._overtaking.append((len(run.calls), tool, unsent))
 
