@@ -29,6 +29,12 @@ export class Copies {
     this.#unread.delete(record);
   }
 
+  /** Follows a tool's change, which gives a record a new object. A copy that was unread stays so. */
+  noteReplaced(record: unknown, fresh: unknown): void {
+    const setter = this.#unread.get(record);
+    if (setter && typeof fresh === "object" && fresh) this.#unread.set(fresh, setter);
+  }
+
   /**
    * Returns the object that a record has after a set, which holds no copy. A record's own copy takes its place, as any value would.
    * The caller still holds the old object, and may take it for the record. So that must not change, nor be the basis of the next set.

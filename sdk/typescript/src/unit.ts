@@ -255,6 +255,7 @@ export class Unit {
     };
     refuseIfChanged();
     this.#objections.push(refuseIfChanged);
+    this.copies.noteReplaced(slot.value, fresh.value);
     this.#replaced.set(name, [...(this.#replaced.get(name) ?? []), ...changedMembers(decode(jsonOf(slot)), decode(jsonOf(fresh)))]);
     this.#slots.set(name, fresh);
   }

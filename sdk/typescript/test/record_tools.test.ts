@@ -60,6 +60,21 @@ test("a second read does not let the old value undo the call", async () => {
   assert.deepEqual(await stored(sku), { stock: 4, buyer: "on purpose" });
 });
 
+test("a call and `has` do not let an old object replace a copy", async () => {
+  const sku = await stocked();
+  const wider = z.object({ stock: z.number(), buyer: z.string(), by: z.string().default("sea") });
+  const ship = app.transactional("ship", wider, (copy) => ((copy.buyer = "ada"), products.set(sku, copy)));
+  await inFunction(async () => {
+    const old = (await products.get(sku))!;
+    await ship(old);
+    await reserve(sku, 1);
+    await products.has(sku);
+    assert.throws(() => products.set(sku, { ...old, stock: 1 }), /read the record again before you set it/);
+    await products.set(sku, { ...(await products.get(sku))!, stock: 1 });
+  });
+  assert.deepEqual(await stored(sku), { stock: 1, buyer: "ada" });
+});
+
 test("a read sees the call, and the call sees a write", async () => {
   const sku = await stocked();
   const left = await inFunction(async () => {
