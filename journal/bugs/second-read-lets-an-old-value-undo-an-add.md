@@ -17,7 +17,7 @@ To refuse every `set` after a second read would catch those. That was rejected, 
 
 ## Tests
 
-"a second read does not let the old value undo the call" in sdk/typescript/test/record_tools.test.ts, and its twin in sdk/python/tests/record_tools.py. `TestValueComputedFromAnOldObject` in internal/lab/repro shows the open part, and is expected to fail.
+"a second read does not let the old value undo the call" in sdk/typescript/test/record_tools.test.ts, and its twin in sdk/python/tests/record_tools.py. `TestValueComputedFromAnOldObject` in internal/lab/repro shows the open part, and is expected to fail. So is `TestOldObjectAssignedToTheFreshOne`, for `Object.assign(fresh, old)`.
 
 ## Cost
 

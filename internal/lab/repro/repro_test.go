@@ -136,6 +136,20 @@ func TestValueComputedFromAnOldObject(t *testing.T) {
 	}
 }
 
+func TestOldObjectAssignedToTheFreshOne(t *testing.T) {
+	if knownbug.Open(t, "second-read-lets-an-old-value-undo-an-add") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs old_object_is_assigned_to_the_fresh_one")
+}
+
+func TestPendingCallBesideACaughtRefusal(t *testing.T) {
+	if knownbug.Open(t, "pending-call-fails-a-caught-refusal") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs pending_call_fails_a_caught_refusal")
+}
+
 func TestStubRuns(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py stub_without_source_runs")
 }
