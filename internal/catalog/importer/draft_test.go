@@ -17,6 +17,7 @@ import (
 	"sluice/client/clienttest"
 	"sluice/internal/catalog"
 	"sluice/internal/catalog/importer"
+	"sluice/internal/lab/knownbug"
 )
 
 func must(t *testing.T, err error) {
@@ -163,5 +164,62 @@ paths:
 	}
 	if got, want := draft("n", "on", "NO", "yes"), draft(`"n"`, `"on"`, `"NO"`, "true"); got != want || strings.Contains(got, "Left out") {
 		t.Errorf("got\n%s\nwant both operations, as in\n%s", got, want)
+	}
+}
+
+// draftsAlike checks that an unquoted "no" elsewhere in a document does not change what is made of a parameter.
+func draftsAlike(t *testing.T, parameter string) {
+	draft := func(no string) string {
+		text, err := importer.FromOpenAPI(importer.Service{Name: "s"}, fmt.Appendf(nil, `
+openapi: 3.1.0
+servers: [{url: "http://example.com"}]
+paths:
+  /a:
+    get:
+      x-internal: %s
+      parameters:
+        - name: g
+          in: query
+          %s
+`, no, strings.ReplaceAll(parameter, "\n", "\n          ")))
+		must(t, err)
+		return text
+	}
+	if got, want := draft("no"), draft(`"no"`); got != want {
+		t.Errorf("got\n%s\nwant\n%s", got, want)
+	}
+}
+
+func TestABlockOfTextMayBeginWithABlankLineOrSpaces(t *testing.T) {
+	draftsAlike(t, "description: |\n\n  The country.\nschema: {type: string}")
+	draftsAlike(t, "description: |2\n    indented\n  next\nschema: {type: string}")
+	draftsAlike(t, "schema:\n  type: string\n  enum:\n    - |2\n        indented\n      next")
+}
+
+func TestQuotingAWordChangesNothingElse(t *testing.T) {
+	for name, parameter := range map[string]string{
+		"empty":  "schema: {type: string, default: }",
+		"folded": "description: >\n  Folded\n    more\n\n  last\nschema: {type: string}",
+	} {
+		t.Run(name, func(t *testing.T) {
+			if !knownbug.Open(t, "import-rewrites-a-document") {
+				draftsAlike(t, parameter)
+			}
+		})
+	}
+}
+
+func TestYesIsABooleanWhereTheTypeIsAList(t *testing.T) {
+	if knownbug.Open(t, "import-rewrites-a-document") {
+		return
+	}
+	text, err := importer.FromOpenAPI(importer.Service{Name: "s"}, []byte(`
+openapi: 3.1.0
+servers: [{url: "http://example.com"}]
+paths: {/a: {get: {parameters: [{name: g, in: query, schema: {type: [boolean, "null"], enum: [yes, no]}}]}}}
+`))
+	must(t, err)
+	if !strings.Contains(text, `"enum":[true,false]`) {
+		t.Errorf("the choices are not booleans:\n%s", text)
 	}
 }

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"bytes"
 	"regexp"
 	"slices"
 
@@ -20,11 +21,13 @@ func quoteWords(document []byte) []byte {
 	if yaml.Unmarshal(document, &root) != nil || !quoteWordsIn(&root) {
 		return document // the decoder reports any mistake
 	}
-	quoted, err := yaml.Marshal(&root)
-	if err != nil {
+	var quoted bytes.Buffer
+	encoder := yaml.NewEncoder(&quoted)
+	encoder.SetIndent(2) // with any other, it misstates the indentation of a block of text in a list's item
+	if encoder.Encode(&root) != nil || encoder.Close() != nil {
 		return document
 	}
-	return quoted
+	return quoted.Bytes()
 }
 
 func quoteWordsIn(node *yaml.Node) (changed bool) {
