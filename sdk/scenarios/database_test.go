@@ -136,6 +136,12 @@ request = { sql = "UPDATE records_orders SET value = json_build_object('by', $1:
 service = "records"
 resources = []
 request = { sql = "SELECT pg_notify('orders', $1)", params = ["{to}"] }
+
+[tools.audit]
+service = "records"
+resources = []
+request = { sql = "SELECT $1::text", params = ["{to}"] }
+touches_records = false
 `
 
 func dialWithOrders(t *testing.T, database string) *client.Client {
@@ -179,11 +185,12 @@ func TestASearchDoesNotMissItsOwnStatement(t *testing.T) {
 		return err
 	}
 	must(t, run("set"))
-	for _, steps := range [][]string{{"hand_over", "find"}, {"find", "hand_over", "find"}} {
+	for _, steps := range [][]string{{"hand_over", "find"}, {"find", "hand_over", "find"}, {"audit", "hand_over", "find"}} {
 		if err := run(steps...); err == nil || !strings.Contains(err.Error(), "search before that call") {
 			t.Errorf("%v: got %v, want a refusal of the search", steps, err)
 		}
 	}
+	must(t, run("audit", "find"))
 	must(t, run("announce", "find", "hand_over"))
 	equal(t, "the order's owner", db.Text(t, "SELECT value->>'by' FROM records_orders"), "bob")
 }
