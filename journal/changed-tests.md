@@ -176,3 +176,9 @@ A second reader, a tester who wrote none of these changes, read them, and ran th
   The other two, an unanswered purchase and refused undos, fail today in the same way, so no passing check was lost. But that test is now narrower, and a fix should bring those two back.
 - 0794b4f9 marked `TestAReadThatFailedIsValidated`, and left its body alone. It replaced `TestAReadThatFailedIsMadeAgainAfterAYes`, which required a repair after a yes although the read still failed. That was [itself the bug](bugs/failed-read-asks-for-ever.md), so the test was wrong.
   One new test requires a commit there, and a marked one requires a repair if the failure has really ended. Together they are stricter.
+
+## The services of the sound calls
+
+8ef3f1eb gave the services in the script of [sound-calls-wait](bugs/sound-calls-wait.md) their own process. A second reader, a developer who did not write it, found it as strict by reading: the calls, their timing and the limit are the same.
+The old script was wrong, since 6,000 callers shared a process and a queue of 1,024 with the services, so it also timed its own delays. The reader did not run the old script.
+The new one, with only its ports changed, passed once with every charge at 0.0 s, and left no process. With `passesBreaker` returning false it had not ended after 30 s, and the reader's limit was 35 s. So the reader has not confirmed that it fails there.

@@ -653,3 +653,16 @@ func TestTheUndoOfAPurchasesOnlyHoldDoesNotReleaseANeighboursSeat(t *testing.T) 
 		t.Fatal("the neighbour's seat has been released")
 	}
 }
+
+// The venue keeps the first hold for ten times its declared lifetime, and its undo names that hold. Undos fail until 70 s.
+func TestASpareHoldThatOutlastsItsLifetimeIsUndone(t *testing.T) {
+	if knownbug.Open(t, "spare-hold-outlives-its-undo") {
+		return
+	}
+	v := sellSeat(newWorld(t), false, false)
+	v.holds["result-of-e1"] = v.now() + 10*venueLifetimeMs
+	v.pass(43*time.Second, only(func(e *wire.Effect) bool { return isMail(e) || e.Undo }, turnedAway))
+	v.pass(27*time.Second, only(func(e *wire.Effect) bool { return e.Undo }, turnedAway))
+	v.pass(time.Minute, allAnswered)
+	v.wantOneBooking()
+}
