@@ -5,9 +5,148 @@
 
 ## The last whole run
 
+It was made at ae6320c9, with `make outside ARGS="--seed 879312336 --jobs 6 --minutes 1.5"`, on 24 cores, while tests ran on the other 8. The machine's load reached about 210.
+Somebody who wrote none of the fixes ran it, once, with a fresh random seed. No trial was run again, and no rule or limit was changed.
+Its 60 trials had 613,163 workflows, of which 501,827 committed, and 719 faults. **It failed, with 5 violations, all in the trial `holds`. It printed 73 promises as held, 7 as broken, and 1 as not checked.**
+Its last line counts 10 violations, because the same five are counted again under "every rule holds with homes". The other 59 trials had none, and every trial under load drained, `database` among them.
+
+**Each violation is a hold that was never undone,** which breaks the rule "what does not commit is undone once". The trial had made 4,449 holds, each with a lifetime of 6 s.
+
+| workflow | its hold that was left | later holds | of those, undone | used by its purchase |
+| --- | --- | --- | --- | --- |
+| w5767-child | 14708 | 4 | 3 | the last |
+| w5893 | 14714 | 4 | 3 | the last |
+| w5923 | 14809 | 3 | 2 | the last |
+| w5930 | 14838 | 3 | 2 | the last |
+| w6244 | 15523 | 3 | 2 | the last |
+
+The services' record shows the same course for all five. The hold was its purchase's first, and the purchase then waited for 14 to 18 s, during an outage of a service. Each purchase was made once, with its last hold, so none was lost or doubled.
+The five holds were made within 2.6 s. While they stood, all the orderer's replicas were killed, a home was being added, and a gateway was down.
+Each was followed by its second hold after 5.3 s, where about 4 s is usual. It then had 0.7 s left, which is less than the venue's `clock_error` of 1 s.
+
+That resembles the known issue [spare-holds-run-out](bugs/spare-holds-run-out.md), and also [the documented case](../docs/configuration.md#holds-that-expire) of a hold that an unanswered request may have used.
+**The cause was not established,** since the services' record does not show what Sluice knew of those requests. It is not put down to a busy machine.
+
+The check also excused 31,537 direct runs that ended as `OVERLOADED`, 6,335 that passed their deadline, and 31 workflows that ended because a function without a key was in doubt.
+
+Each of [the README's known issues](../README.md#known-issues) breaks a promise in a case that the check does not make, so some promises that are *held* here are not held in general.
+
+| | verdict | limits of the check |
+| --- | --- | --- |
+| B1 | **broken**: in `holds` only | |
+| B2 | **broken**: in `holds` only | |
+| B3 | held | |
+| B4 | not checked | It needs the full load of `sluice bench`. |
+| B5 | held | |
+| B6 | **broken**: in `holds` only | |
+| B7 | held | It is checked at 400 workflows a second. |
+| B8 | held | A direct run that passes its 90 s deadline is excused, as 734 of 12,657 workflows did in `crowded`. |
+| B9 | held | |
+| B10 | held | |
+| B11 | held | |
+| B12 | **broken**: in `holds` only | |
+| B13 | held | |
+| B14 | held | |
+| B15 | held | |
+| B16 | held | |
+| B17 | held | The check sees only that the binary is a Go build. |
+| R1 | held | |
+| R2 | held | |
+| R3 | held | |
+| D1 | held | There were six power losses that dropped what was not synced. |
+| D2 | held | One probe sets `outcome_memory` to 10 s. No run lasts as long as its default. |
+| D3 | held | |
+| D4 | held | |
+| D5 | held | |
+| D6 | held | |
+| D7 | held | |
+| D8 | **broken**: in `holds` only | The order of undos is checked in two probes, and under load only for runs that declined. |
+| D9 | held | |
+| D10 | held | It is checked for calls without a key, for calls that always fail, and for what a recovery parks. |
+| D11 | held | No effect was left owed. |
+| D12 | held | |
+| D13 | held | |
+| D14 | held | |
+| D15 | **broken**: in `holds` only | |
+| D16 | held | |
+| D17 | held | |
+| D18 | held | |
+| D19 | held | |
+| D20 | held | |
+| D21 | held | |
+| D22 | held | |
+| D23 | held | |
+| D24 | held | |
+| D25 | held | The check sees only that answers stay right and that all drains. Nothing stayed deadlocked. |
+| D26 | held | |
+| D27 | held | |
+| D28 | held | |
+| D29 | held | |
+| D30 | held | It is checked with a throttled leader, home and gateway. |
+| D31 | held | |
+| D32 | held | Only Python is checked. |
+| D33 | held | Only Python is checked. |
+| D34 | held | |
+| D35 | held | Only Pydantic AI and LangChain are checked. |
+| D36 | held | The same two are checked, with one process on a thread. |
+| D37 | held | One server is checked, over stdio. |
+| D38 | held | |
+| D39 | held | |
+| D40 | held | |
+| D41 | held | |
+| D42 | held | |
+| D43 | held | |
+| D44 | held | |
+| D45 | held | |
+| D46 | held | |
+| D47 | held | |
+| D48 | held | |
+| D49 | **broken**: in `holds` only | |
+| D50 | held | |
+| D51 | held | |
+| D52 | held | The orderer's recovery leaves out deciders, blind writes, functions and ids that run twice. |
+| D53 | held | |
+| D54 | held | The workers have the new SDKs throughout. |
+| D55 | held | |
+| D56 | held | Three of the slips are checked. |
+| D57 | held | It is checked on a build with an overlay that panics. |
+| D58 | held | |
+| D59 | held | |
+| D60 | held | Paths, SQL and the stored configuration are checked. |
+| D61 | held | Only commits and `redact` are checked. |
+
+## A tester's runs at 31b9ab33
+
+A tester made two runs with seed 771403, on 8 cores of a machine whose load was 100 to 230, and which seems to have frozen for about 14 s now and then. **Both failed, with one violation each.**
+
+- The first had all 60 trials, with `--jobs 3 --minutes 0.6`. It had 279,163 workflows, of which 215,342 committed, and 354 faults.
+  In `upgrade`, at level 2, a workflow was aborted after four approvals, because another program kept changing a row that it quoted. That is the known issue [approved-on-a-busy-record](bugs/approved-on-a-busy-record.md), and not a lack of CPU.
+- The second had only the 34 probes, with 82 faults. In `agents` a charge was not undone, which breaks D35. The probe's only worker, which hosts the undo, had exited about 2 s after the abort, while a gateway was flapping.
+  The tester took that for a race in the probe, but did not confirm that the undo was still owed. The probe had passed in the first run. Since 7cbd1ddd it keeps its worker alive until the undos have been judged.
+
+The tester's own fuzzer found no violation in 39 runs, with 12,477 workflows and 313 faults. Directed cases gave four new finds, and showed six known issues again.
+With those, the verdict was 68 promises held, among them D35, B4 not checked, and **12 broken: B1, B2, B8, B9, B11, B14, D5, D6, D11, D12, D17 and D20.** It leaves out other testers' finds, and the known issues that this tester did not run.
+
+| bug | at that commit | the promises that it broke |
+| --- | --- | --- |
+| [repair-commits-on-its-own-undo](bugs/repair-commits-on-its-own-undo.md) | new | B1, B2, B14, D17 |
+| [held-call-overtakes-a-renewal](bugs/held-call-overtakes-a-renewal.md) | new | B1, B2, B11, B14, D5, D11, D12, D17 |
+| [renewal-takes-a-neighbours-seat](bugs/renewal-takes-a-neighbours-seat.md) | new | B1, B2, B11, D5, D11 |
+| [refused-for-a-neighbours-old-hold](bugs/refused-for-a-neighbours-old-hold.md) | new | B14, D17 |
+| [purchase-takes-its-renewals-turn](bugs/purchase-takes-its-renewals-turn.md) | known | B1, B2, B11 |
+| [unawaited-work](bugs/unawaited-work.md) | known | B2 |
+| [approved-on-a-busy-record](bugs/approved-on-a-busy-record.md) | known | B8 |
+| [retry-after-a-cut-connection](bugs/retry-after-a-cut-connection.md) | known | B9, B11, D6 |
+| [decline-on-a-standing-call](bugs/decline-on-a-standing-call.md) | known | D20 |
+| [numbered-reads-never-decline](bugs/numbered-reads-never-decline.md) | known | D20 |
+
+Of these, `held-call-overtakes-a-renewal`, `refused-for-a-neighbours-old-hold` and `retry-after-a-cut-connection` have since been fixed. The other seven are among the README's known issues.
+
+## The whole run at 9030288c
+
 It was made at 9030288c, with `make outside ARGS="--seed 159351 --jobs 6 --minutes 1.5"`, on 23 cores of a machine whose load was 80 to 100. An author of the fixes started it.
 Its 60 trials had 665,968 workflows, of which 553,453 committed, and 739 faults. **It failed, with 1,710 violations, all in the trial `database`. It printed 51 promises as held, 29 as broken, and 1 as not checked.**
-The other 59 trials had none. Only `database` has been run on later code.
+The other 59 trials had none. The broken promises were B1, B2, B3, B5, B6, B8, B10, B11, B12, B14, R1, R2, R3, D2, D3, D4, D5, D7, D8, D11, D14, D15, D17, D22, D24, D25, D29, D38 and D61.
 
 That trial did not drain within its limit of 150 s. It had refused 10,200 direct runs as `OVERLOADED`, still had 294 attempts open, and was committing at the pace that it had under load.
 The check then read a cluster that was not at rest. The violations that were looked at name workflows that were still open or waiting, or that committed after the limit. The rest were not traced.
@@ -20,92 +159,6 @@ To see whether a recent fix was to blame, the trial was run again with the same 
 | c27849e4 | 22,123 | 14,676 | 40 | 137 s | passed |
 
 So the two drain alike when they have the CPU. They were not compared on a starved machine. That it would have drained in the end is not shown.
-
-Each of [the README's known issues](../README.md#known-issues) breaks a promise in a case that the check does not make, so some promises that are *held* here are not held in general.
-
-| | verdict | limits of the check |
-| --- | --- | --- |
-| B1 | **broken**: in `database` only | |
-| B2 | **broken**: in `database` only | |
-| B3 | **broken**: in `database` only | |
-| B4 | not checked | It needs the full load of `sluice bench`. |
-| B5 | **broken**: in `database` only | |
-| B6 | **broken**: in `database` only | |
-| B7 | held | It is checked at 400 workflows a second. |
-| B8 | **broken**: in `database` only | A direct run that passes its 90 s deadline is excused, as 1,067 of 14,860 workflows did in `crowded`. |
-| B9 | held | |
-| B10 | **broken**: in `database` only | |
-| B11 | **broken**: in `database` only | |
-| B12 | **broken**: in `database` only | |
-| B13 | held | |
-| B14 | **broken**: in `database` only | |
-| B15 | held | |
-| B16 | held | |
-| B17 | held | The check sees only that the binary is a Go build. |
-| R1 | **broken**: in `database` only | |
-| R2 | **broken**: in `database` only | |
-| R3 | **broken**: in `database` only | |
-| D1 | held | There were seven power losses that dropped what was not synced. |
-| D2 | **broken**: in `database` only | One probe sets `outcome_memory` to 10 s. No run lasts as long as its default. |
-| D3 | **broken**: in `database` only | |
-| D4 | **broken**: in `database` only | |
-| D5 | **broken**: in `database` only | |
-| D6 | held | |
-| D7 | **broken**: in `database` only | |
-| D8 | **broken**: in `database` only | The order of undos is checked in two probes, and under load only for runs that declined. |
-| D9 | held | |
-| D10 | held | It is checked for calls without a key, for calls that always fail, and for what a recovery parks. |
-| D11 | **broken**: in `database` only | No effect was left owed. |
-| D12 | held | |
-| D13 | held | |
-| D14 | **broken**: in `database` only | |
-| D15 | **broken**: in `database` only | |
-| D16 | held | |
-| D17 | **broken**: in `database` only | |
-| D18 | held | |
-| D19 | held | |
-| D20 | held | |
-| D21 | held | |
-| D22 | **broken**: in `database` only | |
-| D23 | held | |
-| D24 | **broken**: in `database` only | |
-| D25 | **broken**: in `database` only | The check sees only that answers stay right and that all drains. Nothing was deadlocked. |
-| D26 | held | |
-| D27 | held | |
-| D28 | held | |
-| D29 | **broken**: in `database` only | |
-| D30 | held | It is checked with a throttled leader, home and gateway. |
-| D31 | held | |
-| D32 | held | Only Python is checked. |
-| D33 | held | Only Python is checked. |
-| D34 | held | |
-| D35 | held | Only Pydantic AI and LangChain are checked. |
-| D36 | held | The same two are checked, with one process on a thread. |
-| D37 | held | One server is checked, over stdio. |
-| D38 | **broken**: in `database` only | |
-| D39 | held | |
-| D40 | held | |
-| D41 | held | |
-| D42 | held | |
-| D43 | held | |
-| D44 | held | |
-| D45 | held | |
-| D46 | held | |
-| D47 | held | |
-| D48 | held | |
-| D49 | held | |
-| D50 | held | |
-| D51 | held | |
-| D52 | held | The orderer's recovery leaves out deciders, blind writes, functions and ids that run twice. |
-| D53 | held | |
-| D54 | held | The workers have the new SDKs throughout. |
-| D55 | held | |
-| D56 | held | Three of the slips are checked. |
-| D57 | held | It is checked on a build with an overlay that panics. |
-| D58 | held | |
-| D59 | held | |
-| D60 | held | Paths, SQL and the stored configuration are checked. |
-| D61 | **broken**: in `database` only | Only commits and `redact` are checked. |
 
 ## A tester's run at dda6b0bf
 
@@ -180,11 +233,11 @@ Five of those trials printed violations, and one was stopped.
 
 Each of the last four passed, with a new seed, after the check was mended. Those mends were made at 900fb94e, and so was one change that makes a rule laxer.
 A call with a key that is listed as "still being resent" no longer breaks "only calls without a key are parked". In its place, nobody may resolve that call, and it must leave the list by itself.
-After [a second reading](changed-tests.md), f59ca0df added that it must not be listed within half of `retry_timeout` of its workflow's start. The last whole run had that rule.
+After [a second reading](changed-tests.md), f59ca0df added that it must not be listed within half of `retry_timeout` of its workflow's start. The whole runs since then have had that rule.
 
 ## Earlier runs
 
-The whole run before the last was made at 20cdd77, with the same options and 39 trials. In it 77 promises held, R1 and D40 were broken by finding 4, and B4 and D57 were not checked.
+The whole run before the one at 7bdb8113 was made at 20cdd77, with the same options and 39 trials. In it 77 promises held, R1 and D40 were broken by finding 4, and B4 and D57 were not checked.
 It also printed D6, D10 and D47 as broken, by [a rule that was wrong](#changes-to-the-check-after-a-failure).
 
 All were on one machine that was busy with other work, and all but the last two on 8 cores. The commit is that of the binary.

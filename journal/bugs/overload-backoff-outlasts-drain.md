@@ -2,7 +2,7 @@
 
 ## How it showed
 
-The outside checker found it, in the trial `database` of [the last whole run](../outside-check.md). Two submitted workflows had each been refused 17 times as `OVERLOADED`, at a record's queue. They slept for 53 s and 70 s, the last 40 s on an idle cluster, so the trial missed its limit for draining by 4 s. Both then committed. Nothing was lost.
+The outside checker found it, in the trial `database` of [the whole run at 7bdb8113](../outside-check.md#the-whole-run-at-7bdb8113). Two submitted workflows had each been refused 17 times as `OVERLOADED`, at a record's queue. They slept for 53 s and 70 s, the last 40 s on an idle cluster, so the trial missed its limit for draining by 4 s. Both then committed. Nothing was lost.
 
 ## Cause
 
