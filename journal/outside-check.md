@@ -26,6 +26,7 @@ Each was followed by its second hold after 5.3 s, where about 4 s is usual. It t
 
 That resembles the known issue [spare-holds-run-out](bugs/spare-holds-run-out.md), and also [the documented case](../docs/configuration.md#holds-that-expire) of a hold that an unanswered request may have used.
 **The cause was not established,** since the services' record does not show what Sluice knew of those requests. It is not put down to a busy machine.
+By reading, the likeliest cause is [spare-hold-outlives-its-undo](bugs/spare-hold-outlives-its-undo.md), a regression from 39154c70: since then a spare hold gets no undo once less than `clock_error` of it is left.
 
 The check also excused 31,537 direct runs that ended as `OVERLOADED`, 6,335 that passed their deadline, and 31 workflows that ended because a function without a key was in doubt.
 
