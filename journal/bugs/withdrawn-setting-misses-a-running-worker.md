@@ -25,3 +25,8 @@ The new check also needs the call's answer, so by the code it can miss a call th
 ## Cost
 
 Such functions fail until their worker is restarted. A function also compares its records with what was stored at each call of a bufferable tool, and in TypeScript of any tool that is not a read.
+
+## A change to its tests
+
+`TestTypeScriptWithdrawnSetting` failed once in `make test`, since its second run committed. It took for granted that the worker's gateway has the new statement as soon as `config apply` returns, and that the worker still has the old list of tools.
+Which of the two was false is not known, and the stock was not read. Both SDKs' tests now run until the change shows, as the refusal or as a stock of 49, and fail if the stock stays 50. Nobody else has read this change yet.

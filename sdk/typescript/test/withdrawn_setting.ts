@@ -19,8 +19,24 @@ async function restockBesideTheCall(): Promise<void> {
   await Promise.all([restock(), set.then(audit).finally(hasCalled)]);
 }
 
+/** A gateway may still have the old statement, which leaves 50. The new one must be refused, or else leave 49. */
+async function restockUntilTheChangeShows(): Promise<void> {
+  let left: number | undefined;
+  const count = app.transactional("count", z.void(), async () => void (left = await stocks.get("crate")));
+  for (const end = Date.now() + 30_000; Date.now() < end; ) {
+    try {
+      await app.run(() => restock());
+    } catch (error) {
+      return assert.match(String(error), /restart the worker/);
+    }
+    await app.run(() => count());
+    if (left !== 50) return assert.equal(left, 49);
+  }
+  assert.fail("the set has undone the statement's change");
+}
+
 await app.run(() => restock());
 execFileSync(command!, args);
-if (caller === "function") await assert.rejects(app.run(() => restock()), /restart the worker/);
+if (caller === "function") await restockUntilTheChangeShows();
 else await assert.rejects(app.run(restockBesideTheCall), /restart the worker|would undo that/);
 await app.stop();
