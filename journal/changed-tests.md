@@ -157,6 +157,11 @@ The fix of [search-misses-its-own-statement](bugs/search-misses-its-own-statemen
 A second reader, a tester who did not write that change, found both as strict. Each keeps its workflow, still requires a stock of 4 if that commits, and still accepts only one error, which now comes at the search and not at the write.
 The Python test passes with an add and with a statement, and with a statement it fails at dda6b0bf, with a stock of 10. The TypeScript test was only read. Neither now reaches the SDK's own guard of a record that is found after a statement, which a cluster at level 2 still relies on.
 
+## The test of a search after a trigger
+
+The fix of [search-misses-its-own-trigger](bugs/search-misses-its-own-trigger.md) replaced `TestASearchSeesWhatItsOwnWriteHasTriggered`, which was expected to fail, with `TestASearchDoesNotMissItsOwnTrigger`.
+The old test required the search to find the trigger's record. The new one requires a final refusal of that workflow and of eight like it, with nothing written, so it too fails on any commit of the wrong answer. No second reader has checked it yet.
+
 ## Searches in the outside check
 
 Since that fix, a workflow of the trials `database` and `wild_database` was refused if it searched after `pg_order`. The checker took that for an ending on purpose, since the error begins like that of a read after a held write, and so those searches were no longer replayed.

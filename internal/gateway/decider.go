@@ -231,7 +231,8 @@ func (t *Attempt) addDecider(seal *wire.Seal) (calls []*Call) {
 }
 
 // deciderCalls returns the calls that are a decider's steps.
-// Opaque reads come first, because they saw none of the run's buffered writes.
+// Opaque reads and the listings of searches come first, because they saw none of the run's buffered writes.
+// A search that follows a write comes a second time, in its place.
 func (t *Attempt) deciderCalls() (calls []*Call) {
 	var reads []*Call
 	for _, c := range t.calls {
@@ -241,6 +242,9 @@ func (t *Attempt) deciderCalls() (calls []*Call) {
 			calls = append(calls, c)
 		case c.Tool.Rechecked:
 			reads = append(reads, c)
+			if t.searchesAfterAWrite(c) {
+				calls = append(calls, c)
+			}
 		}
 	}
 	return append(reads, calls...)
@@ -248,8 +252,12 @@ func (t *Attempt) deciderCalls() (calls []*Call) {
 
 func (t *Attempt) steps(seal *wire.Seal, calls []*Call) *wire.Steps {
 	var steps wire.Steps
-	for _, c := range calls {
-		steps.Steps = append(steps.Steps, t.step(seal, c))
+	for i, c := range calls {
+		if c.Search != nil && slices.Contains(calls[:i], c) {
+			steps.Steps = append(steps.Steps, t.searchInPlace(c))
+		} else {
+			steps.Steps = append(steps.Steps, t.step(seal, c))
+		}
 	}
 	return &steps
 }

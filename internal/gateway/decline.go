@@ -131,7 +131,7 @@ func (t *Attempt) addDeclineDecider(seal *wire.Seal) (calls []*Call) {
 func (t *Attempt) addRehearsal(seal *wire.Seal) []*Call {
 	calls := t.deciderCalls()
 	answered := func(c *Call) bool {
-		return c.Op != nil && (c.Tool.Tier == catalog.Read || c.Op.Min != nil || c.Op.Max != nil || !c.stands())
+		return c.Op != nil && (c.Tool.Tier == catalog.Read || c.Op.Min != nil || c.Op.Max != nil || !c.stands()) || t.searchesAfterAWrite(c)
 	}
 	for len(calls) > 0 && !answered(calls[len(calls)-1]) {
 		calls = calls[:len(calls)-1]
@@ -144,6 +144,9 @@ func (t *Attempt) addRehearsal(seal *wire.Seal) []*Call {
 		return nil
 	}
 	steps := t.steps(seal, calls)
+	if last.Search != nil { // which has no record for the check
+		last = calls[slices.IndexFunc(calls, func(c *Call) bool { return c.Op != nil })]
+	}
 	never := &wire.Op{Kind: wire.Op_CHECK, Field: last.Op.Field, Min: new(int64(1)), Max: new(int64(0))}
 	steps.Steps = append(steps.Steps, &wire.Step{Resource: last.Resources[0], Op: never})
 	nameDecider(seal, calls, steps)

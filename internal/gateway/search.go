@@ -23,6 +23,7 @@ import (
 //
 // A listing of embedded records has only keys. Their values are ordinary bases, and the seal reads each of them.
 // A listing from PostgreSQL has the values too, and the database makes it again when it decides the commit.
+// There a write may do more than it says, so the database also makes the search in its place among the writes (searchInPlace).
 
 // indexPollEvery is how often a search asks whether its index has been built.
 const indexPollEvery = 100 * time.Millisecond
@@ -119,9 +120,6 @@ func (t *Attempt) statementBefore(c *Call) *Call {
 }
 
 // evaluateSearch answers with a list of keys and their values.
-//
-// It filters the records again, because their values may be from another moment than the listing.
-// If that drops one, the listing or the value is stale, and the run cannot commit on the short result.
 func (t *Attempt) evaluateSearch(c *Call) (*api.Answer, need) {
 	if statement := t.statementBefore(c); statement != nil {
 		return failed(api.Errorf(api.Error_INVALID, "%s cannot see the effect of call %d, %s, a SQL statement that is held until the commit: "+
@@ -131,7 +129,23 @@ func (t *Attempt) evaluateSearch(c *Call) (*api.Answer, need) {
 	if v.listing == nil || len(t.missingBases(v)) > 0 {
 		return nil, needListing
 	}
-	result, found := []byte{'['}, uint32(0)
+	result := []byte{'['}
+	t.eachFound(c, v, func(key string, document []byte) {
+		result = template.AppendString(append(result, `{"key":`...), key)
+		result = fmt.Appendf(result, `,"value":%s},`, document)
+	})
+	if len(result) > 2*search.MaxBytes {
+		return failed(api.Errorf(api.Error_TOO_LARGE, "%s finds %d bytes: ask for fewer records at a time", c.Tool.Name, len(result))), needNothing
+	}
+	return ok(append(bytes.TrimSuffix(result, []byte(",")), ']')), needNothing
+}
+
+// eachFound visits the records of a search's answer, in order.
+//
+// It filters the records again, because their values may be from another moment than the listing.
+// If that drops one, the listing or the value is stale, and the run cannot commit on the short result.
+func (t *Attempt) eachFound(c *Call, v searchView, visit func(key string, document []byte)) {
+	found := uint32(0)
 	for _, key := range v.candidates() {
 		document := v.listing.documents[key]
 		if b := t.bases[v.Name+"/"+key]; b != nil && v.Embedded() {
@@ -144,14 +158,9 @@ func (t *Attempt) evaluateSearch(c *Call) (*api.Answer, need) {
 		if !search.Matches(c.Search, document) || found == c.Search.Limit {
 			continue
 		}
-		result = template.AppendString(append(result, `{"key":`...), key)
-		result = fmt.Appendf(result, `,"value":%s},`, document)
+		visit(key, document)
 		found++
 	}
-	if len(result) > 2*search.MaxBytes {
-		return failed(api.Errorf(api.Error_TOO_LARGE, "%s finds %d bytes: ask for fewer records at a time", c.Tool.Name, len(result))), needNothing
-	}
-	return ok(append(bytes.TrimSuffix(result, []byte(",")), ']')), needNothing
 }
 
 // list gets what evaluateSearch lacks.
@@ -293,6 +302,28 @@ func indexKeys(records *catalog.Records, a *wire.Access) (keys []string) {
 func (t *Attempt) searchStep(c *Call) *wire.Step {
 	l := t.view(c).listing
 	return &wire.Step{Payload: encode(&wire.Payload{Tool: l.scan.Tool.Name, Arguments: l.scan.Arguments}), Result: l.result}
+}
+
+// searchesAfterAWrite reports whether c is a search in PostgreSQL that follows one of its run's writes of a record there.
+// A write to any collection counts, since only the lane knows what that table's triggers do.
+func (t *Attempt) searchesAfterAWrite(c *Call) bool {
+	return c.Search != nil && t.gateway.atLevel(3) && slices.ContainsFunc(t.calls[:c.index], func(earlier *Call) bool {
+		return earlier.writesToDecider() && earlier.Op != nil
+	})
+}
+
+// searchInPlace has PostgreSQL make a search after the run's earlier writes, and compare what it finds with the run's answer. Otherwise:
+//
+//	the run sets an order     a trigger will add a gift for it     the run's search finds no gift, and the run adds a second
+func (t *Attempt) searchInPlace(c *Call) *wire.Step {
+	scan, _ := c.BindScan(c.Search.Limit) // its listing was bound in the same way
+	var told search.Digest
+	t.eachFound(c, t.view(c), told.Add)
+	return &wire.Step{
+		Payload:  encode(&wire.Payload{Tool: scan.Tool.Name, Arguments: scan.Arguments}),
+		Result:   &wire.Result{Kind: wire.Result_DONE, Value: told.Sum()},
+		Searched: c.Tool.Searches.Name,
+	}
 }
 
 // forgetListings drops the listings that a test is true of.

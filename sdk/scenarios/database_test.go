@@ -5,15 +5,17 @@ package scenarios
 import (
 	"cmp"
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"net/url"
 	"strings"
 	"testing"
 	"time"
 
+	"sluice/api"
 	"sluice/client"
 	"sluice/internal/gateway/driver/pgdriver/pgtest"
-	"sluice/internal/lab/knownbug"
 )
 
 const databaseTools = `
@@ -127,6 +129,8 @@ const statementsOnOrders = `
 [records.orders]
 index = ["by"]
 
+[records.notes]
+
 [tools.hand_over]
 service = "records"
 resources = []
@@ -195,22 +199,112 @@ func TestASearchDoesNotMissItsOwnStatement(t *testing.T) {
 	equal(t, "the order's owner", db.Text(t, "SELECT value->>'by' FROM records_orders"), "bob")
 }
 
-func TestASearchSeesWhatItsOwnWriteHasTriggered(t *testing.T) {
-	if knownbug.Open(t, "search-misses-its-own-trigger") {
-		return
-	}
+// triggeredOrders makes a gift for each crate, withdraws an offer, and marks a rush order as Bob's. A note deletes the order with its key.
+// Two more triggers change nothing that a search finds. The values are jsonb, so the database spells them in its own way.
+var triggeredOrders = []string{
+	`CREATE TABLE records_orders (key text COLLATE "C" PRIMARY KEY, value jsonb NOT NULL, updated_at timestamptz)`,
+	`CREATE TABLE records_notes (key text COLLATE "C" PRIMARY KEY, value json NOT NULL)`,
+	`CREATE TABLE audit (key text)`,
+	`INSERT INTO records_orders VALUES ('offer', '{"by": "ada"}'), ('old', '{"by": "ada"}')`,
+	`CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+		NEW.updated_at = clock_timestamp();
+		IF NEW.key = 'rush' THEN NEW.value = NEW.value || '{"by": "bob"}'; END IF;
+		RETURN NEW; END $$`,
+	`CREATE FUNCTION follow() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+		INSERT INTO audit VALUES (NEW.key);
+		IF NEW.key LIKE 'crate%' THEN INSERT INTO records_orders VALUES ('gift/' || NEW.key, '{"by": "shop"}'); END IF;
+		IF NEW.key = 'deal' THEN DELETE FROM records_orders WHERE key = 'offer'; END IF;
+		IF NEW.key = 'lost' THEN SET LOCAL search_path = pg_catalog; END IF;
+		RETURN NULL; END $$`,
+	`CREATE FUNCTION cancel() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN DELETE FROM records_orders WHERE key = NEW.key; RETURN NULL; END $$`,
+	`CREATE TRIGGER stamp BEFORE INSERT OR UPDATE ON records_orders FOR EACH ROW EXECUTE FUNCTION stamp()`,
+	`CREATE TRIGGER follow AFTER INSERT OR UPDATE ON records_orders FOR EACH ROW EXECUTE FUNCTION follow()`,
+	`CREATE TRIGGER cancel AFTER INSERT ON records_notes FOR EACH ROW EXECUTE FUNCTION cancel()`,
+}
+
+func TestASearchDoesNotMissItsOwnTrigger(t *testing.T) {
+	t.Parallel()
 	db := pgtest.Start(t)
-	db.Run(t, `CREATE TABLE records_orders (key text COLLATE "C" PRIMARY KEY, value json NOT NULL)`)
-	db.Run(t, `CREATE FUNCTION add_gift() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO records_orders VALUES ('gift', '1'); RETURN NULL; END $$`)
-	db.Run(t, `CREATE TRIGGER gift AFTER INSERT ON records_orders FOR EACH ROW WHEN (NEW.key <> 'gift') EXECUTE FUNCTION add_gift()`)
-	orders := client.NewRecords[int](new(client.App), client.Collection{Name: "orders"})
-	got, err := client.Run(t.Context(), dialWithOrders(t, db.URL), client.Workflow{ID: "1"}, func(ctx context.Context, tx *client.Tx) (int, error) {
-		if err := orders.Set(ctx, tx, "crate", 1); err != nil {
-			return 0, err
+	for _, sql := range triggeredOrders {
+		db.Run(t, sql)
+	}
+	c, app := dialWithOrders(t, db.URL), new(client.App)
+	orders := client.NewRecords[json.RawMessage](app, client.Collection{Name: "orders"})
+	notes := client.NewRecords[int](app, client.Collection{Name: "notes"})
+	errGivenUp := errors.New("given up")
+	// run returns the keys that a workflow's last search or read has found.
+	run := func(steps string) (string, error) {
+		got, err := client.Run(t.Context(), c, client.Workflow{ID: strings.ReplaceAll(steps, " ", "")}, func(ctx context.Context, tx *client.Tx) (keys string, err error) {
+			find := func(s client.Search) error {
+				found, err := orders.Find(ctx, tx, s)
+				keys = ""
+				for _, record := range found {
+					keys += record.Key + ";"
+				}
+				return err
+			}
+			for step := range strings.SplitSeq(steps, ", ") {
+				switch verb, word, _ := strings.Cut(step, " "); verb {
+				case "set":
+					err = orders.Set(ctx, tx, word, json.RawMessage(`{"weight":1e-7,"by":"ada","to":"\u00e9"}`))
+				case "delete":
+					err = orders.Delete(ctx, tx, word)
+				case "note":
+					err = notes.Set(ctx, tx, word, 1)
+				case "get":
+					var found bool
+					_, found, err = orders.Get(ctx, tx, word)
+					keys = fmt.Sprint(found)
+				case "find":
+					err = find(client.Search{Prefix: word})
+				case "first":
+					err = find(client.Search{Limit: 1})
+				case "by":
+					err = find(client.Search{Field: "by", Equals: word})
+				case "quit":
+					err = errGivenUp
+				}
+				if err != nil {
+					break
+				}
+			}
+			return keys, err
+		})
+		if err != nil {
+			return "", err
 		}
-		found, err := orders.Find(ctx, tx, client.Search{})
-		return len(found), err
-	})
-	must(t, err)
-	equal(t, "the records that the search finds", got.Value, 2)
+		return got.Value, nil
+	}
+
+	for _, steps := range []string{
+		"set crate, find", "set crate, by shop", "find, set crate, find", "set crate, find gift, delete crate", "set crate, find gift, quit",
+		"set deal, by ada", "set rush, find rush", "set rush, by bob", "note old, find",
+	} {
+		_, err := run(steps)
+		refusal, _ := errors.AsType[*api.Error](err)
+		if refusal.GetCode() != api.Error_REFUSED_AT_COMMIT || !strings.Contains(refusal.Message, "search before those writes") {
+			t.Fatalf("%s: got %v, want a refusal that names the safe way", steps, err)
+		}
+	}
+	if _, err := run("set a, find, quit"); !errors.Is(err, errGivenUp) {
+		t.Errorf("a workflow that gives up after a true search: got %v", err)
+	}
+	equal(t, "the orders", db.Text(t, "SELECT key FROM records_orders ORDER BY key"), "offer;old")
+
+	for _, each := range []struct{ steps, want string }{
+		{"set a, find", "a;offer;old;"},
+		{"set b, find, delete a, first", "b;"},
+		{"find gift, set crate1", ""},
+		{"set a, find gift, set crate2", "gift/crate1;"},
+		{"set crate3, by ada", "a;b;crate1;crate2;crate3;offer;old;"},
+		{"set crate4, first", "a;"},
+		{"set crate5, get gift/crate5", "true"},
+		{"note none, find o", "offer;old;"},
+		{"set lost, find l", "lost;"},
+	} {
+		got, err := run(each.steps)
+		if err != nil || got != each.want {
+			t.Errorf("%s: got %q and %v, want %q", each.steps, got, err, each.want)
+		}
+	}
 }

@@ -89,4 +89,7 @@ type Step struct {
 	// Call is a bufferable call to make, or a read to make again, which is stale unless it gets Result.
 	Call   *Call
 	Result *wire.Result
+	// Searched is set if that read is a search of this collection that follows the run's own writes. Result's value is then
+	// the search.Digest of what the run was told, and the intent is refused if the earlier steps make the search find anything else.
+	Searched *catalog.Records
 }

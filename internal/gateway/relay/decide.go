@@ -96,7 +96,12 @@ func (e *retryLoop) stepOf(step *wire.Step) (driver.Step, error) {
 	if tool == nil || tool.Request == nil || tool.Service != e.service {
 		return driver.Step{}, fmt.Errorf("service %s has no tool %q", e.service.Name, payload.Tool)
 	}
-	return driver.Step{Call: &driver.Call{Tool: tool, Arguments: payload.Arguments, Hold: payload.Hold}, Result: step.Result}, nil
+	searched := e.config.Catalog.Records[step.Searched]
+	if step.Searched != "" && (searched == nil || searched.Service != e.service) {
+		return driver.Step{}, fmt.Errorf("service %s has no collection of records called %s", e.service.Name, step.Searched)
+	}
+	call := &driver.Call{Tool: tool, Arguments: payload.Arguments, Hold: payload.Hold}
+	return driver.Step{Call: call, Result: step.Result, Searched: searched}, nil
 }
 
 // Vet returns an error if a decider's own types rule out a write. Without an answer it returns none, since the verdict will tell.

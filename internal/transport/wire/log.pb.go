@@ -5227,10 +5227,13 @@ type Step struct {
 	Op       *Op                    `protobuf:"bytes,2,opt,name=op,proto3" json:"op,omitempty"`
 	// The value from which op was answered, or empty if there was no such record. It is
 	// set only if `exact` is: then the step is stale unless the record holds this very value.
-	Before        []byte  `protobuf:"bytes,3,opt,name=before,proto3" json:"before,omitempty"`
-	Exact         bool    `protobuf:"varint,4,opt,name=exact,proto3" json:"exact,omitempty"`
-	Payload       []byte  `protobuf:"bytes,5,opt,name=payload,proto3" json:"payload,omitempty"`
-	Result        *Result `protobuf:"bytes,6,opt,name=result,proto3" json:"result,omitempty"` // of a read, which must get it again
+	Before  []byte  `protobuf:"bytes,3,opt,name=before,proto3" json:"before,omitempty"`
+	Exact   bool    `protobuf:"varint,4,opt,name=exact,proto3" json:"exact,omitempty"`
+	Payload []byte  `protobuf:"bytes,5,opt,name=payload,proto3" json:"payload,omitempty"`
+	Result  *Result `protobuf:"bytes,6,opt,name=result,proto3" json:"result,omitempty"` // of a read, which must get it again
+	// From level 3, the collection of a search that stands in its place among the writes. The value of its result
+	// is the search.Digest of what the run was told. An earlier step has the same search's committed records.
+	Searched      string `protobuf:"bytes,7,opt,name=searched,proto3" json:"searched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5305,6 +5308,13 @@ func (x *Step) GetResult() *Result {
 		return x.Result
 	}
 	return nil
+}
+
+func (x *Step) GetSearched() string {
+	if x != nil {
+		return x.Searched
+	}
+	return ""
 }
 
 // Verdict is a deciding service's answer to one intent.
@@ -9110,14 +9120,15 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\atrouble\x18\x05 \x01(\tR\atrouble\x12\x1a\n" +
 	"\bdiverged\x18\x06 \x01(\bR\bdiverged\"0\n" +
 	"\x05Steps\x12'\n" +
-	"\x05steps\x18\x01 \x03(\v2\x11.sluice.wire.StepR\x05steps\"\xb8\x01\n" +
+	"\x05steps\x18\x01 \x03(\v2\x11.sluice.wire.StepR\x05steps\"\xd4\x01\n" +
 	"\x04Step\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x1f\n" +
 	"\x02op\x18\x02 \x01(\v2\x0f.sluice.wire.OpR\x02op\x12\x16\n" +
 	"\x06before\x18\x03 \x01(\fR\x06before\x12\x14\n" +
 	"\x05exact\x18\x04 \x01(\bR\x05exact\x12\x18\n" +
 	"\apayload\x18\x05 \x01(\fR\apayload\x12+\n" +
-	"\x06result\x18\x06 \x01(\v2\x13.sluice.wire.ResultR\x06result\"\xd1\x02\n" +
+	"\x06result\x18\x06 \x01(\v2\x13.sluice.wire.ResultR\x06result\x12\x1a\n" +
+	"\bsearched\x18\a \x01(\tR\bsearched\"\xd1\x02\n" +
 	"\aVerdict\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.sluice.wire.Verdict.KindR\x04kind\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x16\n" +

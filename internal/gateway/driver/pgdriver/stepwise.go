@@ -144,7 +144,7 @@ func (s *stepper) timeLeft() time.Duration {
 // none of the intent's own. Nor would it see those of earlier intents, so this one is the first of its transaction.
 func (s *stepper) readCommitted(ctx context.Context) error {
 	for i := range s.Steps {
-		if s.Steps[i].Result == nil {
+		if s.Steps[i].Result == nil || s.Steps[i].Searched != nil {
 			continue
 		}
 		s.step = i
@@ -341,6 +341,8 @@ func (s *stepper) outdate() {
 
 func (s *stepper) apply(ctx context.Context, step *driver.Step, u *usage) error {
 	switch {
+	case step.Searched != nil:
+		return s.searchInPlace(ctx, step)
 	case step.Result != nil && s.mayLeaveASetting(step):
 		return s.repeatReadApart(ctx, step)
 	case step.Result != nil:

@@ -67,6 +67,7 @@ type tries struct {
 	replanned    bool     // after an error that an aged plan may have caused
 	long         bool     // it has been given a long attempt (budget.go)
 	keepsTurn    bool     // the driver has interrupted it, so it does not wait for the slow intents' share again
+	missed       int      // how often a search has found something else in its place (search.go)
 	lockedFirst  []*table // see stepper.readFirst
 }
 
@@ -418,6 +419,9 @@ func (t *transaction) fail(a *attempt, step int, err error) error {
 		t.rollBack()
 		return err
 	case errors.Is(err, errLockFirst):
+		a.keepsTurn = true
+	case errors.Is(err, errSearchMissed) && t.doubtsMiss(a):
+		a.missed++
 		a.keepsTurn = true
 	case cause == causeServer:
 		// The trouble may be with a file or a tablespace that only this intent uses. If it is everybody's, the verdict cannot be stored.

@@ -188,6 +188,11 @@ func usages(steps []driver.Step, tableOf func(*driver.Step) (*table, error)) (of
 	byName := map[lockName]*usage{}
 	for i := range steps {
 		step := &steps[i]
+		if step.Searched != nil { // see stepper.searchInPlace
+			if _, err := tableOf(&driver.Step{Records: step.Searched}); err != nil {
+				return nil, nil, i, err
+			}
+		}
 		if step.Call != nil {
 			continue
 		}
