@@ -156,9 +156,6 @@ func (t *Tool) Collection() string {
 	return ""
 }
 
-// SparesRecords reports whether a statement has touches_records = false.
-func (t *Tool) SparesRecords() bool { return t.sparesRecords }
-
 // SkipsQueue reports whether a get of a document must not wait in a read queue. A caller asks for that if it
 // blocks an event loop meanwhile, since the workflow ahead of it might need that loop to finish.
 func (c *Call) SkipsQueue() bool {

@@ -106,13 +106,13 @@ func (t *Attempt) missingBases(v searchView) []string {
 //	a statement gives Ada's order to Bob     a search still finds it among hers     the run writes that old value back
 //
 // Neither a statement's resources nor its text can clear it, since a trigger, a view or a function may write to any table.
-// Only its own touches_records = false can.
+// Nor can touches_records = false, since a setting or a role changes which rows a search sees.
 func (t *Attempt) statementBefore(c *Call) *Call {
 	if c.Tool.Searches.Embedded() || !t.gateway.atLevel(3) {
 		return nil
 	}
 	for _, earlier := range t.calls[:c.index] {
-		if earlier.writesToDecider() && earlier.Op == nil && earlier.Tool.InLane() && !earlier.Tool.OnlyNotifies() && !earlier.Tool.SparesRecords() {
+		if earlier.writesToDecider() && earlier.Op == nil && earlier.Tool.InLane() && !earlier.Tool.OnlyNotifies() {
 			return earlier
 		}
 	}

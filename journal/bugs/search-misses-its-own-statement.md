@@ -22,7 +22,7 @@ To see the statement, the search would have to be rehearsed after the run's writ
 
 ## Cost
 
-A search is refused even after a statement that changes only other tables, such as an insert into an audit log. Make that call after the search, or [give it `touches_records = false`](spared-statement-still-blocks-a-search.md).
+A search is refused even after a statement that changes only other tables, such as an insert into an audit log. Make that call after the search.
 
 ## The attempt to break it
 

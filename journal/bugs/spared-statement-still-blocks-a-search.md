@@ -1,4 +1,4 @@
-# spared-statement-still-blocks-a-search: a search was refused after a statement that leaves the records alone
+# spared-statement-still-blocks-a-search: a search is refused after a statement that leaves the records alone
 
 ## How it showed
 
@@ -6,16 +6,13 @@ A tester of recent fixes found it, in Python and TypeScript. A search of records
 
 ## Cause
 
-The refusal that fixed [search-misses-its-own-statement](search-misses-its-own-statement.md) is older than the setting, and did not heed it.
+The refusal that fixed [search-misses-its-own-statement](search-misses-its-own-statement.md) does not heed the setting.
 
-## Fix
+## Why it stays
 
-A statement with that setting no longer keeps a later search from running. Any other statement before the search still does. Nobody else has tried to break this fix.
+Commit ae6320c9 let a search follow such a statement. That caused [a wrong commit](search-misses-a-spared-statements-setting.md), and was undone.
+So the refusal is a cost of the older fix. Nothing commits, and its error names the safe way, which is to search before the statement.
 
 ## Tests
 
-`TestASearchDoesNotMissItsOwnStatement` in sdk/scenarios has two more workflows.
-
-## Cost
-
-If the setting is untrue, a search misses the statement's change.
+`TestASearchDoesNotMissItsOwnStatement` in sdk/scenarios expects the refusal.

@@ -141,10 +141,10 @@ service = "records"
 resources = []
 request = { sql = "SELECT pg_notify('orders', $1)", params = ["{to}"] }
 
-[tools.audit]
+[tools.enter]
 service = "records"
 resources = []
-request = { sql = "SELECT $1::text", params = ["{to}"] }
+request = { sql = "SELECT set_config('app.tenant', $1, true)", params = ["{to}"] }
 touches_records = false
 `
 
@@ -189,12 +189,11 @@ func TestASearchDoesNotMissItsOwnStatement(t *testing.T) {
 		return err
 	}
 	must(t, run("set"))
-	for _, steps := range [][]string{{"hand_over", "find"}, {"find", "hand_over", "find"}, {"audit", "hand_over", "find"}} {
+	for _, steps := range [][]string{{"hand_over", "find"}, {"find", "hand_over", "find"}, {"enter", "find"}} {
 		if err := run(steps...); err == nil || !strings.Contains(err.Error(), "search before that call") {
 			t.Errorf("%v: got %v, want a refusal of the search", steps, err)
 		}
 	}
-	must(t, run("audit", "find"))
 	must(t, run("announce", "find", "hand_over"))
 	equal(t, "the order's owner", db.Text(t, "SELECT value->>'by' FROM records_orders"), "bob")
 }
