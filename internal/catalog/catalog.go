@@ -227,7 +227,8 @@ type Tool struct {
 	order                               *template.Text
 	op                                  *operation
 
-	sparesRecords bool // its statement neither reads nor changes a collection of documents
+	sparesRecords  bool   // its statement neither reads nor changes a collection of documents
+	readsDocuments string // see noteDocumentsRead
 }
 
 // Held reports whether a call is kept until the commit and answered with a placeholder.

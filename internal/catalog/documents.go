@@ -153,7 +153,23 @@ func (t *Tool) Collection() string {
 	case t.Records == nil && t.Tier == Bufferable && t.Service.keepsDocuments && !t.sparesRecords:
 		return "*"
 	}
-	return ""
+	return t.readsDocuments
+}
+
+// noteDocumentsRead finds the collections that an opaque read names among its resources. A client must send its writes to those
+// ahead of the read, so that the gateway can refuse a read that would miss them. Otherwise:
+//
+//	a function sets an order, and its client keeps that write     a statement sums the orders, and finds room under a limit
+func (c *Catalog) noteDocumentsRead(tool *Tool) {
+	for _, records := range inOrder(c.Records) {
+		switch {
+		case !records.Documents || !tool.namesUnder(records.Name):
+		case tool.readsDocuments == "":
+			tool.readsDocuments = records.Name
+		default:
+			tool.readsDocuments = "*"
+		}
+	}
 }
 
 // SkipsQueue reports whether a get of a document must not wait in a read queue. A caller asks for that if it

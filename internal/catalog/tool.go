@@ -21,6 +21,8 @@ func (c *Catalog) parseTools(file *table) {
 		t := tables[tool.Name]
 		if tool.Records == nil && tool.Tier != Read {
 			c.relate(tool, t)
+		} else if tool.Records == nil {
+			c.noteDocumentsRead(tool)
 		}
 		t.finish()
 	}

@@ -31,6 +31,12 @@ const statementTools = `
 service = "records"
 resources = []
 request = { sql = "UPDATE records_products SET value = jsonb_set(value::jsonb, '{stock}', to_jsonb((value->>'stock')::int - $2::int))::json WHERE key = $1", params = ["{sku}", "{qty}"] }
+
+[tools.count]
+service = "records"
+tier = "read"
+resources = ["products"]
+request = { sql = "SELECT count(*) AS n FROM records_products WHERE key = $1", params = ["{sku}"] }
 `
 
 // testRecordTools runs an SDK's tests of a tool that changes a transactional function's records.

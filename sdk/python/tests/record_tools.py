@@ -297,3 +297,19 @@ def test_a_write_that_a_nested_function_sends_ahead_goes_with_its_writers_error(
     with pytest.raises((sluice.Refused, sluice.RefusedError)):
         app.run(carry_on)
     assert stored(sku) == Product(10)
+
+
+@pytest.mark.skipif("RECORD_TOOLS_REFUSE" in os.environ, reason="only a database has reads in SQL")
+def test_a_read_in_sql_does_not_miss_its_functions_write():
+    key = uuid.uuid4().hex
+
+    def add(count_first):
+        if not count_first:
+            products[key] = Product(1)
+        current_tx().call("count", {"sku": key})
+        products[key] = Product(2)
+
+    with pytest.raises(sluice.SluiceError, match="call it first"):
+        in_function(lambda: add(count_first=False))
+    in_function(lambda: add(count_first=True))
+    assert stored(key) == Product(2)

@@ -229,3 +229,15 @@ for (const writer of ["the nested function", "its caller"]) {
     assert.deepEqual(await stored(sku), { stock: 10, buyer: "" });
   });
 }
+
+test("a read in SQL does not miss its function's write", { skip: "RECORD_TOOLS_REFUSE" in process.env }, async () => {
+  const sku = randomUUID();
+  const add = (countFirst: boolean) => async () => {
+    if (!countFirst) await products.set(sku, { stock: 1, buyer: "" });
+    await currentTx()!.call("count", { sku });
+    await products.set(sku, { stock: 2, buyer: "" });
+  };
+  await assert.rejects(inFunction(add(false)), /call it first/);
+  await inFunction(add(true));
+  assert.deepEqual(await stored(sku), { stock: 2, buyer: "" });
+});

@@ -1,0 +1,22 @@
+# sql-read-misses-its-functions-write: a sum in SQL missed the order that its function had just set
+
+## How it showed
+
+A tester of the clients found it, in Python and TypeScript, with no fault and no rival. A transactional function set an order of 500, and then called a read that sums a customer's orders in SQL.
+The read truly named the collection in its `resources`. It answered 0, and the order committed under a credit limit of 100.
+
+## Cause
+
+The gateway refuses a read that would overtake a held write of its run. But a function keeps its writes until it returns, unless a tool is listed as using their collection, and no opaque read was. So the gateway saw the read first.
+
+## Fix
+
+A read is listed as using each collection that its `resources` name. The function's writes go ahead of it, and the gateway refuses it as it does outside a function. The error says to call it first.
+
+## Tests
+
+`test_a_read_in_sql_does_not_miss_its_functions_write` in sdk/python/tests/record_tools.py, and its twin in sdk/typescript/test/record_tools.test.ts. Go sends each write at once.
+
+## Cost
+
+A function that writes and then makes such a read fails, and must read first. If the read names another key of the collection it is made, but the function's writes have then been sent, so its later error ends the workflow.
