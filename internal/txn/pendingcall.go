@@ -177,7 +177,9 @@ func (m *Machine) admit(t *attempts.Attempt, p *wire.PendingCall) *claims.Blocke
 		return o
 	}
 	commutes := func(other *wire.PendingCall) bool {
-		declared := slices.Contains(p.Commutes, other.Tool) || slices.Contains(other.Commutes, p.Tool)
+		// The two lists agree within one version of the configuration. Across a change, either may have withdrawn the declaration.
+		says, otherSays := slices.Contains(p.Commutes, other.Tool), slices.Contains(other.Commutes, p.Tool)
+		declared := says && otherSays || m.log.Level() < 3 && (says || otherSays)
 		return declared && !p.Exclusive && !accounts.Excludes(other)
 	}
 	for _, resource := range p.Resources {
