@@ -125,6 +125,7 @@ func (c *Catalog) MarkInheritance(routes []*wire.Route, earlier *Catalog) {
 
 // MarkDroppedResources marks the tools that have lost a resource since an earlier catalog, or whose holds have.
 // What is owed through such a tool keeps the old name, where no new call would wait for it.
+// The same goes for a tool that has lost its order, and for one that has gained a rival: its effects have no keys for their resources.
 func (c *Catalog) MarkDroppedResources(routes []*wire.Route, earlier *Catalog) {
 	now, then := c.allResources(), earlier.allResources()
 	drops := func(route string) bool {
@@ -133,9 +134,18 @@ func (c *Catalog) MarkDroppedResources(routes []*wire.Route, earlier *Catalog) {
 	for _, route := range routes {
 		if name, isTool := strings.CutPrefix(route.Name, wire.ToolRoute("")); isTool {
 			hold := c.Tools[name].Hold
-			route.DropsResource = drops(route.Name) || hold != nil && drops(wire.ToolRoute(hold.Name))
+			route.DropsResource = drops(route.Name) || hold != nil && drops(wire.ToolRoute(hold.Name)) || c.Tools[name].overtakes(earlier.Tools[name])
 		}
 	}
+}
+
+// overtakes reports whether new effects would not queue behind those of an earlier version of a tool, which may be nil.
+func (t *Tool) overtakes(earlier *Tool) bool {
+	if earlier == nil || !earlier.Held() {
+		return false
+	}
+	losesOrder := earlier.order != nil && (t.order == nil || digest(*t.order) != digest(*earlier.order))
+	return losesOrder || t.Ordered && !earlier.Ordered && len(earlier.resources) > 0
 }
 
 // allResources is inheritedResources with the resources that each opaque tool names itself.

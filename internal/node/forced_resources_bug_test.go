@@ -70,3 +70,35 @@ undo = { path = "/stand" }
 	}
 	must(t, c.apply(true, `"berth/{key}"`, `"berth/{key}", "ship/berth/{key}"`))
 }
+
+func TestAForcedChangeDoesNotLetAnEffectOvertakeOneThatIsOwed(t *testing.T) {
+	t.Parallel()
+	const add = `
+[tools.tally]
+service = "shop"
+resources = ["counter/{key}"]
+order = "tally/{key}"
+commutes_with = ["tally"]
+may_refuse = true
+request = { path = "/tally" }
+`
+	const rival = "[tools.reset]\nservice = 'shop'\nresources = ['counter/{key}']\nmay_refuse = true\nrequest = { path = '/reset' }\n[tools.tally]"
+	for name, change := range map[string][]string{"a rival": {"[tools.tally]", rival}, "another order": {"tally/{key}", "sum/{key}"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := prepare(t)
+			c.text += add
+			c.configure()
+			c.launch(replica.Config{Found: true}, vfs.NewMem())
+			arrived, release := c.shop.stall("/tally")
+			c.once("first", "tally", "{'key':'7'}")
+			<-arrived
+			err := c.apply(true, change...)
+			release()
+			if err == nil || !strings.Contains(err.Error(), "resolve what is parked") {
+				t.Fatalf("got %v, so a later effect could overtake the one that is owed", err)
+			}
+			c.await("the change is taken once the effect is delivered", func() bool { return c.apply(false, change...) == nil })
+		})
+	}
+}

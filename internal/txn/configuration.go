@@ -206,7 +206,7 @@ func (m *Machine) checkLanesStay(c *wire.Configure) *api.Error {
 }
 
 // checkResourcesStay refuses to rename or remove a tool's resource while anything is owed through the tool, even by force,
-// and even if that is parked. Gateways set the mark only from level 3 on. Otherwise:
+// and even if that is parked. Nor may it lose its order, or gain a rival for its resources. Gateways set the mark only from level 3 on. Otherwise:
 //
 //	A holds seat/7, and aborts     an operator forces the name venue/seat/7, which parks the undo under the old one
 //	B does not wait for the undo   it is refused the seat, and commits "sold out"
@@ -222,8 +222,8 @@ func (m *Machine) checkResourcesStay(c *wire.Configure) *api.Error {
 	}
 	err := m.checkNothingOwed(dropping)
 	if err.GetCode() == api.Error_INVALID {
-		err.Message += ". Not even --park-unroutable changes its resources meanwhile: force the other changes first, " +
-			"resolve what is parked, and then change the resources"
+		err.Message += ". Not even --park-unroutable changes its resources or its order meanwhile, or adds a tool on those resources that " +
+			"does not commute with it: force the other changes first, resolve what is parked, and then make this one"
 	}
 	return err
 }
