@@ -74,9 +74,9 @@ func (e *retryLoop) dateDoubt(doubt *wire.Result) error {
 
 // mayParkLater is false if a workflow waits for the result, or if a hold depends on it. A function's job
 // would not be given out again while no worker offers the function. And a lost relay's request has most likely
-// taken effect, which an operator may say at any time.
+// taken effect, which an operator may say at any time. A job that has found no route has no service, and so no time-out.
 func (e *retryLoop) mayParkLater() bool {
 	effect := e.job.Effects[0]
 	concernsHold := effect.HoldExpiresWallMs != 0 || effect.Id&wire.RenewalBit != 0
-	return e.waiter == pooled && !concernsHold && !wire.IsHosted(effect.Service) && !followsLostRelay(effect)
+	return e.service != nil && e.waiter == pooled && !concernsHold && !wire.IsHosted(effect.Service) && !followsLostRelay(effect)
 }

@@ -119,3 +119,12 @@ func TestOnlyAFunctionsErrorShowsThatItsCallIsOver(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEffectWhoseTermsChangeWhileItsRequestMayBeRunningIsParked(t *testing.T) {
+	w := retriedUnder(t, plainService+"[tools.t]\nservice = 's'\nresources = []\nmay_refuse = true\nrequest = { path = '/' }")
+	effect, until := w.job.Effects[0], w.now.Add(time.Second).UnixMilli()
+	effect.ConfigurationVersion, effect.Grants, effect.Failing = 0, 1, &wire.Failing{Count: 1, Grants: 1, RunningUntilWallMs: until}
+	if doubt := w.give(w, pooled).Result; doubt.GetKind() != wire.Result_IN_DOUBT || doubt.RunningUntilWallMs != until || len(w.requests) > 0 {
+		t.Errorf("got %v, after %d requests", doubt, len(w.requests))
+	}
+}
