@@ -10,7 +10,7 @@ The fix of [import-drops-a-parameter-named-n](import-drops-a-parameter-named-n.m
 
 ## Fix
 
-The document is written with an indentation of 2. Nobody else has tried to break this fix. The other faults of that second writing are open, as [import-rewrites-a-document](import-rewrites-a-document.md).
+At first the document was written with an indentation of 2, but a tester found that [a leading tab](import-fails-on-a-leading-tab.md) still failed. Since the fix of [import-rewrites-a-document](import-rewrites-a-document.md) it is not written again at all.
 
 ## Tests
 

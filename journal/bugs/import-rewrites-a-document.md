@@ -9,15 +9,14 @@ Under `type: [boolean, "null"]`, `enum: [yes, no]` became strings, which no valu
 
 The fix of [import-drops-a-parameter-named-n](import-drops-a-parameter-named-n.md) writes such a document out again, and the library does not keep those two values. That fix also knows a boolean's schema only by `type: boolean`.
 
-## What was done
+## Fix
 
-It is open. Another indentation does not cure it. To convert the parsed nodes straight to JSON would remove the second writing, and has not been tried.
-Quote those words where they are text, write `true` and `false` where they are booleans, or import the document as JSON.
+The parsed nodes go straight to JSON, so a document is not written out as YAML again. A schema is also a boolean's if its type is a list of that and null.
 
 ## Tests
 
-`TestQuotingAWordChangesNothingElse` and `TestYesIsABooleanWhereTheTypeIsAList` in internal/catalog/importer are expected to fail.
+`TestQuotingAWordChangesNothingElse` and `TestYesIsABooleanWhereTheTypeIsAList` in internal/catalog/importer. `TestYAMLGivesTheDraftThatItsJSONDoes` checks that dates, merges and repeated keys are read as before.
 
 ## Cost
 
-None, since nothing was changed.
+None.

@@ -17,7 +17,6 @@ import (
 	"sluice/client/clienttest"
 	"sluice/internal/catalog"
 	"sluice/internal/catalog/importer"
-	"sluice/internal/lab/knownbug"
 )
 
 func must(t *testing.T, err error) {
@@ -199,20 +198,14 @@ func TestABlockOfTextMayBeginWithABlankLineOrSpaces(t *testing.T) {
 func TestQuotingAWordChangesNothingElse(t *testing.T) {
 	for name, parameter := range map[string]string{
 		"empty":  "schema: {type: string, default: }",
+		"a tab":  "description: |2\n  \tcurl /a\nschema: {type: string}",
 		"folded": "description: >\n  Folded\n    more\n\n  last\nschema: {type: string}",
 	} {
-		t.Run(name, func(t *testing.T) {
-			if !knownbug.Open(t, "import-rewrites-a-document") {
-				draftsAlike(t, parameter)
-			}
-		})
+		t.Run(name, func(t *testing.T) { draftsAlike(t, parameter) })
 	}
 }
 
 func TestYesIsABooleanWhereTheTypeIsAList(t *testing.T) {
-	if knownbug.Open(t, "import-rewrites-a-document") {
-		return
-	}
 	text, err := importer.FromOpenAPI(importer.Service{Name: "s"}, []byte(`
 openapi: 3.1.0
 servers: [{url: "http://example.com"}]
@@ -221,5 +214,29 @@ paths: {/a: {get: {parameters: [{name: g, in: query, schema: {type: [boolean, "n
 	must(t, err)
 	if !strings.Contains(text, `"enum":[true,false]`) {
 		t.Errorf("the choices are not booleans:\n%s", text)
+	}
+}
+
+func TestYAMLGivesTheDraftThatItsJSONDoes(t *testing.T) {
+	draft := func(document string) string {
+		text, err := importer.FromOpenAPI(importer.Service{Name: "s", URL: "http://example.com"}, []byte(document))
+		must(t, err)
+		return text
+	}
+	got := draft(`
+openapi: 3.1.0
+x-day: &day {type: string, default: 2024-05-01}
+paths:
+  /a:
+    get:
+      summary: first
+      summary: second
+      responses: {200: {description: ok}}
+      parameters: [{name: g, in: query, schema: {<<: *day, maxLength: 0x10}}]
+`)
+	want := draft(`{"openapi": "3.1.0", "paths": {"/a": {"get": {"summary": "second", "responses": {"200": {"description": "ok"}},
+		"parameters": [{"name": "g", "in": "query", "schema": {"type": "string", "default": "2024-05-01", "maxLength": 16}}]}}}}`)
+	if got != want {
+		t.Errorf("got\n%s\nwant\n%s", got, want)
 	}
 }

@@ -2,15 +2,12 @@ package importer
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
 	"regexp"
 	"slices"
 	"strings"
-
-	"sigs.k8s.io/yaml"
 )
 
 type object = map[string]any
@@ -34,10 +31,11 @@ type spec struct{ root object }
 // service leaves empty comes from the document. An operation that Sluice cannot
 // make is left out, with a comment that says why.
 func FromOpenAPI(service Service, document []byte) (string, error) {
-	var s spec
-	if err := yaml.Unmarshal(quoteWords(document), &s.root, func(d *json.Decoder) *json.Decoder { d.UseNumber(); return d }); err != nil {
+	root, err := decodeDocument(document)
+	if err != nil {
 		return "", err
 	}
+	s := spec{root}
 	if !strings.HasPrefix(fmt.Sprint(s.root["openapi"]), "3") {
 		return "", errors.New("it is not an OpenAPI 3 document")
 	}

@@ -2,55 +2,92 @@ package importer
 
 import (
 	"bytes"
+	"encoding/json"
 	"regexp"
 	"slices"
+	"strings"
 
 	"go.yaml.in/yaml/v3"
 )
 
-// oldBoolean matches the words that are booleans in YAML 1.1, which our decoder reads, and text in YAML 1.2, which OpenAPI recommends.
+// oldBoolean matches the words that are booleans in YAML 1.1, and text in YAML 1.2, which OpenAPI recommends.
 var oldBoolean = regexp.MustCompile(`^(?i:y|n|yes|no|on|off)$`)
 
 // flags are the keys whose values are booleans. A document that was written for YAML 1.1 may say `required: yes`.
 var flags = []string{"required", "explode", "nullable", "deprecated", "readOnly", "writeOnly", "allowReserved", "allowEmptyValue",
 	"additionalProperties", "uniqueItems", "exclusiveMinimum", "exclusiveMaximum"}
 
-// quoteWords returns a document in which each such word is quoted, unless a boolean is expected there.
-func quoteWords(document []byte) []byte {
-	var root yaml.Node
-	if yaml.Unmarshal(document, &root) != nil || !quoteWordsIn(&root) {
-		return document // the decoder reports any mistake
-	}
-	var quoted bytes.Buffer
-	encoder := yaml.NewEncoder(&quoted)
-	encoder.SetIndent(2) // with any other, it misstates the indentation of a block of text in a list's item
-	if encoder.Encode(&root) != nil || encoder.Close() != nil {
-		return document
-	}
-	return quoted.Bytes()
-}
-
-func quoteWordsIn(node *yaml.Node) (changed bool) {
-	if node.Kind == yaml.ScalarNode && node.Style == 0 && oldBoolean.MatchString(node.Value) {
-		node.Style = yaml.DoubleQuotedStyle
-		return true
-	}
-	if isBooleanSchema(node) {
-		return false
-	}
-	for i, child := range node.Content {
-		isFlag := node.Kind == yaml.MappingNode && i%2 == 1 && child.Kind == yaml.ScalarNode && slices.Contains(flags, node.Content[i-1].Value)
-		if !isFlag && quoteWordsIn(child) {
-			changed = true
+// decodeDocument reads JSON or YAML. Such a word is text, unless a boolean is expected there.
+func decodeDocument(document []byte) (root object, err error) {
+	if !json.Valid(document) {
+		if document, err = yamlToJSON(document); err != nil {
+			return nil, err
 		}
 	}
-	return changed
+	decoder := json.NewDecoder(bytes.NewReader(document))
+	decoder.UseNumber()
+	err = decoder.Decode(&root)
+	return root, err
 }
 
-func isBooleanSchema(node *yaml.Node) bool {
-	for i := 0; node.Kind == yaml.MappingNode && i < len(node.Content); i += 2 {
-		if node.Content[i].Value == "type" && node.Content[i+1].Value == "boolean" {
-			return true
+func yamlToJSON(document []byte) ([]byte, error) {
+	var root yaml.Node
+	if err := yaml.Unmarshal(document, &root); err != nil {
+		return nil, err
+	}
+	retag(&root, false)
+	var value any
+	if err := root.Decode(&value); err != nil {
+		return nil, err
+	}
+	return json.Marshal(value)
+}
+
+// retag gives a node only the types that JSON has, and makes booleans of the old words where they are expected.
+func retag(node *yaml.Node, expectsBoolean bool) {
+	switch {
+	case node.Kind == yaml.MappingNode:
+		retagMembers(node, expectsBoolean || isBooleanSchema(node))
+	case node.Kind != yaml.ScalarNode:
+		for _, child := range node.Content {
+			retag(child, expectsBoolean)
+		}
+	case node.Tag == "!!timestamp":
+		node.Tag = "!!str"
+	case expectsBoolean && node.Style == 0 && oldBoolean.MatchString(node.Value):
+		word := strings.ToLower(node.Value)
+		node.Tag, node.Value = "!!bool", "false"
+		if word[0] == 'y' || word == "on" {
+			node.Value = "true"
+		}
+	}
+}
+
+// retagMembers makes text of each key, such as a status, and keeps the last of those that are repeated.
+func retagMembers(mapping *yaml.Node, expectsBoolean bool) {
+	var members []*yaml.Node
+	places := map[string]int{}
+	for pair := range slices.Chunk(mapping.Content, 2) {
+		key, value := pair[0], pair[1]
+		if key.Kind == yaml.ScalarNode && key.Tag != "!!merge" {
+			key.Tag = "!!str"
+		}
+		retag(value, expectsBoolean || value.Kind == yaml.ScalarNode && slices.Contains(flags, key.Value))
+		if at, repeated := places[key.Value]; repeated && key.Tag == "!!str" {
+			members[at+1] = value
+			continue
+		}
+		places[key.Value], members = len(members), append(members, key, value)
+	}
+	mapping.Content = members
+}
+
+// isBooleanSchema reports whether a schema's type is boolean, or a list of that and null.
+func isBooleanSchema(mapping *yaml.Node) bool {
+	for pair := range slices.Chunk(mapping.Content, 2) {
+		if pair[0].Value == "type" {
+			types := slices.DeleteFunc(slices.Clone(pair[1].Content), func(each *yaml.Node) bool { return each.Value == "null" })
+			return pair[1].Value == "boolean" || len(types) == 1 && types[0].Value == "boolean"
 		}
 	}
 	return false
