@@ -187,3 +187,9 @@ A second reader, a tester who wrote none of these changes, read them, and ran th
 8ef3f1eb gave the services in the script of [sound-calls-wait](bugs/sound-calls-wait.md) their own process. A second reader, a developer who did not write it, found it as strict by reading: the calls, their timing and the limit are the same.
 The old script was wrong, since 6,000 callers shared a process and a queue of 1,024 with the services, so it also timed its own delays. The reader did not run the old script.
 The new one, with only its ports changed, passed once with every charge at 0.0 s, and left no process. With `passesBreaker` returning false it had not ended after 30 s, and the reader's limit was 35 s. So the reader has not confirmed that it fails there.
+
+## Undos that come late
+
+With the fix of [spare-hold-outlives-its-undo](bugs/spare-hold-outlives-its-undo.md), the configurations of the tests, the simulator and the outside check state `late_undo`. It is `"send"` where the undo names one hold, and `"skip"` for the venue with carts.
+The tests of `internal/txn` that stand in for a relay follow that statement, and compute keys as a relay does. The three whose venue's undo names the seat state `"skip"`.
+`TestAPurchaseIsNotParkedBecauseOfItsOwnHoldWhoseUndoWasRefused` now wants the refused undo to be parked, and still not the purchase. No limit, timing or seed has changed.

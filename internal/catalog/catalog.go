@@ -194,6 +194,8 @@ type Tool struct {
 	Hold *Tool
 	// Lifetime is how long the service keeps a reversible tool's effect, or 0 for ever.
 	Lifetime time.Duration
+	// LateUndo says what becomes of an undo once that lifetime may be over. It is empty if the tool does not say.
+	LateUndo LateUndo
 	// CommutesWith is sorted, and lists a tool if either of the two declares the other.
 	CommutesWith []string
 	// Ordered says that a held tool's effects go out after all earlier ones on their resources.

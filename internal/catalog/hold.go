@@ -15,6 +15,23 @@ func parseLifetime(t *table) time.Duration {
 	return t.duration("lifetime", day, time.Second, 3650*day)
 }
 
+// LateUndo is the user's word on an undo whose hold may have expired. Sluice cannot tell {@result.id} from {@result.seat}.
+type LateUndo string
+
+// A stored configuration may have none of these, which counts as LateUndoPark.
+const (
+	LateUndoSend LateUndo = "send" // the undo names that one hold, and can never release another
+	LateUndoSkip LateUndo = "skip" // it might release another, and the service ends each hold at its lifetime
+	LateUndoPark LateUndo = "park" // neither is sure, so an operator decides
+)
+
+func parseLateUndo(t *table) LateUndo {
+	if !t.has("late_undo") {
+		return ""
+	}
+	return LateUndo(t.choice("late_undo", string(LateUndoPark), string(LateUndoSend), string(LateUndoSkip), string(LateUndoPark)))
+}
+
 // checkHoldLifetime refuses a hold that could count as expired as soon as its workflow has committed.
 func (t *Tool) checkHoldLifetime(in *table) {
 	if lifetime := t.Hold.Lifetime; lifetime > 0 && lifetime <= 2*t.Service.ClockError {

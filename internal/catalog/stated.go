@@ -151,6 +151,11 @@ func (t *Tool) unstated() (missing []string) {
 	if !t.declaresResources && !t.inheritsResources {
 		add(tool, `must say what it touches: resources = ["order/{id}"], say, or resources = [] if no other call depends on it`)
 	}
+	if t.Lifetime > 0 && t.LateUndo == "" {
+		add(tool, `must say what becomes of its undo once its lifetime may be over: late_undo = "send" if the undo names that one hold, `+
+			`as by an id that is never used again. If it could release another's, as by naming a seat, late_undo = "skip" `+
+			`if the service ends each hold at its lifetime, or else late_undo = "park"`)
+	}
 	return missing
 }
 
@@ -226,7 +231,7 @@ func (c *Catalog) findNewKeys(file *table) {
 	})
 	file.each("records", func(_ string, t *table) { note(t, "may_refuse", "never_refuses_undo", "exact_bounds") })
 	file.each("tools", func(name string, t *table) {
-		if note(t, "may_refuse", "never_refuses", "always_integer", "touches_records"); c.Tools[name].Service.Driver == DriverWorker {
+		if note(t, "may_refuse", "never_refuses", "always_integer", "touches_records", "late_undo"); c.Tools[name].Service.Driver == DriverWorker {
 			note(t, "decides")
 		}
 	})

@@ -19,7 +19,8 @@ import (
 // Every key of a tool's table is among its terms unless it is listed here, so a key that is added
 // later is guarded by default. These decide only whether a call is accepted. Two of them matter again
 // later: an owed effect keeps its schema (see AsCommitted), and a hold that is made again gets the present lifetime.
-var admissionKeys = []string{"description", "retired", "approval", "schema", "lifetime", "never_refuses", "may_refuse", "always_integer", "touches_records"}
+// A late undo goes by the present late_undo, so that an operator can state it while undos are owed.
+var admissionKeys = []string{"description", "retired", "approval", "schema", "lifetime", "late_undo", "never_refuses", "may_refuse", "always_integer", "touches_records"}
 
 // dedupeKeys are a service's part in the terms. Its other keys say where it is and how it
 // behaves, which must be able to change while effects are owed to it.

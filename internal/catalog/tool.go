@@ -126,6 +126,7 @@ func (c *Catalog) parseOpaqueTool(tool *Tool, t *table) {
 	if tool.Tier == Reversible {
 		tool.Lifetime = parseLifetime(t)
 		tool.declaresLifetime = t.has("lifetime")
+		tool.LateUndo = parseLateUndo(t)
 		parseReversible(tool, t, "@arguments", "@key")
 		// With both, reversible calls that commute share a resource before their workflows have ended. The gain was not measured. They
 		// are off because a false one gives a wrong answer, or undoes another workflow's call. Turn them on if neither the undo nor the

@@ -21,7 +21,7 @@ import (
 // startWithBriefHold launches a cluster whose hold lasts 6 s.
 func startWithBriefHold(t *testing.T) *cluster {
 	c := prepare(t)
-	c.configure(`lifetime = "forever"`, "lifetime = '6s'")
+	c.configure(`lifetime = "forever"`, "lifetime = '6s'\nlate_undo = 'send'")
 	c.launch(replica.Config{Found: true}, vfs.NewMem())
 	return c
 }

@@ -63,7 +63,7 @@ func TestAHoldThatOutlivesItsIntentIsUsedOrUndone(t *testing.T) {
 					case !e.Undo:
 						return hold
 					}
-					id, key := string(e.References[0].Result), fmt.Sprint(e.Id, "-", e.Generation)
+					id, key := string(e.References[0].Result), keyOf(e)
 					if other := undone[id]; other != "" && other != key {
 						t.Fatalf("the hold %s is undone twice after\n%s", id, &v.w.out)
 					}

@@ -73,7 +73,7 @@ func (h *hall) act(e *wire.Effect, key string) *wire.Result {
 	switch {
 	case isMail(e):
 	case e.Undo && e.RenewedHold != nil && h.byName:
-		return &wire.Result{Kind: wire.Result_REFUSED}
+		return &wire.Result{Kind: wire.Result_REFUSED, HoldLeft: true}
 	case e.Undo:
 		delete(h.holds, string(e.References[0].Result))
 	case e.HoldExpiresWallMs != 0:
@@ -104,7 +104,7 @@ func (h *hall) pass(d time.Duration) {
 				continue
 			}
 			e := h.effects[i].job.Effects[0]
-			key := fmt.Sprint(e.Id, "-", e.Generation)
+			key := keyOf(e)
 			if h.arrives[key] == 0 {
 				h.arrives[key] = h.now() + h.latency(e).Milliseconds()
 			}

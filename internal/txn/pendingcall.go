@@ -205,6 +205,9 @@ func (m *Machine) admit(t *attempts.Attempt, p *wire.PendingCall) *claims.Blocke
 func (m *Machine) answered(c *attempts.Call, result *wire.Result, at uint64) {
 	t := c.Attempt
 	m.attempts.Answer(c, result, at)
+	if c.FreshForMs != 0 && m.log.Level() >= 3 {
+		c.OverByUs = m.log.ClockUs + 2*c.FreshForMs*1000
+	}
 	if c.Account && result.Kind != wire.Result_DONE && !m.accounts.Refused(c) {
 		m.dropCall(c)
 	}

@@ -37,7 +37,7 @@ func playRenewals(w *world, r *rand.Rand, refusing bool) {
 		w.step(fmt.Sprint("tick ", []string{"100ms", "1s", "9s", "25s"}[r.IntN(4)]))
 		if i := r.IntN(len(w.effects)); w.effects[i].job != nil {
 			verbs := []string{"deliver %s", "postpone %s pause=4s", "postpone %s pause=40s is=harmless"}
-			if expiry := w.effects[i].job.Effects[0].HoldExpiresWallMs; expiry != 0 && expiry <= w.machine.log.WallMs {
+			if e := w.effects[i].job.Effects[0]; e.HoldExpiresWallMs != 0 && e.HoldExpiresWallMs <= w.machine.log.WallMs && !e.Undo {
 				verbs = []string{"find-hold-expired %s"}
 			} else if refusing {
 				verbs = append(verbs, "refuse %s", "doubt %s")

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 
@@ -62,6 +63,10 @@ func (m *Machine) compensate(t *attempts.Attempt, c *attempts.Call, after uint64
 	t.Undoing++
 	m.countUndo(e)
 	e.Links.OrderingKeys = undoOrderingKeys(t, c)
+	if c.FreshForMs != 0 && m.log.Level() >= 3 {
+		e.Links.HoldLifetimeUs = 2 * c.FreshForMs * 1000
+		m.outbox.LimitUndo(e, attempts.Expiry(c.Message(), m.log), cmp.Or(c.OverByUs, m.log.ClockUs+e.Links.HoldLifetimeUs))
+	}
 	m.outbox.Prefer(e, after)
 	if c.Result == nil {
 		m.dispatch.Add(e, c.Effect) // outbox.Add keeps the undo from every relay until the call has finished
@@ -102,8 +107,26 @@ func (m *Machine) releaseHold(givenUp *wire.Effect) {
 	for _, name := range p.Resources {
 		m.resources.Owe(e, m.resources.Use(name))
 	}
-	if m.dispatch.PredatesLoss(givenUp.Id) {
-		m.outbox.Park(e, &wire.Result{Kind: wire.Result_IN_DOUBT, Reason: "its purchase, effect " + strconv.FormatUint(givenUp.Id, 10) +
+	if p.FreshForMs != 0 {
+		m.outbox.LimitUndo(e, givenUp.HoldExpiresWallMs, m.log.ClockUs+2*p.FreshForMs*1000)
+	}
+	m.addUndoOfHold(e, givenUp.Id)
+}
+
+// TakeOver implements outbox.Owner, for the effects of every home.
+func (m owner) TakeOver(undo *wire.Effect) {
+	e := m.newEffect(dispatch.BuiltIn, undo.Workflow, undo.Service)
+	m.outbox.Continue(e, undo)
+	if undo.Parked != nil && !m.dispatch.PredatesLoss(undo.Links.Purchase) {
+		m.outbox.Park(e, undo.Parked)
+		return
+	}
+	m.addUndoOfHold(e, undo.Links.Purchase)
+}
+
+func (m *Machine) addUndoOfHold(e *wire.Effect, purchase uint64) {
+	if m.dispatch.PredatesLoss(purchase) {
+		m.outbox.Park(e, &wire.Result{Kind: wire.Result_IN_DOUBT, Reason: "its purchase, effect " + strconv.FormatUint(purchase, 10) +
 			", is from before a restore or a recovery, and the history that was lost may have undone this hold: retry it only if the service still has the hold"})
 		return
 	}

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"sluice/api"
+	"sluice/internal/catalog"
 	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/table"
@@ -30,6 +32,8 @@ type venue struct {
 	holds    map[string]int64        // until when, by id
 	sentWith map[string]bool         // the holds that a request for the purchase has named
 	bookings int
+	lateUndo catalog.LateUndo // as its hold's tool declares. Unless a test says otherwise, the undo names one hold
+	undone   map[string]int   // how often an undo has taken effect, by hold
 }
 
 // sellSeat commits a mail, and behind it a purchase with a hold.
@@ -57,8 +61,16 @@ func (v *venue) live() (ids []string) {
 
 func isPurchase(e *wire.Effect) bool { return string(e.Payload) == "a's seat/1" }
 
+// keyOf is as relay.Key.
+func keyOf(e *wire.Effect) string {
+	if e.KeyId != 0 && e.Generation == 0 {
+		return fmt.Sprint(e.KeyId, "-", e.KeyGeneration)
+	}
+	return fmt.Sprint(e.Id, "-", e.Generation)
+}
+
 func (v *venue) act(e *wire.Effect) *wire.Result {
-	key := fmt.Sprint(e.Id, "-", e.Generation)
+	key := keyOf(e)
 	if v.answers[key] != nil {
 		return v.answers[key]
 	}
@@ -67,6 +79,9 @@ func (v *venue) act(e *wire.Effect) *wire.Result {
 	case e.Service == "mail":
 	case e.Undo:
 		delete(v.holds, string(e.References[0].Result))
+		if v.undone != nil {
+			v.undone[string(e.References[0].Result)]++
+		}
 	case isPurchase(e):
 		hold := holdOf(e)
 		if v.holds[hold] <= v.now() {
@@ -116,10 +131,17 @@ func (v *venue) pass(d time.Duration, fateOf func(*wire.Effect) fate) {
 				continue
 			}
 			head := e.job.Effects[0]
-			if head.HoldExpiresWallMs != 0 && head.HoldExpiresWallMs-1000 <= v.now() {
+			sendsLate := head.Undo && cmp.Or(v.lateUndo, catalog.LateUndoSend) == catalog.LateUndoSend
+			if head.HoldExpiresWallMs != 0 && head.HoldExpiresWallMs-1000 <= v.now() && !sendsLate {
 				kind := wire.Result_REFUSED
 				if head.Grants > 1 {
 					kind = wire.Result_IN_DOUBT
+				}
+				if head.Undo && v.lateUndo == catalog.LateUndoSkip {
+					if head.HoldOverByWallMs+1000 <= v.now() || head.Id&wire.RenewalBit != 0 {
+						w.report(e, &wire.Result{Kind: wire.Result_REFUSED, HoldLeft: true})
+					}
+					continue
 				}
 				w.report(e, &wire.Result{Kind: kind, HoldExpired: true})
 				continue
@@ -422,11 +444,8 @@ func TestHoldsAreUndoneAgainOnceAnUnansweredPurchaseIsOnlyTurnedAway(t *testing.
 	})
 }
 
-// The second hold's renewal is due at 80 s, and drops the undo of the first.
+// The second hold's renewal is due at 80 s, and cannot wait for the undo of the first.
 func TestAnOldHoldIsUndoneThoughItsUndoFailsUntilTheNextRenewal(t *testing.T) {
-	if knownbug.Open(t, "spare-holds-run-out") {
-		return
-	}
 	v := sellSeat(newWorld(t), false, false)
 	v.holds["result-of-e1"] += venueLifetimeMs // the venue keeps it for longer than it has promised
 	v.pass(85*time.Second, only(func(e *wire.Effect) bool { return isMail(e) || e.Undo }, turnedAway))
@@ -436,9 +455,6 @@ func TestAnOldHoldIsUndoneThoughItsUndoFailsUntilTheNextRenewal(t *testing.T) {
 
 // The first hold may have been used. The relay that has the second one sends nothing until that has expired.
 func TestAHoldThatItsRelayFindsExpiredIsUndone(t *testing.T) {
-	if knownbug.Open(t, "spare-holds-run-out") {
-		return
-	}
 	inEachHome(t, func(w *world, withHome bool) {
 		v := sellSeat(w, false, withHome)
 		v.pass(3*time.Second, only(isPurchase, requestLost))
@@ -451,16 +467,13 @@ func TestAHoldThatItsRelayFindsExpiredIsUndone(t *testing.T) {
 		for range 60 {
 			w.step("tick 1s")
 		}
-		w.report(purchase, &wire.Result{Kind: wire.Result_IN_DOUBT, HoldExpired: true})
+		w.report(purchase, &wire.Result{Kind: wire.Result_IN_DOUBT, HoldExpired: true, HoldUnused: true})
 		v.pass(5*time.Second, allAnswered)
 		v.wantOneBooking()
 	})
 }
 
 func TestTheNewestHoldIsUndoneIfAnEarlierRelayReportsThePurchase(t *testing.T) {
-	if knownbug.Open(t, "spare-holds-run-out") {
-		return
-	}
 	inEachHome(t, func(w *world, withHome bool) {
 		v := sellSeat(w, false, withHome)
 		w.step("deliver e2")
@@ -482,6 +495,7 @@ func TestTheNewestHoldIsUndoneIfAnEarlierRelayReportsThePurchase(t *testing.T) {
 func TestTheUndoOfAHoldThatRanOutDoesNotReleaseANeighboursSeat(t *testing.T) {
 	inEachHome(t, func(w *world, withHome bool) {
 		v := sellSeat(w, false, withHome)
+		v.lateUndo = catalog.LateUndoSkip
 		v.pass(85*time.Second, only(func(e *wire.Effect) bool { return isMail(e) || e.Undo }, turnedAway))
 		v.holds["result-of-e1"] = v.now() + venueLifetimeMs // the neighbour's
 		v.pass(10*time.Second, allAnswered)
@@ -505,6 +519,11 @@ func TestAPurchaseIsNotParkedBecauseOfItsOwnHoldWhoseUndoWasRefused(t *testing.T
 			}
 			return answered
 		})
+		parked := w.machine.outbox.ListParked(0, 2)
+		if len(parked) != 1 || !parked[0].Undo {
+			w.t.Fatalf("%v is parked, and not just the undo, after\n%s", parked, &w.out)
+		}
+		w.resolve(parked[0].Id, api.ResolveRequest_GIVE_UP)
 		v.wantOneBooking()
 	})
 }
@@ -594,6 +613,7 @@ func TestTheUndoOfASpareHoldIsNotSentOnceThatHasRunOut(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			inEachHome(t, func(w *world, withHome bool) {
 				v := sellSeat(w, false, withHome)
+				v.lateUndo = catalog.LateUndoSkip
 				ends, undos := v.now()+c.endsAfter.Milliseconds(), 0
 				play := func(d time.Duration, mail, renewal fate) {
 					v.pass(d, func(e *wire.Effect) fate {
@@ -642,23 +662,21 @@ func TestAFailingRequestForASpareHoldKeepsNobodyWaitingForLong(t *testing.T) {
 
 // The venue refuses a second hold, and its undo names the seat. The only hold runs out at 60 s, and its undo fails until 70 s.
 func TestTheUndoOfAPurchasesOnlyHoldDoesNotReleaseANeighboursSeat(t *testing.T) {
-	if knownbug.Open(t, "late-undo-releases-a-neighbours-seat") {
-		return
-	}
 	v := sellSeat(newWorld(t), true, false)
+	v.lateUndo = catalog.LateUndoSkip
 	v.pass(70*time.Second, only(func(e *wire.Effect) bool { return isMail(e) || e.Undo }, turnedAway))
 	v.holds["result-of-e1"] = v.now() + venueLifetimeMs // the neighbour's
 	v.pass(5*time.Second, only(isMail, turnedAway))
 	if v.holds["result-of-e1"] == 0 {
 		t.Fatal("the neighbour's seat has been released")
 	}
+	v.pass(70*time.Second, only(isMail, turnedAway))
+	v.pass(5*time.Second, allAnswered)
+	v.wantOneBooking()
 }
 
 // The venue keeps the first hold for ten times its declared lifetime, and its undo names that hold. Undos fail until 70 s.
 func TestASpareHoldThatOutlastsItsLifetimeIsUndone(t *testing.T) {
-	if knownbug.Open(t, "spare-hold-outlives-its-undo") {
-		return
-	}
 	v := sellSeat(newWorld(t), false, false)
 	v.holds["result-of-e1"] = v.now() + 10*venueLifetimeMs
 	v.pass(43*time.Second, only(func(e *wire.Effect) bool { return isMail(e) || e.Undo }, turnedAway))

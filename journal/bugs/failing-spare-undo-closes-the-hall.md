@@ -16,7 +16,7 @@ wherever it is queued and whichever relay has it (`addSpareUndo` in `txn/outbox/
 
 The first form counted every hold from its first request. It left a hold in `TestAHoldThatOutlivesItsIntentIsUsedOrUndone`, whose request had been turned away for 34 s, so that the hold was much younger than it seemed.
 
-Two related bugs are open: [a failing request for a hold](failing-spare-request-closes-the-hall.md), and [the other late undos](late-undo-releases-a-neighbours-seat.md).
+[A failing request for a hold](failing-spare-request-closes-the-hall.md) is a related bug. Such an undo is now [taken over, and no longer dropped](spare-hold-outlives-its-undo.md).
 
 ## Tests
 

@@ -22,7 +22,7 @@ In one execution the first request made the purchase, the service repeats its an
 The outside check wants every spare hold undone, which is more than that allows. It holds while the venue answers within its `timeout`, as it does in that trial unless the machine is starved.
 
 Three more kinds are left to run out, within one `lifetime`, although they might be undone: a hold that its relay finds expired, one whose undo is still unanswered when the next renewal is due,
-and the newest hold of a purchase that a relay reports as made after its lease has ended. That is [an open bug](spare-holds-run-out.md).
+and the newest hold of a purchase that a relay reports as made after its lease has ended. That was [another bug](spare-holds-run-out.md).
 
 ## The purchase that met an expired hold
 

@@ -1,7 +1,5 @@
 # late-undo-releases-a-neighbours-seat: an undo that names a seat can arrive after its hold has run out
 
-This bug is open.
-
 ## How it showed
 
 A developer found it by reading, during the fix of [failing-spare-undo-closes-the-hall](failing-spare-undo-closes-the-hall.md). A venue refuses a second hold, and its undo names only the seat.
@@ -15,9 +13,17 @@ The undo of a spare hold stops at the hold's end. But the end of a hold that was
 ## What was tried
 
 The end of every spare hold was counted from its first request. That left holds which were much younger than they seemed, and a fault test failed, so it was taken out.
-Nothing has been tried for the undo of a purchase's only hold, or of an aborted one. A fix must know whether an undo names one hold or a seat, and [no setting says that](spare-holds-run-out.md).
-An undo that names the hold's own id is safe.
+
+## Fix
+
+From level 3 every undo of a call with a `lifetime` carries that hold's end, counted from its first request: the undo of a spare hold, of a purchase's only hold, of an aborted or repaired call, and of a purchase that is given up.
+A relay sends it from then on only if [its tool says that this is safe](spare-hold-outlives-its-undo.md). Otherwise the hold is left to run out, or the undo is parked.
 
 ## Tests
 
-`TestTheUndoOfAPurchasesOnlyHoldDoesNotReleaseANeighboursSeat` in `internal/txn` is expected to fail.
+`TestTheUndoOfAPurchasesOnlyHoldDoesNotReleaseANeighboursSeat` and `TestNoUndoOfAHoldIsSentLateUnlessItsToolSaysSo` in `internal/txn`.
+
+## Cost
+
+Without `late_undo = "send"`, a purchase's only hold is not undone at its expiry. The next is asked for until the venue gives it, so the seat is free for a little longer.
+With `"skip"`, a late undo keeps others waiting until its hold must have run out, which is one `lifetime` after its answer, or after its purchase was given up. With `"park"`, it needs an operator, and aborts an attempt that is being repaired.

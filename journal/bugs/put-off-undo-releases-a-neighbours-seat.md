@@ -16,7 +16,7 @@ Its hold had nearly always run out already, so at a venue that keeps to its `lif
 That fix is taken out, with its other two undos, since each could also be sent after its hold had run out.
 
 One window is older than that fix, and was found by reading. The undo of an old hold was resent until the purchase's next renewal, which is a third of a `lifetime` after that hold's end, or for as long as it failed once the purchase was done.
-It now [stops at that hold's end](failing-spare-undo-closes-the-hall.md). The undo of a hold that is not spare [can still come late](late-undo-releases-a-neighbours-seat.md).
+It now [stops at that hold's end](failing-spare-undo-closes-the-hall.md). The undo of a hold that is not spare [could still come late](late-undo-releases-a-neighbours-seat.md).
 
 ## Tests
 
@@ -24,7 +24,7 @@ It now [stops at that hold's end](failing-spare-undo-closes-the-hall.md). The un
 
 ## Cost
 
-[spare-holds-run-out](spare-holds-run-out.md) is open again. Others wait on the purchase's resources until such a hold has run out.
+[spare-holds-run-out](spare-holds-run-out.md) was open again, until a tool could say whether a late undo is safe. Others wait on the purchase's resources until such a hold has run out.
 
 ## The attempt to break it
 

@@ -1,30 +1,36 @@
 # A spare hold that outlasts its lifetime is never undone
 
-This bug is open. It is a regression from 39154c70.
+It was a regression from 39154c70.
 
 ## How it showed
 
 A venue kept holds for 60 s, and their declared `lifetime` was 6 s. A spare hold was never undone, and a later workflow committed on "sold out" with a place unsold. Nothing was parked or logged.
 It took releases that failed for 3 s, or a renewal that took 2.5 s, or only a `clock_error` of over a third of the lifetime. It showed in four of four runs at 1a568505, and in none of four at 31b9ab33. A run with an exact `lifetime` passed.
 
-It is also the likeliest cause of the five holds that [the outside check](../outside-check.md#the-last-whole-run) found without an undo. Each had less than `clock_error` left when it was replaced.
+It also explains the five holds that [the outside check](../outside-check.md) found without an undo. Each had less than `clock_error` left when it was replaced.
 
 ## Cause
 
-`addSpareUndo` in `internal/txn/outbox/linger.go` stops the undo at the hold's declared end less `clock_error`, even if it names the hold's own id and would be safe later.
+`addSpareUndo` in `internal/txn/outbox/linger.go` stopped the undo at the hold's declared end less `clock_error`, even if it named the hold's own id and would have been safe later.
 
-## What was tried
+## Fix
 
-No change has been tried yet. It was considered to go on sending an undo that quotes the hold's answer. But `{@result.id}` and `{@result.seat}` look alike to Sluice, so that would again let [a late undo release a neighbour's seat](late-undo-releases-a-neighbours-seat.md).
+To go on sending any undo that quotes the hold's answer would let [a late undo release a neighbour's seat](late-undo-releases-a-neighbours-seat.md), since `{@result.id}` and `{@result.seat}` look alike to Sluice.
+So a tool with a `lifetime` must now state `late_undo`: `"send"`, `"skip"` or `"park"`. A stored configuration that says nothing parks. Only the relay reads the statement (`relay/hold.go`).
 
-## What is left to try
+The outbox drops no undo (`txn/outbox/spare.go`). If the undo of a spare hold needs an operator, is in the way of the next hold, or is unanswered when its hold must have run out, the orderer takes it over.
+It is then an ordinary effect with the renewal's key, and is owed on no resource, so [others' waiting stays bounded](failing-spare-undo-closes-the-hall.md).
 
-- Let a tool declare that its undo names one hold. Send such an undo until it is answered, apart from the purchase, so that [others' waiting stays bounded](failing-spare-undo-closes-the-hall.md). A workflow could still be refused while that undo fails.
-- Park any other undo that is dropped, so that an operator sees it.
+## Tests
 
-## Test
+`TestAHoldThatIsReplacedJustBeforeItsEndIsUndone` in `internal/txn` has the course of the outside check's five holds, and fails without the fix. `TestASpareHoldThatOutlastsItsLifetimeIsUndone` has the failing releases.
+The other tests in `internal/txn/late_undo_test.go`, and `TestALateUndoIsSentLeftOrParkedAsItsToolSays` in `internal/gateway/relay`, cover the three statements, refusals and the key.
 
-`TestASpareHoldThatOutlastsItsLifetimeIsUndone` in `internal/txn` shows the failing releases, and is expected to fail.
+## Cost
+
+A new configuration needs one more key for each tool that expires. An upgraded cluster parks late undos until it has that. The refused undo of a spare hold is parked, where it used to be dropped.
+If a hold is replaced late, others may wait for its undo for a third of a `lifetime`. After that they can still be refused a seat that a venue keeps beyond its `lifetime`, while the undo fails.
+An undo that is taken over for a purchase from before a restore is parked in doubt. There are new fields in the log, and a new kind of return from a home, all at level 3.
 
 ## Who found it
 

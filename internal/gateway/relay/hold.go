@@ -19,9 +19,9 @@ func (holdExpired) Error() string {
 	return "its hold has expired, and could not be made again; a retry asks for another and sends it with or without, and giving it up undoes the hold"
 }
 
-// sendUntil returns when an effect's hold may have expired by its service's clock, or zero if it never does.
+// sendUntil returns when an effect's hold may have expired by its service's clock, or zero if it never does, or that is no obstacle.
 func (d *delivery) sendUntil(effect *wire.Effect) time.Time {
-	if effect.HoldExpiresWallMs == 0 {
+	if effect.HoldExpiresWallMs == 0 || effect.Undo && d.call.Tool.LateUndo == catalog.LateUndoSend {
 		return time.Time{}
 	}
 	return time.UnixMilli(effect.HoldExpiresWallMs).Add(-d.service.ClockError)
@@ -60,6 +60,27 @@ func parkWithoutHold(mayHaveLanded bool) *wire.Result {
 		result = ended(wire.Result_IN_DOUBT, "it was not answered, and %v", holdExpired{})
 	}
 	result.HoldExpired = true
+	return result
+}
+
+// withholdLateUndo takes the result of an undo that is not sent, because its hold may have expired: see outbox/spare.go.
+// Others wait for the undo of a pending call, so that ends only once the hold has surely run out. For a renewal the outbox sees to this.
+func (d *delivery) withholdLateUndo(undo *wire.Effect, result *wire.Result) (*wire.Result, error) {
+	if d.call.Tool.LateUndo != catalog.LateUndoSkip {
+		result.Reason = "its hold may have expired, and a late undo could release what has been given to somebody else since. " +
+			"Retry it only if the service still has this hold, and otherwise give it up. See the tool's late_undo"
+		return result, nil
+	}
+	overBy := time.UnixMilli(undo.HoldOverByWallMs).Add(d.service.ClockError)
+	if left := overBy.Sub(d.TimeOfDay(d.now())); left > 0 && undo.Id&wire.RenewalBit == 0 {
+		return nil, postponed(left + time.Millisecond)
+	}
+	return leaveHold("it is too late for its undo"), nil
+}
+
+func leaveHold(because string) *wire.Result {
+	result := ended(wire.Result_REFUSED, "the hold is left to expire, since %s", because)
+	result.HoldLeft = true
 	return result
 }
 

@@ -158,3 +158,41 @@ func TestAResentPurchaseIsHandedBackWithWordOfWhetherItMayHaveUsedItsHold(t *tes
 		}
 	}
 }
+
+func TestALateUndoIsSentLeftOrParkedAsItsToolSays(t *testing.T) {
+	for statement, want := range map[string]struct {
+		requests      int
+		left, expired bool
+	}{"late_undo = 'send'": {requests: 1}, "late_undo = 'skip'": {left: true}, "late_undo = 'park'": {expired: true}, "": {expired: true}} {
+		hold := "tier = 'reversible'\nlifetime = '1m'\nundo.path = '/release'\n" + statement + "\n[tools.ask]"
+		tools := parse(t, strings.Replace(fmt.Sprintf(configuration, "key", true), "[tools.ask]", hold, 1))
+		if asked := strings.Contains(fmt.Sprint(tools.CheckStated("f")), "late_undo"); asked != (statement == "") {
+			t.Errorf("with %q, a new configuration is told %v", statement, tools.CheckStated("f"))
+		}
+		w := worldOf(tools)
+		e, overBy := w.job.Effects[0], w.now.Add(time.Minute)
+		e.Undo, e.HoldExpiresWallMs, e.HoldOverByWallMs = true, w.now.UnixMilli(), overBy.UnixMilli()
+		if want.left {
+			_, _, _ = w.relay().deliver(t.Context(), w.job, pooled)
+			if pause := time.Duration(w.report.GetPostponement().GetPauseUs()) * time.Microsecond; w.now.Add(pause).Before(overBy) {
+				t.Errorf("while the hold may last, the relay reported %v", w.report)
+			}
+			e.HoldOverByWallMs = w.now.Add(-time.Minute).UnixMilli()
+		}
+		result, err := w.deliver()
+		if err != nil || len(w.calls) != want.requests || result.HoldLeft != want.left || result.HoldExpired != want.expired {
+			t.Errorf("with %q: got %v, %v after %d requests", statement, result, err, len(w.calls))
+		}
+	}
+}
+
+func TestAnUndoThatIsTakenOverHasItsOldKeyUntilAnOperatorRetriesIt(t *testing.T) {
+	old := &wire.Effect{Id: 7 | wire.RenewalBit, Generation: 1, Leadership: 3}
+	e := &wire.Effect{Id: 9, Leadership: 4, KeyId: old.Id, KeyGeneration: old.Generation, KeyLeadership: old.Leadership}
+	if Key("c", e) != Key("c", old) {
+		t.Errorf("its key is %s, and was %s", Key("c", e), Key("c", old))
+	}
+	if e.Generation++; Key("c", e) != "c-4-9-1" {
+		t.Errorf("the key of its retry is %s", Key("c", e))
+	}
+}

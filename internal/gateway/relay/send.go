@@ -42,7 +42,7 @@ func (e *retryLoop) send(ctx context.Context, job *wire.Job) (*wire.Result, erro
 		return unsendable(job, err), nil
 	}
 	if effect.Undo && effect.RenewedHold != nil && !call.Tool.UndoTellsApart(call.Result, effect.RenewedHold) {
-		return ended(wire.Result_REFUSED, "the old hold is left to expire, since its undo might release the new one too"), nil
+		return leaveHold("its undo might release the new one too"), nil
 	}
 	if effect.RenewedHold != nil && !call.Tool.Held() && !call.Tool.UndoNamesResult() {
 		return ended(wire.Result_REFUSED, "the purchase has gone on without this hold, which could not be undone apart from its own"), nil
@@ -56,6 +56,12 @@ func (e *retryLoop) send(ctx context.Context, job *wire.Job) (*wire.Result, erro
 	result, err := d.deliverOnce(ctx, effect)
 	if errors.Is(err, holdExpired{}) {
 		result, err = parkWithoutHold(false), nil
+	}
+	if result.GetHoldExpired() && effect.Undo {
+		return d.withholdLateUndo(effect, result)
+	}
+	if result.GetHoldExpired() {
+		result.HoldUnused = effect.RenewedHold != nil && !e.holdUsed
 	}
 	if effect.Id&wire.RenewalBit != 0 && !effect.Undo && err == nil && result.Kind == wire.Result_DONE {
 		result = e.checkRenewal(effect, call.Tool, result)
@@ -212,7 +218,7 @@ func (d *delivery) deadlineIfOurs(ctx context.Context) (time.Time, error) {
 // The service's own refusal has an account's balance, or else a body that the configuration describes.
 // A purchase that an earlier copy made with another hold may be refused just for that difference.
 func (d *delivery) remembered(refusal driver.Answer) bool {
-	if e := d.job.Effects[0]; e.RenewedHold != nil && d.call.Tool.Held() || e.InheritedSend != 0 && e.HoldExpiresWallMs != 0 {
+	if e := d.job.Effects[0]; e.RenewedHold != nil && d.call.Tool.Held() || e.InheritedSend != 0 && e.HoldExpiresWallMs != 0 && !e.Undo {
 		return false
 	}
 	return d.service.RemembersRefusals && (refusal.Balance != nil || !refusal.StatusOnly)

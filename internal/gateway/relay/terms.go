@@ -17,6 +17,9 @@ const versionPoll = 10 * time.Millisecond
 
 // Key returns an effect's idempotency key.
 func Key(cluster string, e *wire.Effect) string {
+	if e.KeyId != 0 && e.Generation == 0 {
+		return Key(cluster, &wire.Effect{Id: e.KeyId, Generation: e.KeyGeneration, Leadership: e.KeyLeadership})
+	}
 	return history(cluster, e) + "-" + strconv.FormatUint(e.Id, 10) + "-" + strconv.FormatUint(uint64(e.Generation), 10)
 }
 

@@ -28,6 +28,7 @@ refused = { status = [422], has = ["error"] }
 service = "venue"
 tier = "reversible"
 lifetime = "%v"
+late_undo = "skip"
 request = { path = "/hold" }
 undo = { path = "/release", body = { cart = "{@result.cart}" } }
 [tools.buy]

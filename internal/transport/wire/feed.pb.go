@@ -44,6 +44,7 @@ const (
 	Item_LOAD      Item_Kind = 9  // `services`
 	Item_RECOVERED Item_Kind = 12 // the home has lost a history of its own, and asks for a RESTORED with the same `loss`
 	Item_DOUBTED   Item_Kind = 34 // the home has taken the RESTORED with this `loss`, and has returned all that it parked for it
+	Item_SPARE     Item_Kind = 64 // from level 3: the orderer is to take over `effect`, which is the undo of a spare hold
 	Item_TRACED    Item_Kind = 36 // `effect` is parked, or waits behind one that is. `before` is as in the TRACE
 )
 
@@ -65,6 +66,7 @@ var (
 		9:  "LOAD",
 		12: "RECOVERED",
 		34: "DOUBTED",
+		64: "SPARE",
 		36: "TRACED",
 	}
 	Item_Kind_value = map[string]int32{
@@ -83,6 +85,7 @@ var (
 		"LOAD":        9,
 		"RECOVERED":   12,
 		"DOUBTED":     34,
+		"SPARE":       64,
 		"TRACED":      36,
 	}
 )
@@ -1135,7 +1138,7 @@ var File_internal_transport_wire_feed_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/transport/wire/feed.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\x1a#internal/transport/wire/state.proto\"\xfc\x06\n" +
+	"\"internal/transport/wire/feed.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\x1a#internal/transport/wire/state.proto\"\x87\a\n" +
 	"\x04Item\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.sluice.wire.Item.KindR\x04kind\x12+\n" +
 	"\x06effect\x18\x02 \x01(\v2\x13.sluice.wire.EffectR\x06effect\x12\x1a\n" +
@@ -1156,7 +1159,7 @@ const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"\x04loss\x18\x0f \x01(\v2\x11.sluice.wire.LossR\x04loss\x12+\n" +
 	"\x06loaded\x18\x10 \x01(\v2\x13.sluice.wire.ResultR\x06loaded\x12\x1a\n" +
 	"\blast_fed\x18\xf0\x06 \x01(\x04R\alastFed\x12\x17\n" +
-	"\x06before\x18\xf1\x06 \x01(\x04R\x06before\"\xd0\x01\n" +
+	"\x06before\x18\xf1\x06 \x01(\x04R\x06before\"\xdb\x01\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03OWE\x10\x01\x12\v\n" +
@@ -1175,7 +1178,8 @@ const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"\x06PARKED\x10\b\x12\b\n" +
 	"\x04LOAD\x10\t\x12\r\n" +
 	"\tRECOVERED\x10\f\x12\v\n" +
-	"\aDOUBTED\x10\"\x12\n" +
+	"\aDOUBTED\x10\"\x12\t\n" +
+	"\x05SPARE\x10@\x12\n" +
 	"\n" +
 	"\x06TRACED\x10$\"\x99\x01\n" +
 	"\x04Loss\x12\x18\n" +

@@ -3091,6 +3091,7 @@ type PendingCall struct {
 	Commutes             []string               `protobuf:"bytes,9,rep,name=commutes,proto3" json:"commutes,omitempty"`                           // the tools that may share its resources
 	FreshForMs           int64                  `protobuf:"varint,90,opt,name=fresh_for_ms,json=freshForMs,proto3" json:"fresh_for_ms,omitempty"` // unless 0, a commit may rest on it for only so long after
 	MadeWallMs           int64                  `protobuf:"varint,91,opt,name=made_wall_ms,json=madeWallMs,proto3" json:"made_wall_ms,omitempty"`
+	OverByUs             int64                  `protobuf:"varint,6400,opt,name=over_by_us,json=overByUs,proto3" json:"over_by_us,omitempty"`                                 // from level 3, with fresh_for_ms and a result: when it has surely run out, by the log's clock
 	StandIn              uint64                 `protobuf:"varint,3400,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`                                      // unless 0, the effect that has had this hold since it grew old in an intent
 	Result               *Result                `protobuf:"bytes,10,opt,name=result,proto3" json:"result,omitempty"`                                                          // once known, and
 	AnsweredAt           uint64                 `protobuf:"varint,60,opt,name=answered_at,json=answeredAt,proto3" json:"answered_at,omitempty"`                               // the position at which it was logged
@@ -3227,6 +3228,13 @@ func (x *PendingCall) GetFreshForMs() int64 {
 func (x *PendingCall) GetMadeWallMs() int64 {
 	if x != nil {
 		return x.MadeWallMs
+	}
+	return 0
+}
+
+func (x *PendingCall) GetOverByUs() int64 {
+	if x != nil {
+		return x.OverByUs
 	}
 	return 0
 }
@@ -6295,7 +6303,7 @@ type Route struct {
 	Since                  uint64                 `protobuf:"varint,102,opt,name=since,proto3" json:"since,omitempty"`                                                                    // the version that gave it these terms
 	Restated               bool                   `protobuf:"varint,910,opt,name=restated,proto3" json:"restated,omitempty"`                                                              // in a Configure: its terms differ from the present ones only in statements that change nothing in what is sent
 	InheritsOtherResources bool                   `protobuf:"varint,3500,opt,name=inherits_other_resources,json=inheritsOtherResources,proto3" json:"inherits_other_resources,omitempty"` // in a Configure: it is or has a hold with no resources of its own, and those of that hold's purchases change
-	DropsResource          bool                   `protobuf:"varint,3510,opt,name=drops_resource,json=dropsResource,proto3" json:"drops_resource,omitempty"`                              // in a Configure: it or its hold no longer has one of the resources that it has at present
+	DropsResource          bool                   `protobuf:"varint,3510,opt,name=drops_resource,json=dropsResource,proto3" json:"drops_resource,omitempty"`                              // in a Configure: it or its hold no longer has one of the resources that it has at present, or its effects get other ordering keys
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -6946,13 +6954,18 @@ type Effect struct {
 	Sends                uint32                 `protobuf:"varint,10,opt,name=sends,proto3" json:"sends,omitempty"`                                           // logged for this generation
 	DeadlineWallNs       int64                  `protobuf:"varint,11,opt,name=deadline_wall_ns,json=deadlineWallNs,proto3" json:"deadline_wall_ns,omitempty"` // of the last logged send
 	Parked               *Result                `protobuf:"bytes,12,opt,name=parked,proto3" json:"parked,omitempty"`
-	Grants               uint32                 `protobuf:"varint,13,opt,name=grants,proto3" json:"grants,omitempty"`                                                    // how often this generation was given out; above 1, it may have been sent
-	Failing              *Failing               `protobuf:"bytes,90,opt,name=failing,proto3" json:"failing,omitempty"`                                                   // as of when its job was last handed back
-	HarmlessSends        uint32                 `protobuf:"varint,91,opt,name=harmless_sends,json=harmlessSends,proto3" json:"harmless_sends,omitempty"`                 // the sends up to this one are known to have had no effect
-	HoldExpiresWallMs    int64                  `protobuf:"varint,16,opt,name=hold_expires_wall_ms,json=holdExpiresWallMs,proto3" json:"hold_expires_wall_ms,omitempty"` // unless 0, it is not sent from then on
-	HandBackWallMs       int64                  `protobuf:"varint,3400,opt,name=hand_back_wall_ms,json=handBackWallMs,proto3" json:"hand_back_wall_ms,omitempty"`        // only in a job: unless 0, a relay that cannot deliver it keeps it no longer, for the sake of a hold
-	Links                *Links                 `protobuf:"bytes,14,opt,name=links,proto3" json:"links,omitempty"`                                                       // not sent to relays
-	Steps                []byte                 `protobuf:"bytes,130,opt,name=steps,proto3" json:"steps,omitempty"`                                                      // of an intent for a store that decides, in place of a payload
+	Grants               uint32                 `protobuf:"varint,13,opt,name=grants,proto3" json:"grants,omitempty"`                                                     // how often this generation was given out; above 1, it may have been sent
+	Failing              *Failing               `protobuf:"bytes,90,opt,name=failing,proto3" json:"failing,omitempty"`                                                    // as of when its job was last handed back
+	HarmlessSends        uint32                 `protobuf:"varint,91,opt,name=harmless_sends,json=harmlessSends,proto3" json:"harmless_sends,omitempty"`                  // the sends up to this one are known to have had no effect
+	HoldExpiresWallMs    int64                  `protobuf:"varint,16,opt,name=hold_expires_wall_ms,json=holdExpiresWallMs,proto3" json:"hold_expires_wall_ms,omitempty"`  // unless 0, it is not sent from then on. An undo is, if its tool says that this is safe
+	HoldOverByWallMs     int64                  `protobuf:"varint,6400,opt,name=hold_over_by_wall_ms,json=holdOverByWallMs,proto3" json:"hold_over_by_wall_ms,omitempty"` // only in a job, for an undo: its hold_over_by_us
+	// Unless key_id is 0, it is an undo that has taken over from a renewal, and its first generation has that renewal's key.
+	KeyId          uint64 `protobuf:"varint,6401,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
+	KeyGeneration  uint32 `protobuf:"varint,6402,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`
+	KeyLeadership  uint64 `protobuf:"fixed64,6403,opt,name=key_leadership,json=keyLeadership,proto3" json:"key_leadership,omitempty"`
+	HandBackWallMs int64  `protobuf:"varint,3400,opt,name=hand_back_wall_ms,json=handBackWallMs,proto3" json:"hand_back_wall_ms,omitempty"` // only in a job: unless 0, a relay that cannot deliver it keeps it no longer, for the sake of a hold
+	Links          *Links `protobuf:"bytes,14,opt,name=links,proto3" json:"links,omitempty"`                                                // not sent to relays
+	Steps          []byte `protobuf:"bytes,130,opt,name=steps,proto3" json:"steps,omitempty"`                                               // of an intent for a store that decides, in place of a payload
 	// Also in place of a payload. With ops, the effect is a deferred write, which no relay gets. Without, it is a load.
 	Record        string `protobuf:"bytes,17,opt,name=record,proto3" json:"record,omitempty"`
 	Ops           []*Op  `protobuf:"bytes,18,rep,name=ops,proto3" json:"ops,omitempty"`
@@ -7158,6 +7171,34 @@ func (x *Effect) GetHoldExpiresWallMs() int64 {
 	return 0
 }
 
+func (x *Effect) GetHoldOverByWallMs() int64 {
+	if x != nil {
+		return x.HoldOverByWallMs
+	}
+	return 0
+}
+
+func (x *Effect) GetKeyId() uint64 {
+	if x != nil {
+		return x.KeyId
+	}
+	return 0
+}
+
+func (x *Effect) GetKeyGeneration() uint32 {
+	if x != nil {
+		return x.KeyGeneration
+	}
+	return 0
+}
+
+func (x *Effect) GetKeyLeadership() uint64 {
+	if x != nil {
+		return x.KeyLeadership
+	}
+	return 0
+}
+
 func (x *Effect) GetHandBackWallMs() int64 {
 	if x != nil {
 		return x.HandBackWallMs
@@ -7203,6 +7244,8 @@ type Links struct {
 	HoldUnsent        bool                   `protobuf:"varint,931,opt,name=hold_unsent,json=holdUnsent,proto3" json:"hold_unsent,omitempty"`                       // its hold is a renewal's, and no request that may take effect has named it
 	HoldWasUnsent     bool                   `protobuf:"varint,932,opt,name=hold_was_unsent,json=holdWasUnsent,proto3" json:"hold_was_unsent,omitempty"`            // so it was when the effect was last given to a relay
 	OldHoldMaybeUsed  bool                   `protobuf:"varint,935,opt,name=old_hold_maybe_used,json=oldHoldMaybeUsed,proto3" json:"old_hold_maybe_used,omitempty"` // it has left an earlier hold without an undo
+	HoldMaybeUsed     []byte                 `protobuf:"bytes,6400,opt,name=hold_maybe_used,json=holdMaybeUsed,proto3" json:"hold_maybe_used,omitempty"`            // with old_hold_maybe_used, the last such hold
+	HoldLifetimeUs    int64                  `protobuf:"varint,6401,opt,name=hold_lifetime_us,json=holdLifetimeUs,proto3" json:"hold_lifetime_us,omitempty"`        // of the undo of a pending call that expires
 	HoldInherited     bool                   `protobuf:"varint,5230,opt,name=hold_inherited,json=holdInherited,proto3" json:"hold_inherited,omitempty"`             // its hold is from before a restore or a recovery, so a lost history may have undone it
 	HoldOverByUs      int64                  `protobuf:"varint,941,opt,name=hold_over_by_us,json=holdOverByUs,proto3" json:"hold_over_by_us,omitempty"`             // when its present hold, or the one that it undoes, has surely run out, by this log's clock
 	SparesOverByUs    int64                  `protobuf:"varint,942,opt,name=spares_over_by_us,json=sparesOverByUs,proto3" json:"spares_over_by_us,omitempty"`       // the same for all the holds that it has left without an undo
@@ -7332,6 +7375,20 @@ func (x *Links) GetOldHoldMaybeUsed() bool {
 		return x.OldHoldMaybeUsed
 	}
 	return false
+}
+
+func (x *Links) GetHoldMaybeUsed() []byte {
+	if x != nil {
+		return x.HoldMaybeUsed
+	}
+	return nil
+}
+
+func (x *Links) GetHoldLifetimeUs() int64 {
+	if x != nil {
+		return x.HoldLifetimeUs
+	}
+	return 0
 }
 
 func (x *Links) GetHoldInherited() bool {
@@ -8320,6 +8377,8 @@ type Result struct {
 	Balance            *int64                 `protobuf:"zigzag64,4,opt,name=balance,proto3,oneof" json:"balance,omitempty"` // of an account, just after this entry or refusal
 	Version            uint64                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	HoldExpired        bool                   `protobuf:"varint,6,opt,name=hold_expired,json=holdExpired,proto3" json:"hold_expired,omitempty"`                            // it was parked because of its hold_expires_wall_ms
+	HoldUnused         bool                   `protobuf:"varint,6400,opt,name=hold_unused,json=holdUnused,proto3" json:"hold_unused,omitempty"`                            // with hold_expired, as in Postponement
+	HoldLeft           bool                   `protobuf:"varint,6401,opt,name=hold_left,json=holdLeft,proto3" json:"hold_left,omitempty"`                                  // for an undo: it must not be sent, and its hold runs out by itself, so no operator is needed
 	RunningUntilWallMs int64                  `protobuf:"varint,871,opt,name=running_until_wall_ms,json=runningUntilWallMs,proto3" json:"running_until_wall_ms,omitempty"` // from level 3, with IN_DOUBT: until when its service or its worker may be at work on it
 	Loaded             bool                   `protobuf:"varint,7,opt,name=loaded,proto3" json:"loaded,omitempty"`                                                         // with DONE, for a load: value and version are the record's
 	Status             uint32                 `protobuf:"varint,260,opt,name=status,proto3" json:"status,omitempty"`                                                       // of a refusal over HTTP
@@ -8397,6 +8456,20 @@ func (x *Result) GetVersion() uint64 {
 func (x *Result) GetHoldExpired() bool {
 	if x != nil {
 		return x.HoldExpired
+	}
+	return false
+}
+
+func (x *Result) GetHoldUnused() bool {
+	if x != nil {
+		return x.HoldUnused
+	}
+	return false
+}
+
+func (x *Result) GetHoldLeft() bool {
+	if x != nil {
+		return x.HoldLeft
 	}
 	return false
 }
@@ -8899,7 +8972,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\trechecked\x18\x82\x01 \x01(\bR\trechecked\"b\n" +
 	"\aLogCall\x12;\n" +
 	"\fpending_call\x18\x01 \x01(\v2\x18.sluice.wire.PendingCallR\vpendingCall\x12\x1a\n" +
-	"\binformed\x18x \x01(\bR\binformed\"\xd8\x05\n" +
+	"\binformed\x18x \x01(\bR\binformed\"\xf7\x05\n" +
 	"\vPendingCall\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12#\n" +
 	"\rmade_clock_us\x18\xc8\x06 \x01(\x03R\vmadeClockUs\x12\x17\n" +
@@ -8916,7 +8989,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\ffresh_for_ms\x18Z \x01(\x03R\n" +
 	"freshForMs\x12 \n" +
 	"\fmade_wall_ms\x18[ \x01(\x03R\n" +
-	"madeWallMs\x12\x1a\n" +
+	"madeWallMs\x12\x1d\n" +
+	"\n" +
+	"over_by_us\x18\x802 \x01(\x03R\boverByUs\x12\x1a\n" +
 	"\bstand_in\x18\xc8\x1a \x01(\x04R\astandIn\x12+\n" +
 	"\x06result\x18\n" +
 	" \x01(\v2\x13.sluice.wire.ResultR\x06result\x12\x1f\n" +
@@ -9264,7 +9339,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\aPayload\x12\x12\n" +
 	"\x04tool\x18\x01 \x01(\tR\x04tool\x12\x1c\n" +
 	"\targuments\x18\x02 \x01(\fR\targuments\x12\x12\n" +
-	"\x04hold\x18\x03 \x01(\fR\x04hold\"\xb3\b\n" +
+	"\x04hold\x18\x03 \x01(\fR\x04hold\"\xcc\t\n" +
 	"\x06Effect\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x0einherited_send\x18\xc8\x06 \x01(\rR\rinheritedSend\x12'\n" +
@@ -9298,14 +9373,18 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06grants\x18\r \x01(\rR\x06grants\x12.\n" +
 	"\afailing\x18Z \x01(\v2\x14.sluice.wire.FailingR\afailing\x12%\n" +
 	"\x0eharmless_sends\x18[ \x01(\rR\rharmlessSends\x12/\n" +
-	"\x14hold_expires_wall_ms\x18\x10 \x01(\x03R\x11holdExpiresWallMs\x12*\n" +
+	"\x14hold_expires_wall_ms\x18\x10 \x01(\x03R\x11holdExpiresWallMs\x12/\n" +
+	"\x14hold_over_by_wall_ms\x18\x802 \x01(\x03R\x10holdOverByWallMs\x12\x16\n" +
+	"\x06key_id\x18\x812 \x01(\x04R\x05keyId\x12&\n" +
+	"\x0ekey_generation\x18\x822 \x01(\rR\rkeyGeneration\x12&\n" +
+	"\x0ekey_leadership\x18\x832 \x01(\x06R\rkeyLeadership\x12*\n" +
 	"\x11hand_back_wall_ms\x18\xc8\x1a \x01(\x03R\x0ehandBackWallMs\x12(\n" +
 	"\x05links\x18\x0e \x01(\v2\x12.sluice.wire.LinksR\x05links\x12\x15\n" +
 	"\x05steps\x18\x82\x01 \x01(\fR\x05steps\x12\x16\n" +
 	"\x06record\x18\x11 \x01(\tR\x06record\x12!\n" +
 	"\x03ops\x18\x12 \x03(\v2\x0f.sluice.wire.OpR\x03opsB\x0f\n" +
 	"\r_renewed_holdB\x14\n" +
-	"\x12_version_at_commit\"\xad\x0e\n" +
+	"\x12_version_at_commit\"\x81\x0f\n" +
 	"\x05Links\x12\x1d\n" +
 	"\tinherited\x18\xb6\x02 \x01(\bR\tinherited\x12,\n" +
 	"\x11inherited_earlier\x18\xe6\x06 \x01(\bR\x10inheritedEarlier\x12 \n" +
@@ -9315,7 +9394,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\vhold_unsent\x18\xa3\a \x01(\bR\n" +
 	"holdUnsent\x12'\n" +
 	"\x0fhold_was_unsent\x18\xa4\a \x01(\bR\rholdWasUnsent\x12.\n" +
-	"\x13old_hold_maybe_used\x18\xa7\a \x01(\bR\x10oldHoldMaybeUsed\x12&\n" +
+	"\x13old_hold_maybe_used\x18\xa7\a \x01(\bR\x10oldHoldMaybeUsed\x12'\n" +
+	"\x0fhold_maybe_used\x18\x802 \x01(\fR\rholdMaybeUsed\x12)\n" +
+	"\x10hold_lifetime_us\x18\x812 \x01(\x03R\x0eholdLifetimeUs\x12&\n" +
 	"\x0ehold_inherited\x18\xee( \x01(\bR\rholdInherited\x12&\n" +
 	"\x0fhold_over_by_us\x18\xad\a \x01(\x03R\fholdOverByUs\x12*\n" +
 	"\x11spares_over_by_us\x18\xae\a \x01(\x03R\x0esparesOverByUs\x12\x15\n" +
@@ -9430,14 +9511,17 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04sent\x18\xd7\x01 \x01(\bR\x04sent\x122\n" +
 	"\x15running_until_wall_ms\x18\xe6\x06 \x01(\x03R\x12runningUntilWallMs\x12\x17\n" +
 	"\x06grants\x18\xe7\x06 \x01(\rR\x06grants\x12*\n" +
-	"\x05doubt\x18\xe8\x06 \x01(\v2\x13.sluice.wire.ResultR\x05doubt\"\xd6\x03\n" +
+	"\x05doubt\x18\xe8\x06 \x01(\v2\x13.sluice.wire.ResultR\x05doubt\"\x96\x04\n" +
 	"\x06Result\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.sluice.wire.Result.KindR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x1d\n" +
 	"\abalance\x18\x04 \x01(\x12H\x00R\abalance\x88\x01\x01\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12!\n" +
-	"\fhold_expired\x18\x06 \x01(\bR\vholdExpired\x122\n" +
+	"\fhold_expired\x18\x06 \x01(\bR\vholdExpired\x12 \n" +
+	"\vhold_unused\x18\x802 \x01(\bR\n" +
+	"holdUnused\x12\x1c\n" +
+	"\thold_left\x18\x812 \x01(\bR\bholdLeft\x122\n" +
 	"\x15running_until_wall_ms\x18\xe7\x06 \x01(\x03R\x12runningUntilWallMs\x12\x16\n" +
 	"\x06loaded\x18\a \x01(\bR\x06loaded\x12\x17\n" +
 	"\x06status\x18\x84\x02 \x01(\rR\x06status\x12)\n" +

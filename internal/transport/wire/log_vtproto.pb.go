@@ -3377,6 +3377,15 @@ func (m *PendingCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OverByUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OverByUs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.StandIn != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StandIn))
 		i--
@@ -7527,6 +7536,43 @@ func (m *Effect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeyLeadership != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.KeyLeadership))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+		i--
+		dAtA[i] = 0x99
+	}
+	if m.KeyGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyGeneration))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.KeyId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyId))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.HoldOverByWallMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldOverByWallMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Reversible {
 		i--
 		if m.Reversible {
@@ -7804,6 +7850,26 @@ func (m *Links) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HoldLifetimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldLifetimeUs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+		i--
+		dAtA[i] = 0x88
+	}
+	if len(m.HoldMaybeUsed) > 0 {
+		i -= len(m.HoldMaybeUsed)
+		copy(dAtA[i:], m.HoldMaybeUsed)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HoldMaybeUsed)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.HoldInherited {
 		i--
@@ -8958,6 +9024,34 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HoldLeft {
+		i--
+		if m.HoldLeft {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.HoldUnused {
+		i--
+		if m.HoldUnused {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.HoldLifetimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldLifetimeMs))
@@ -10790,6 +10884,9 @@ func (m *PendingCall) SizeVT() (n int) {
 	if m.StandIn != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.StandIn))
 	}
+	if m.OverByUs != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.OverByUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -12432,6 +12529,18 @@ func (m *Effect) SizeVT() (n int) {
 	if m.Reversible {
 		n += 4
 	}
+	if m.HoldOverByWallMs != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.HoldOverByWallMs))
+	}
+	if m.KeyId != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.KeyId))
+	}
+	if m.KeyGeneration != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.KeyGeneration))
+	}
+	if m.KeyLeadership != 0 {
+		n += 11
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -12627,6 +12736,13 @@ func (m *Links) SizeVT() (n int) {
 	}
 	if m.HoldInherited {
 		n += 4
+	}
+	l = len(m.HoldMaybeUsed)
+	if l > 0 {
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HoldLifetimeUs != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.HoldLifetimeUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12895,6 +13011,12 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if m.HoldLifetimeMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HoldLifetimeMs))
+	}
+	if m.HoldUnused {
+		n += 4
+	}
+	if m.HoldLeft {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -20702,6 +20824,25 @@ func (m *PendingCall) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StandIn |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverByUs", wireType)
+			}
+			m.OverByUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OverByUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -31001,6 +31142,73 @@ func (m *Effect) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Reversible = bool(v != 0)
+		case 6400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldOverByWallMs", wireType)
+			}
+			m.HoldOverByWallMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HoldOverByWallMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6401:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyId", wireType)
+			}
+			m.KeyId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeyId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6402:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyGeneration", wireType)
+			}
+			m.KeyGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeyGeneration |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6403:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyLeadership", wireType)
+			}
+			m.KeyLeadership = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeyLeadership = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -32300,6 +32508,59 @@ func (m *Links) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HoldInherited = bool(v != 0)
+		case 6400:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldMaybeUsed", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HoldMaybeUsed = append(m.HoldMaybeUsed[:0], dAtA[iNdEx:postIndex]...)
+			if m.HoldMaybeUsed == nil {
+				m.HoldMaybeUsed = []byte{}
+			}
+			iNdEx = postIndex
+		case 6401:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldLifetimeUs", wireType)
+			}
+			m.HoldLifetimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HoldLifetimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -33999,6 +34260,46 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldUnused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HoldUnused = bool(v != 0)
+		case 6401:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldLeft", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HoldLeft = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

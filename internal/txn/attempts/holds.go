@@ -47,7 +47,11 @@ func (t *Attempt) HoldExpiry(held *wire.Held, log *cluster.State) int64 {
 	if held.Hold == 0 {
 		return 0
 	}
-	p := t.PendingCall(held.Hold).Message()
+	return Expiry(t.PendingCall(held.Hold).Message(), log)
+}
+
+// Expiry is HoldExpiry for a pending call, which may be nil.
+func Expiry(p *wire.PendingCall, log *cluster.State) int64 {
 	if p.GetFreshForMs() == 0 {
 		return 0
 	}

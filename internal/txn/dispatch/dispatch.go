@@ -157,6 +157,8 @@ func (d *Dispatcher) takeReturn(home uint32, item *wire.Item) {
 			d.noteAwaited(item.Effect.Id, BuiltIn) // so that its proxy goes when it finishes
 			d.owner.Parked(d.Outbox.ParkProxy(item.Effect, home))
 		}
+	case wire.Item_SPARE:
+		d.owner.TakeOver(item.Effect)
 	case wire.Item_TRACED:
 		d.traced(item.Effect, item.Before)
 	case wire.Item_LOAD:

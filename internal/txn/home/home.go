@@ -315,12 +315,19 @@ func (m owner) Finished(e *wire.Effect, result *wire.Result) {
 	}
 	if result.Kind != wire.Result_DONE {
 		m.brief.Workflow, m.brief.Detailed, m.links.Hold = e.Workflow, e.Detailed, e.Links.Hold
+		if m.Level() >= 3 {
+			m.brief.HoldExpiresWallMs = e.HoldExpiresWallMs
+		}
 	}
 	m.item = wire.Item{Kind: wire.Item_FINISHED, Effect: &m.brief, Result: result.Kind}
 	if result.Loaded {
 		m.item.Loaded = result
 	}
 	m.orderer.Send(&m.item)
+}
+
+func (m owner) TakeOver(undo *wire.Effect) {
+	m.orderer.Send(&wire.Item{Kind: wire.Item_SPARE, Effect: undo})
 }
 
 // maxReturnedAtOnce bounds the parked effects that the orderer applies together. A restore parks a whole backlog in one entry.

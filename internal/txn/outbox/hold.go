@@ -17,7 +17,7 @@ import (
 //   - After two thirds of its lifetime the hold is made again, so that what it reserves is never free. The old hold is then
 //     undone. The relay leaves it to expire instead if its undo names only the seat, and so might release the new hold too.
 //   - A service may refuse that, because the old hold has the seat. The purchase then keeps the old hold. When that
-//     expires it is undone, and at once made again.
+//     expires it is undone, if its undo is safe by then (see spare.go), and at once made again.
 //   - A hold that the purchase may have used is never undone. Its service may keep it for longer than the log counts on, so a
 //     refusal proves nothing until then, and the new hold is asked for again. The same goes for a hold whose undo has failed.
 //   - If that is refused too, the hold is tried once more at the purchase's turn. Only then is the purchase parked.
@@ -79,7 +79,7 @@ func (o *Outbox) holdLeftUs(e *wire.Effect) int64 {
 }
 
 func (o *Outbox) correctHoldExpiry(e *wire.Effect) {
-	if lifetimeMs(e) != 0 {
+	if lifetimeMs(e) != 0 || e.Undo && e.HoldExpiresWallMs != 0 {
 		e.HoldExpiresWallMs = max(1, o.owner.WallMs()+o.holdLeftUs(e)/1000)
 	}
 }
@@ -124,7 +124,7 @@ func (o *Outbox) renewHolds() {
 		}
 		switch e := o.edit(first.effect); {
 		case isRenewal(e.Id): // see addSpareUndo
-			o.finishJob(e, &wire.Result{Kind: wire.Result_IN_DOUBT})
+			o.stopAwaitingUndo(e)
 		case lifetimeMs(e) == 0:
 			o.cancelRenewal(e)
 		case e.Parked != nil || o.withholds(e):
@@ -168,9 +168,10 @@ func (o *Outbox) mayRenew(e *wire.Effect) bool {
 }
 
 // renewExpired takes such a purchase back from its relay.
-func (o *Outbox) renewExpired(e *wire.Effect, kind wire.Result_Kind) {
+func (o *Outbox) renewExpired(e *wire.Effect, result *wire.Result) {
 	o.recall(e.Id)
-	if kind == wire.Result_REFUSED && e.Grants == 1 {
+	e.Links.HoldUnsent = result.HoldUnused && e.Links.HoldWasUnsent
+	if result.Kind == wire.Result_REFUSED && e.Grants == 1 {
 		e.Grants = 0 // none of its requests took effect
 	}
 	if !o.mayRenew(e) { // it has been waived
@@ -199,10 +200,8 @@ func (o *Outbox) renew(e *wire.Effect) {
 	if loose := o.edit(renewalID(e)); loose != nil && !loose.Undo {
 		loose.RenewedHold, loose.Links.Loose = nil, false
 		return
-	} else if loose != nil {
-		// An undo that keeps failing must not cost the purchase its seat. Nor may it be kept for later: its hold has run out by then,
-		// and if it names the seat, it would release whoever has been given that since.
-		o.finishJob(loose, &wire.Result{Kind: wire.Result_IN_DOUBT})
+	} else if loose != nil { // an undo that keeps failing must not cost the purchase its seat
+		o.stopAwaitingUndo(loose)
 	}
 	o.addRenewal(e, o.holdLeftUs(e) <= expiryMarginUs && mayUndoHold(e))
 }
@@ -216,8 +215,13 @@ func (o *Outbox) addRenewal(e *wire.Effect, undo bool) {
 }
 
 func (o *Outbox) newRenewal(e *wire.Effect, undo bool) *wire.Effect {
+	r := o.New(renewalID(e), e.Links.Hold.Service)
+	o.describeRenewal(r, e, undo)
+	return r
+}
+
+func (o *Outbox) describeRenewal(r, e *wire.Effect, undo bool) {
 	hold := e.Links.Hold
-	r := o.New(renewalID(e), hold.Service)
 	r.Workflow, r.Leadership, r.Detailed, r.Generation = e.Workflow, e.Leadership, e.Detailed, e.Links.HoldRound
 	r.Payload, r.ConfigurationVersion, r.Undo = hold.Payload, hold.ConfigurationVersion, undo
 	e.Links.HoldRound++
@@ -226,9 +230,8 @@ func (o *Outbox) newRenewal(e *wire.Effect, undo bool) *wire.Effect {
 	}
 	if undo {
 		r.References = []*wire.Reference{{Result: hold.Result.Value}}
-		r.Links.HoldOverByUs = e.Links.HoldOverByUs
+		o.copyHoldEnd(r, e)
 	}
-	return r
 }
 
 // expiryOfNew counts from a renewal's first request, which may be the one that made the hold.
@@ -240,20 +243,17 @@ func (o *Outbox) expiryOfNew(e, r *wire.Effect) int64 {
 // takeHold gives a purchase the hold that a renewal has made, and undoes its old one. It does so even if the purchase may have
 // been made with a still older hold, as in a lost history, since the relay sends this undo only if it names the one hold.
 func (o *Outbox) takeHold(e, r *wire.Effect, result []byte) {
-	oldEndsUs := e.Links.HoldOverByUs
-	if e.RenewedHold == nil { // for a workflow's own hold that counts from the commit, and so can be half a lifetime late
-		oldEndsUs = min(oldEndsUs, o.owner.ClockUs()+o.holdLeftUs(e))
-	}
-	e.HoldExpiresWallMs, e.RenewedHold = o.expiryOfNew(e, r), append([]byte{}, result...)
+	e.RenewedHold = append([]byte{}, result...)
 	e.Links.HoldLingers = false
 	if mayUndoHold(e) || e.Links.HoldUnsent && e.Links.Hold.Result != nil {
 		undo := o.newRenewal(e, true)
 		undo.RenewedHold, undo.Links.Loose = e.RenewedHold, true
-		o.addSpareUndo(undo, oldEndsUs)
+		o.addSpareUndo(undo, e)
 	} else if e.Links.Hold.Result != nil {
-		e.Links.OldHoldMaybeUsed = true
+		e.Links.OldHoldMaybeUsed, e.Links.HoldMaybeUsed = true, sparedHold(e)
 		leaveSpare(e, e.Links.HoldOverByUs)
 	}
+	e.HoldExpiresWallMs = o.expiryOfNew(e, r)
 	o.watchHold(e)
 	e.Links.Hold.Result, e.Links.HoldUnsent = &wire.Result{Value: e.RenewedHold}, true
 	e.Links.HoldInherited = false
@@ -431,12 +431,16 @@ func (o *Outbox) undoUnusedHold(e, r *wire.Effect, result []byte) {
 		e.Links.HoldRound++
 	}
 	purchase := o.purchaseOrLingering(r)
-	if !r.Links.Loose || purchase == nil {
-		o.Add(undo, 0)
-		return
+	if purchase == nil {
+		o.LimitUndo(undo, 1, 0)
+	} else {
+		o.LimitUndo(undo, o.expiryOfNew(purchase, r), o.newHoldOverByUs(purchase))
 	}
-	undo.Links.HoldOverByUs = o.newHoldOverByUs(purchase)
-	o.addSpareUndo(undo, undo.Links.HoldOverByUs)
+	if r.Links.Loose && purchase != nil {
+		o.addSpareUndo(undo, purchase)
+	} else {
+		o.Add(undo, 0)
+	}
 }
 
 // skipHoldRounds follows a restore. Under a key that a lost history has used, a service would answer with a hold that has expired.

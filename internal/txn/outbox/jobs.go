@@ -261,6 +261,7 @@ func (o *Outbox) describe(job *wire.Job, head *wire.Effect, grant uint64) *wire.
 			Record: e.Record, Failing: e.Failing, HarmlessSends: e.HarmlessSends, HoldExpiresWallMs: e.HoldExpiresWallMs,
 			InheritedSend: e.InheritedSend, RenewedHold: e.RenewedHold, Purchase: o.purchaseOf(e), VersionAtCommit: e.VersionAtCommit,
 			HandBackWallMs: o.handBackTime(e), Reversible: e.VersionAtCommit != nil && isCall(e),
+			HoldOverByWallMs: o.overByWallMs(e), KeyId: e.KeyId, KeyGeneration: e.KeyGeneration, KeyLeadership: e.KeyLeadership,
 		}
 	}
 	return job
@@ -320,6 +321,7 @@ func (o *Outbox) Report(gateway uint64, r *wire.Report) {
 	switch {
 	case r.Result != nil && kind == wire.Result_DONE:
 		o.endDetour(gateway, e.Service)
+		o.undoUnsentHold(e)
 		o.finishJob(e, r.Result)
 	case job == nil:
 	case job.Grant != r.Grant:
@@ -334,7 +336,9 @@ func (o *Outbox) Report(gateway uint64, r *wire.Report) {
 		o.renewIfDue(e)
 		o.yieldToPurchase(e)
 	case r.Result.HoldExpired && (o.mayRenew(e) || e.Links.HoldWaived):
-		o.renewExpired(e, kind)
+		o.renewExpired(e, r.Result)
+	case r.Result.HoldLeft:
+		o.finishJob(e, r.Result)
 	case e.Undo && e.Links.Account:
 		o.Park(e, inDoubtIfInherited(e, r.Result))
 	case kind == wire.Result_REFUSED && (isCall(e) || e.Links.Intent != 0):

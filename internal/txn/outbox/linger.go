@@ -41,15 +41,10 @@ func (o *Outbox) purchaseOrLingering(r *wire.Effect) *wire.Effect {
 	return o.lingering.Edit(r.Id).GetPurchase()
 }
 
-// addSpareUndo adds a loose undo. No relay sends it from its hold's end on, and it is dropped once that hold must have run out. Otherwise:
-//
-//	the undo of A's old hold keeps failing, and the hold runs out     the venue gives that seat to B
-//	the undo, which names the seat, gets through                      B's seat is released
-//
-// And if it never got through, others would wait for a hold that is long gone.
-func (o *Outbox) addSpareUndo(undo *wire.Effect, holdEndsUs int64) {
-	undo.HoldExpiresWallMs = max(1, o.owner.WallMs()+(holdEndsUs-o.owner.ClockUs())/1000)
-	o.renewAt(undo, undo.Links.HoldOverByUs)
+// addSpareUndo adds a loose undo, for which others wait until its hold must have run out, and no longer. They wait for a
+// third of a lifetime even if that has run out already, since its service may keep it for longer than it has promised.
+func (o *Outbox) addSpareUndo(undo, purchase *wire.Effect) {
+	o.renewAt(undo, max(undo.Links.HoldOverByUs, o.owner.ClockUs()+2*purchase.Links.Hold.FreshForMs*1000/3))
 	o.Add(undo, 0)
 }
 

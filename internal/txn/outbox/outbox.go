@@ -29,6 +29,8 @@ type Owner interface {
 	Finished(e *wire.Effect, result *wire.Result)
 	// Parked says that an effect now needs an operator.
 	Parked(e *wire.Effect)
+	// TakeOver has the orderer owe the undo of a spare hold, as an effect of its own: see spare.go.
+	TakeOver(undo *wire.Effect)
 	// Limits returns a service's limits.
 	Limits(service string) *wire.ServiceLimits
 	// WallMs is the leader's time of day.
@@ -51,7 +53,7 @@ type Outbox struct {
 	jobs      *table.Table[uint64, wire.JobRow, *wire.JobRow]
 	relays    *table.Table[uint64, wire.RelayRow, *wire.RelayRow]
 	postponed *table.Table[uint64, wire.PostponedRow, *wire.PostponedRow]
-	holds     *table.Table[uint64, wire.PostponedRow, *wire.PostponedRow] // when each purchase's hold is to be made again, and each spare hold's undo dropped
+	holds     *table.Table[uint64, wire.PostponedRow, *wire.PostponedRow] // when each purchase's hold is to be made again, and each spare hold's undo handed over
 	lingering *table.Table[uint64, wire.LingeringRow, *wire.LingeringRow] // by the id of their renewals
 	spans     *table.Table[uint64, wire.SpanRow, *wire.SpanRow]
 

@@ -10,6 +10,7 @@ import (
 // Park leaves an effect, which waits for no other, to an operator.
 func (o *Outbox) Park(e *wire.Effect, reason *wire.Result) {
 	if isRenewal(e.Id) { // its purchase is parked instead, if it ends up with no hold
+		o.handOver(e, reason)
 		o.finishJob(e, reason)
 		return
 	}

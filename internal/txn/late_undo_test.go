@@ -1,0 +1,118 @@
+package txn
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"sluice/api"
+	"sluice/internal/catalog"
+	"sluice/internal/transport/wire"
+)
+
+const firstHold = "result-of-e1"
+
+func isUndoOrMail(e *wire.Effect) bool { return e.Undo || isMail(e) }
+
+// replaceLate has the first hold replaced when less than the clock_error of 1 s is left of it.
+func (v *venue) replaceLate() {
+	v.holds[firstHold] += 10 * venueLifetimeMs
+	v.pass(39*time.Second, only(isMail, turnedAway))
+	for range 20 { // the request for the second hold is under way
+		v.w.step("tick 1s")
+	}
+	v.pass(5*time.Second, only(isMail, turnedAway))
+	v.pass(30*time.Second, allAnswered)
+}
+
+func TestAHoldThatIsReplacedJustBeforeItsEndIsUndone(t *testing.T) {
+	inEachHome(t, func(w *world, withHome bool) {
+		v := sellSeat(w, false, withHome)
+		v.replaceLate()
+		v.wantOneBooking()
+	})
+}
+
+func TestAnUndoThatMayNotBeSentLateIsParkedAndKeepsNobodyWaiting(t *testing.T) {
+	inEachHome(t, func(w *world, withHome bool) {
+		v := sellSeat(w, false, withHome)
+		v.lateUndo = catalog.LateUndoPark
+		v.replaceLate()
+		parked := w.machine.outbox.ListParked(0, 2)
+		if len(parked) != 1 || !parked[0].Undo || v.bookings != 1 || v.holds[firstHold] == 0 {
+			w.t.Fatalf("%v is parked, and the venue has the holds %v, after\n%s", parked, v.live(), &w.out)
+		}
+		if got := w.playSeam("b: call hold seat/1", "b: abort"); !strings.Contains(got, "to send") {
+			w.t.Fatalf("another hold waits:\n%s", &w.out)
+		}
+		w.resolve(parked[0].Id, api.ResolveRequest_RETRY)
+		v.pass(5*time.Second, allAnswered)
+		v.wantOneBooking()
+	})
+}
+
+func TestTheRefusedUndoOfASpareHoldIsParked(t *testing.T) {
+	inEachHome(t, func(w *world, withHome bool) {
+		v := sellSeat(w, false, withHome)
+		v.pass(43*time.Second, func(e *wire.Effect) fate {
+			if e.Undo {
+				return denied
+			}
+			return only(isMail, turnedAway)(e)
+		})
+		if parked := w.machine.outbox.ListParked(0, 2); len(parked) != 1 || !parked[0].Undo {
+			w.t.Fatalf("%v is parked after\n%s", parked, &w.out)
+		}
+	})
+}
+
+func TestAnUndoThatIsTakenOverKeepsItsKey(t *testing.T) {
+	inEachHome(t, func(w *world, withHome bool) {
+		v := sellSeat(w, false, withHome)
+		v.undone = map[string]int{}
+		v.pass(70*time.Second, only(isUndoOrMail, answerLost))
+		v.pass(5*time.Second, allAnswered)
+		if v.undone[firstHold] != 1 {
+			w.t.Fatalf("the holds are undone %v times after\n%s", v.undone, &w.out)
+		}
+		v.wantOneBooking()
+	})
+}
+
+// Each of these holds has run out by the time of its undo, and a neighbour has its seat.
+func TestNoUndoOfAHoldIsSentLateUnlessItsToolSaysSo(t *testing.T) {
+	undosFail := only(func(e *wire.Effect) bool { return e.Undo }, turnedAway)
+	hold := func(w *world, steps ...string) *venue {
+		w.playSeam(append([]string{"a: has timeout=1h", "a: call hold seat/1 fresh=30s"}, steps...)...)
+		return &venue{w: w, answers: map[string]*wire.Result{}, holds: map[string]int64{}, sentWith: map[string]bool{}}
+	}
+	for name, start := range map[string]func(*world) *venue{
+		"its workflow has aborted":      func(w *world) *venue { return hold(w, "deliver e1", "a: abort") },
+		"it was unanswered at an abort": func(w *world) *venue { return hold(w, "a: abort", "deliver e1") },
+		"its purchase is given up": func(w *world) *venue {
+			v := hold(w, "deliver e1", "a: hold seat/1 with=e1 is=irreversible", "a: seal")
+			w.report(w.named("e2"), &wire.Result{Kind: wire.Result_REFUSED})
+			w.resolve(w.named("e2").id, api.ResolveRequest_GIVE_UP)
+			return v
+		},
+	} {
+		for lateUndo, want := range map[catalog.LateUndo]struct{ sent, parked int }{
+			catalog.LateUndoSend: {sent: 1}, catalog.LateUndoSkip: {}, catalog.LateUndoPark: {parked: 1},
+		} {
+			t.Run(name+"/"+string(lateUndo), func(t *testing.T) {
+				v := start(newWorld(t))
+				v.lateUndo, v.undone = lateUndo, map[string]int{}
+				outbox := v.w.machine.outbox
+				v.pass(60*time.Second, undosFail)
+				if outbox.Owed("seat") != 1 {
+					t.Fatalf("the undo has ended while its hold may last:\n%s", &v.w.out)
+				}
+				v.pass(5*time.Second, undosFail)
+				v.pass(5*time.Second, allAnswered)
+				if v.undone[firstHold] != want.sent || outbox.CountParked() != want.parked || int(outbox.Owed("seat")) != want.parked {
+					t.Fatalf("%v is undone, and %d parked, after\n%s", v.undone, outbox.CountParked(), &v.w.out)
+				}
+			})
+		}
+	}
+}
