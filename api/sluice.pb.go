@@ -3416,7 +3416,11 @@ type CommitRequest struct {
 	Steps []*HistoryStep `protobuf:"bytes,700,rep,name=steps,proto3" json:"steps,omitempty"`
 	// The run has work left for its worker after the commit, such as storing a conversation. If it is a submitted workflow's
 	// and needs approval, the yes then does not commit it alone: a worker runs it again first.
-	NeedsWorker   bool `protobuf:"varint,701,opt,name=needs_worker,json=needsWorker,proto3" json:"needs_worker,omitempty"`
+	NeedsWorker bool `protobuf:"varint,701,opt,name=needs_worker,json=needsWorker,proto3" json:"needs_worker,omitempty"`
+	// A client that keeps records or delays their writes relies on its list of tools: see Tool.collection. It puts here the name,
+	// the tier and the collection that the run went by, for each tool that it called, or only the name if the tool was not on its list.
+	// If a tool that now uses a collection is described otherwise, the run is repaired.
+	ReliedOn      []*Tool `protobuf:"bytes,702,rep,name=relied_on,json=reliedOn,proto3" json:"relied_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3528,6 +3532,13 @@ func (x *CommitRequest) GetNeedsWorker() bool {
 	return false
 }
 
+func (x *CommitRequest) GetReliedOn() []*Tool {
+	if x != nil {
+		return x.ReliedOn
+	}
+	return nil
+}
+
 type CommitResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Outcome       *Outcome               `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"` // COMMITTED or ABORTED, or
@@ -3598,6 +3609,7 @@ type Repair struct {
 	Answers           []*Answer              `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`                                               // what the last run's calls would be told now
 	Changes           []*Change              `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`                                               // those that differ, for a model to read
 	PlaceholderPrefix string                 `protobuf:"bytes,90,opt,name=placeholder_prefix,json=placeholderPrefix,proto3" json:"placeholder_prefix,omitempty"` // as in BeginResponse
+	Tools             []*Tool                `protobuf:"bytes,702,rep,name=tools,proto3" json:"tools,omitempty"`                                                 // those of CommitRequest.relied_on that were outdated, as they are now. The next run must go by these
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -3651,6 +3663,13 @@ func (x *Repair) GetPlaceholderPrefix() string {
 		return x.PlaceholderPrefix
 	}
 	return ""
+}
+
+func (x *Repair) GetTools() []*Tool {
+	if x != nil {
+		return x.Tools
+	}
+	return nil
 }
 
 type Change struct {
@@ -9085,7 +9104,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_us\x18\x02 \x01(\rR\telapsedUs\x12\x1d\n" +
 	"\n" +
-	"service_us\x18\x03 \x01(\rR\tserviceUs\"\x98\x03\n" +
+	"service_us\x18\x03 \x01(\rR\tserviceUs\"\xc7\x03\n" +
 	"\rCommitRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1f\n" +
@@ -9098,15 +9117,17 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x0fslowest_step_ms\x18\a \x01(\rR\rslowestStepMs\x12;\n" +
 	"\vsubmissions\x18\x90\x03 \x03(\v2\x18.sluice.v1.SubmitRequestR\vsubmissions\x12-\n" +
 	"\x05steps\x18\xbc\x05 \x03(\v2\x16.sluice.v1.HistoryStepR\x05steps\x12\"\n" +
-	"\fneeds_worker\x18\xbd\x05 \x01(\bR\vneedsWorkerB\b\n" +
+	"\fneeds_worker\x18\xbd\x05 \x01(\bR\vneedsWorker\x12-\n" +
+	"\trelied_on\x18\xbe\x05 \x03(\v2\x0f.sluice.v1.ToolR\breliedOnB\b\n" +
 	"\x06_calls\"i\n" +
 	"\x0eCommitResponse\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\x12)\n" +
-	"\x06repair\x18\x02 \x01(\v2\x11.sluice.v1.RepairR\x06repair\"\x91\x01\n" +
+	"\x06repair\x18\x02 \x01(\v2\x11.sluice.v1.RepairR\x06repair\"\xb9\x01\n" +
 	"\x06Repair\x12+\n" +
 	"\aanswers\x18\x01 \x03(\v2\x11.sluice.v1.AnswerR\aanswers\x12+\n" +
 	"\achanges\x18\x02 \x03(\v2\x11.sluice.v1.ChangeR\achanges\x12-\n" +
-	"\x12placeholder_prefix\x18Z \x01(\tR\x11placeholderPrefix\"{\n" +
+	"\x12placeholder_prefix\x18Z \x01(\tR\x11placeholderPrefix\x12&\n" +
+	"\x05tools\x18\xbe\x05 \x03(\v2\x0f.sluice.v1.ToolR\x05tools\"{\n" +
 	"\x06Change\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04tool\x18\x02 \x01(\tR\x04tool\x12%\n" +
@@ -9847,125 +9868,127 @@ var file_api_sluice_proto_depIdxs = []int32{
 	34,  // 47: sluice.v1.CommitRequest.made:type_name -> sluice.v1.MadeCall
 	46,  // 48: sluice.v1.CommitRequest.submissions:type_name -> sluice.v1.SubmitRequest
 	113, // 49: sluice.v1.CommitRequest.steps:type_name -> sluice.v1.HistoryStep
-	45,  // 50: sluice.v1.CommitResponse.outcome:type_name -> sluice.v1.Outcome
-	41,  // 51: sluice.v1.CommitResponse.repair:type_name -> sluice.v1.Repair
-	36,  // 52: sluice.v1.Repair.answers:type_name -> sluice.v1.Answer
-	42,  // 53: sluice.v1.Repair.changes:type_name -> sluice.v1.Change
-	3,   // 54: sluice.v1.Outcome.state:type_name -> sluice.v1.Outcome.State
-	60,  // 55: sluice.v1.Outcome.error:type_name -> sluice.v1.Error
-	4,   // 56: sluice.v1.Submission.state:type_name -> sluice.v1.Submission.State
-	45,  // 57: sluice.v1.Submission.outcome:type_name -> sluice.v1.Outcome
-	49,  // 58: sluice.v1.Submission.question:type_name -> sluice.v1.Question
-	5,   // 59: sluice.v1.SteerRequest.action:type_name -> sluice.v1.SteerRequest.Action
-	53,  // 60: sluice.v1.Assignments.assignments:type_name -> sluice.v1.Assignment
-	54,  // 61: sluice.v1.Assignment.steps:type_name -> sluice.v1.RecordedStep
-	54,  // 62: sluice.v1.RecordSteps.steps:type_name -> sluice.v1.RecordedStep
-	6,   // 63: sluice.v1.Release.kind:type_name -> sluice.v1.Release.Kind
-	49,  // 64: sluice.v1.Release.question:type_name -> sluice.v1.Question
-	4,   // 65: sluice.v1.ListSubmissionsRequest.state:type_name -> sluice.v1.Submission.State
-	48,  // 66: sluice.v1.ListSubmissionsResponse.submissions:type_name -> sluice.v1.Submission
-	7,   // 67: sluice.v1.Error.code:type_name -> sluice.v1.Error.Code
-	63,  // 68: sluice.v1.ListToolsResponse.tools:type_name -> sluice.v1.Tool
-	73,  // 69: sluice.v1.Status.services:type_name -> sluice.v1.ServiceStatus
-	69,  // 70: sluice.v1.Status.replicas:type_name -> sluice.v1.Replica
-	72,  // 71: sluice.v1.Status.connected:type_name -> sluice.v1.Gateway
-	66,  // 72: sluice.v1.Status.homes:type_name -> sluice.v1.Home
-	69,  // 73: sluice.v1.Home.replicas:type_name -> sluice.v1.Replica
-	73,  // 74: sluice.v1.Home.services:type_name -> sluice.v1.ServiceStatus
-	8,   // 75: sluice.v1.Replica.state:type_name -> sluice.v1.Replica.State
-	76,  // 76: sluice.v1.Activity.resources:type_name -> sluice.v1.HotResource
-	79,  // 77: sluice.v1.Timeline.events:type_name -> sluice.v1.Event
-	9,   // 78: sluice.v1.Event.kind:type_name -> sluice.v1.Event.Kind
-	22,  // 79: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
-	84,  // 80: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
-	85,  // 81: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
-	101, // 82: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
-	88,  // 83: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
-	10,  // 84: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
-	94,  // 85: sluice.v1.Configuration.history:type_name -> sluice.v1.Revision
-	24,  // 86: sluice.v1.Configuration.declarations:type_name -> sluice.v1.Declaration
-	98,  // 87: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
-	10,  // 88: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
-	101, // 89: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
-	104, // 90: sluice.v1.ListApprovalsResponse.decisions:type_name -> sluice.v1.ApprovalDecision
-	102, // 91: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
-	103, // 92: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
-	11,  // 93: sluice.v1.ApprovalDecision.kind:type_name -> sluice.v1.ApprovalDecision.Kind
-	12,  // 94: sluice.v1.ListHistoryRequest.state:type_name -> sluice.v1.ListHistoryRequest.State
-	108, // 95: sluice.v1.ListHistoryResponse.finished:type_name -> sluice.v1.Finished
-	45,  // 96: sluice.v1.Finished.outcome:type_name -> sluice.v1.Outcome
-	45,  // 97: sluice.v1.History.outcome:type_name -> sluice.v1.Outcome
-	111, // 98: sluice.v1.History.runs:type_name -> sluice.v1.HistoryRun
-	114, // 99: sluice.v1.History.deliveries:type_name -> sluice.v1.HistoryDelivery
-	88,  // 100: sluice.v1.History.parked:type_name -> sluice.v1.Parked
-	98,  // 101: sluice.v1.History.resolutions:type_name -> sluice.v1.Resolution
-	112, // 102: sluice.v1.HistoryRun.calls:type_name -> sluice.v1.HistoryCall
-	113, // 103: sluice.v1.HistoryRun.steps:type_name -> sluice.v1.HistoryStep
-	112, // 104: sluice.v1.HistoryRun.changes:type_name -> sluice.v1.HistoryCall
-	45,  // 105: sluice.v1.HistoryRun.outcome:type_name -> sluice.v1.Outcome
-	1,   // 106: sluice.v1.HistoryCall.kind:type_name -> sluice.v1.Answer.Kind
-	60,  // 107: sluice.v1.HistoryCall.error:type_name -> sluice.v1.Error
-	13,  // 108: sluice.v1.HistoryDelivery.result:type_name -> sluice.v1.HistoryDelivery.Result
-	15,  // 109: sluice.v1.Welcome.ShortcutsEntry.value:type_name -> sluice.v1.Shortcut
-	30,  // 110: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
-	32,  // 111: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
-	39,  // 112: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
-	43,  // 113: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
-	46,  // 114: sluice.v1.Sluice.Submit:input_type -> sluice.v1.SubmitRequest
-	47,  // 115: sluice.v1.Sluice.GetSubmission:input_type -> sluice.v1.GetSubmissionRequest
-	50,  // 116: sluice.v1.Sluice.Steer:input_type -> sluice.v1.SteerRequest
-	44,  // 117: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
-	61,  // 118: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
-	64,  // 119: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
-	74,  // 120: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
-	77,  // 121: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
-	80,  // 122: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
-	82,  // 123: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
-	106, // 124: sluice.v1.Admin.ListHistory:input_type -> sluice.v1.ListHistoryRequest
-	109, // 125: sluice.v1.Admin.GetHistory:input_type -> sluice.v1.GetHistoryRequest
-	58,  // 126: sluice.v1.Admin.ListSubmissions:input_type -> sluice.v1.ListSubmissionsRequest
-	86,  // 127: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
-	89,  // 128: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
-	96,  // 129: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
-	99,  // 130: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
-	104, // 131: sluice.v1.Admin.Judge:input_type -> sluice.v1.ApprovalDecision
-	91,  // 132: sluice.v1.Admin.GetConfiguration:input_type -> sluice.v1.GetConfigurationRequest
-	95,  // 133: sluice.v1.Admin.Configure:input_type -> sluice.v1.ConfigureRequest
-	93,  // 134: sluice.v1.Admin.Forget:input_type -> sluice.v1.ForgetRequest
-	67,  // 135: sluice.v1.Admin.AddHome:input_type -> sluice.v1.AddHomeRequest
-	70,  // 136: sluice.v1.Admin.Upgrade:input_type -> sluice.v1.UpgradeRequest
-	31,  // 137: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
-	35,  // 138: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
-	40,  // 139: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
-	45,  // 140: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
-	48,  // 141: sluice.v1.Sluice.Submit:output_type -> sluice.v1.Submission
-	48,  // 142: sluice.v1.Sluice.GetSubmission:output_type -> sluice.v1.Submission
-	48,  // 143: sluice.v1.Sluice.Steer:output_type -> sluice.v1.Submission
-	45,  // 144: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
-	62,  // 145: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
-	65,  // 146: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
-	75,  // 147: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
-	78,  // 148: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
-	81,  // 149: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
-	83,  // 150: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
-	107, // 151: sluice.v1.Admin.ListHistory:output_type -> sluice.v1.ListHistoryResponse
-	110, // 152: sluice.v1.Admin.GetHistory:output_type -> sluice.v1.History
-	59,  // 153: sluice.v1.Admin.ListSubmissions:output_type -> sluice.v1.ListSubmissionsResponse
-	87,  // 154: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
-	90,  // 155: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
-	97,  // 156: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
-	100, // 157: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
-	105, // 158: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
-	92,  // 159: sluice.v1.Admin.GetConfiguration:output_type -> sluice.v1.Configuration
-	92,  // 160: sluice.v1.Admin.Configure:output_type -> sluice.v1.Configuration
-	92,  // 161: sluice.v1.Admin.Forget:output_type -> sluice.v1.Configuration
-	68,  // 162: sluice.v1.Admin.AddHome:output_type -> sluice.v1.AddHomeResponse
-	71,  // 163: sluice.v1.Admin.Upgrade:output_type -> sluice.v1.UpgradeResponse
-	137, // [137:164] is the sub-list for method output_type
-	110, // [110:137] is the sub-list for method input_type
-	110, // [110:110] is the sub-list for extension type_name
-	110, // [110:110] is the sub-list for extension extendee
-	0,   // [0:110] is the sub-list for field type_name
+	63,  // 50: sluice.v1.CommitRequest.relied_on:type_name -> sluice.v1.Tool
+	45,  // 51: sluice.v1.CommitResponse.outcome:type_name -> sluice.v1.Outcome
+	41,  // 52: sluice.v1.CommitResponse.repair:type_name -> sluice.v1.Repair
+	36,  // 53: sluice.v1.Repair.answers:type_name -> sluice.v1.Answer
+	42,  // 54: sluice.v1.Repair.changes:type_name -> sluice.v1.Change
+	63,  // 55: sluice.v1.Repair.tools:type_name -> sluice.v1.Tool
+	3,   // 56: sluice.v1.Outcome.state:type_name -> sluice.v1.Outcome.State
+	60,  // 57: sluice.v1.Outcome.error:type_name -> sluice.v1.Error
+	4,   // 58: sluice.v1.Submission.state:type_name -> sluice.v1.Submission.State
+	45,  // 59: sluice.v1.Submission.outcome:type_name -> sluice.v1.Outcome
+	49,  // 60: sluice.v1.Submission.question:type_name -> sluice.v1.Question
+	5,   // 61: sluice.v1.SteerRequest.action:type_name -> sluice.v1.SteerRequest.Action
+	53,  // 62: sluice.v1.Assignments.assignments:type_name -> sluice.v1.Assignment
+	54,  // 63: sluice.v1.Assignment.steps:type_name -> sluice.v1.RecordedStep
+	54,  // 64: sluice.v1.RecordSteps.steps:type_name -> sluice.v1.RecordedStep
+	6,   // 65: sluice.v1.Release.kind:type_name -> sluice.v1.Release.Kind
+	49,  // 66: sluice.v1.Release.question:type_name -> sluice.v1.Question
+	4,   // 67: sluice.v1.ListSubmissionsRequest.state:type_name -> sluice.v1.Submission.State
+	48,  // 68: sluice.v1.ListSubmissionsResponse.submissions:type_name -> sluice.v1.Submission
+	7,   // 69: sluice.v1.Error.code:type_name -> sluice.v1.Error.Code
+	63,  // 70: sluice.v1.ListToolsResponse.tools:type_name -> sluice.v1.Tool
+	73,  // 71: sluice.v1.Status.services:type_name -> sluice.v1.ServiceStatus
+	69,  // 72: sluice.v1.Status.replicas:type_name -> sluice.v1.Replica
+	72,  // 73: sluice.v1.Status.connected:type_name -> sluice.v1.Gateway
+	66,  // 74: sluice.v1.Status.homes:type_name -> sluice.v1.Home
+	69,  // 75: sluice.v1.Home.replicas:type_name -> sluice.v1.Replica
+	73,  // 76: sluice.v1.Home.services:type_name -> sluice.v1.ServiceStatus
+	8,   // 77: sluice.v1.Replica.state:type_name -> sluice.v1.Replica.State
+	76,  // 78: sluice.v1.Activity.resources:type_name -> sluice.v1.HotResource
+	79,  // 79: sluice.v1.Timeline.events:type_name -> sluice.v1.Event
+	9,   // 80: sluice.v1.Event.kind:type_name -> sluice.v1.Event.Kind
+	22,  // 81: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
+	84,  // 82: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
+	85,  // 83: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
+	101, // 84: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
+	88,  // 85: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
+	10,  // 86: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
+	94,  // 87: sluice.v1.Configuration.history:type_name -> sluice.v1.Revision
+	24,  // 88: sluice.v1.Configuration.declarations:type_name -> sluice.v1.Declaration
+	98,  // 89: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
+	10,  // 90: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
+	101, // 91: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
+	104, // 92: sluice.v1.ListApprovalsResponse.decisions:type_name -> sluice.v1.ApprovalDecision
+	102, // 93: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
+	103, // 94: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
+	11,  // 95: sluice.v1.ApprovalDecision.kind:type_name -> sluice.v1.ApprovalDecision.Kind
+	12,  // 96: sluice.v1.ListHistoryRequest.state:type_name -> sluice.v1.ListHistoryRequest.State
+	108, // 97: sluice.v1.ListHistoryResponse.finished:type_name -> sluice.v1.Finished
+	45,  // 98: sluice.v1.Finished.outcome:type_name -> sluice.v1.Outcome
+	45,  // 99: sluice.v1.History.outcome:type_name -> sluice.v1.Outcome
+	111, // 100: sluice.v1.History.runs:type_name -> sluice.v1.HistoryRun
+	114, // 101: sluice.v1.History.deliveries:type_name -> sluice.v1.HistoryDelivery
+	88,  // 102: sluice.v1.History.parked:type_name -> sluice.v1.Parked
+	98,  // 103: sluice.v1.History.resolutions:type_name -> sluice.v1.Resolution
+	112, // 104: sluice.v1.HistoryRun.calls:type_name -> sluice.v1.HistoryCall
+	113, // 105: sluice.v1.HistoryRun.steps:type_name -> sluice.v1.HistoryStep
+	112, // 106: sluice.v1.HistoryRun.changes:type_name -> sluice.v1.HistoryCall
+	45,  // 107: sluice.v1.HistoryRun.outcome:type_name -> sluice.v1.Outcome
+	1,   // 108: sluice.v1.HistoryCall.kind:type_name -> sluice.v1.Answer.Kind
+	60,  // 109: sluice.v1.HistoryCall.error:type_name -> sluice.v1.Error
+	13,  // 110: sluice.v1.HistoryDelivery.result:type_name -> sluice.v1.HistoryDelivery.Result
+	15,  // 111: sluice.v1.Welcome.ShortcutsEntry.value:type_name -> sluice.v1.Shortcut
+	30,  // 112: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
+	32,  // 113: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
+	39,  // 114: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
+	43,  // 115: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
+	46,  // 116: sluice.v1.Sluice.Submit:input_type -> sluice.v1.SubmitRequest
+	47,  // 117: sluice.v1.Sluice.GetSubmission:input_type -> sluice.v1.GetSubmissionRequest
+	50,  // 118: sluice.v1.Sluice.Steer:input_type -> sluice.v1.SteerRequest
+	44,  // 119: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
+	61,  // 120: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
+	64,  // 121: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
+	74,  // 122: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
+	77,  // 123: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
+	80,  // 124: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
+	82,  // 125: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
+	106, // 126: sluice.v1.Admin.ListHistory:input_type -> sluice.v1.ListHistoryRequest
+	109, // 127: sluice.v1.Admin.GetHistory:input_type -> sluice.v1.GetHistoryRequest
+	58,  // 128: sluice.v1.Admin.ListSubmissions:input_type -> sluice.v1.ListSubmissionsRequest
+	86,  // 129: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
+	89,  // 130: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
+	96,  // 131: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
+	99,  // 132: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
+	104, // 133: sluice.v1.Admin.Judge:input_type -> sluice.v1.ApprovalDecision
+	91,  // 134: sluice.v1.Admin.GetConfiguration:input_type -> sluice.v1.GetConfigurationRequest
+	95,  // 135: sluice.v1.Admin.Configure:input_type -> sluice.v1.ConfigureRequest
+	93,  // 136: sluice.v1.Admin.Forget:input_type -> sluice.v1.ForgetRequest
+	67,  // 137: sluice.v1.Admin.AddHome:input_type -> sluice.v1.AddHomeRequest
+	70,  // 138: sluice.v1.Admin.Upgrade:input_type -> sluice.v1.UpgradeRequest
+	31,  // 139: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
+	35,  // 140: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
+	40,  // 141: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
+	45,  // 142: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
+	48,  // 143: sluice.v1.Sluice.Submit:output_type -> sluice.v1.Submission
+	48,  // 144: sluice.v1.Sluice.GetSubmission:output_type -> sluice.v1.Submission
+	48,  // 145: sluice.v1.Sluice.Steer:output_type -> sluice.v1.Submission
+	45,  // 146: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
+	62,  // 147: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
+	65,  // 148: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
+	75,  // 149: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
+	78,  // 150: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
+	81,  // 151: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
+	83,  // 152: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
+	107, // 153: sluice.v1.Admin.ListHistory:output_type -> sluice.v1.ListHistoryResponse
+	110, // 154: sluice.v1.Admin.GetHistory:output_type -> sluice.v1.History
+	59,  // 155: sluice.v1.Admin.ListSubmissions:output_type -> sluice.v1.ListSubmissionsResponse
+	87,  // 156: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
+	90,  // 157: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
+	97,  // 158: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
+	100, // 159: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
+	105, // 160: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
+	92,  // 161: sluice.v1.Admin.GetConfiguration:output_type -> sluice.v1.Configuration
+	92,  // 162: sluice.v1.Admin.Configure:output_type -> sluice.v1.Configuration
+	92,  // 163: sluice.v1.Admin.Forget:output_type -> sluice.v1.Configuration
+	68,  // 164: sluice.v1.Admin.AddHome:output_type -> sluice.v1.AddHomeResponse
+	71,  // 165: sluice.v1.Admin.Upgrade:output_type -> sluice.v1.UpgradeResponse
+	139, // [139:166] is the sub-list for method output_type
+	112, // [112:139] is the sub-list for method input_type
+	112, // [112:112] is the sub-list for extension type_name
+	112, // [112:112] is the sub-list for extension extendee
+	0,   // [0:112] is the sub-list for field type_name
 }
 
 func init() { file_api_sluice_proto_init() }

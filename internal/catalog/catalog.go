@@ -299,21 +299,25 @@ func (c *Catalog) isMixed(service *Service) bool {
 func (c *Catalog) List() []*api.Tool {
 	var tools []*api.Tool
 	for _, tool := range inOrder(c.Tools) {
-		if tool.Unlisted {
-			continue
+		if !tool.Unlisted {
+			tools = append(tools, tool.Describe())
 		}
-		tools = append(tools, &api.Tool{
-			Name:          tool.Name,
-			Description:   tool.Description,
-			Tier:          tool.Tier.String(),
-			SchemaJson:    tool.schema.source,
-			Blind:         tool.Blind(),
-			Held:          tool.Held(),
-			NeedsApproval: tool.Approval > 0,
-			Collection:    tool.Collection(),
-		})
 	}
 	return tools
+}
+
+// Describe returns a tool's entry in the list.
+func (t *Tool) Describe() *api.Tool {
+	return &api.Tool{
+		Name:          t.Name,
+		Description:   t.Description,
+		Tier:          t.Tier.String(),
+		SchemaJson:    t.schema.source,
+		Blind:         t.Blind(),
+		Held:          t.Held(),
+		NeedsApproval: t.Approval > 0,
+		Collection:    t.Collection(),
+	}
 }
 
 func inOrder[T any](byName map[string]T) []T {

@@ -140,7 +140,7 @@ func (t *Attempt) decide(ctx context.Context, r *api.CommitRequest) (err error) 
 		if err != nil {
 			return err
 		}
-		t.repair, err = t.review(ctx)
+		t.repair, err = t.review(ctx, r.ReliedOn)
 		t.remaking = false
 		if err != nil {
 			return err
@@ -233,8 +233,9 @@ func (t *Attempt) decide(ctx context.Context, r *api.CommitRequest) (err error) 
 	}
 }
 
-// review answers every call again, and returns a repair if any answer differs from what the workflow was told.
-func (t *Attempt) review(ctx context.Context) (repair *api.Repair, err error) {
+// review answers every call again, and returns a repair if any answer differs from what the workflow was told,
+// or if the run has relied on an outdated description of a tool.
+func (t *Attempt) review(ctx context.Context, reliedOn []*api.Tool) (repair *api.Repair, err error) {
 	told := make([]tag, len(t.calls))
 	for i, c := range t.calls {
 		told[i] = c.told
@@ -250,6 +251,7 @@ func (t *Attempt) review(ctx context.Context) (repair *api.Repair, err error) {
 			return nil, err
 		}
 	}
+	t.correctDescriptions(repair, reliedOn)
 	if len(repair.Changes) == 0 {
 		return nil, nil
 	}

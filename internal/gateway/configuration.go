@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -179,6 +180,41 @@ func (t *Attempt) awaitLatestConfiguration(ctx context.Context) error {
 		return err
 	}
 	return t.awaitConfiguration(ctx, max(reply.ConfigurationVersion, reply.Configuration.GetVersion())) // the last release sends it all
+}
+
+// correctDescriptions adds to a repair each call whose tool uses records otherwise than its worker took it to. An answer
+// cannot tell the worker in time, since a call is bound anew at each seal:
+//
+//	a function sets a count to 50, and calls a statement that is listed as using no records     so the write waits until it returns
+//	the statement has been changed to take one from that count                                  the write would undo that
+func (t *Attempt) correctDescriptions(repair *api.Repair, reliedOn []*api.Tool) {
+	if len(reliedOn) == 0 {
+		return
+	}
+	described := map[string]*api.Tool{}
+	for _, tool := range reliedOn {
+		described[tool.Name] = tool
+	}
+	for _, c := range t.calls {
+		if c.invalid != nil || c.Tool.Collection() == "" {
+			continue
+		}
+		old := described[c.asked.tool]
+		if old == nil || old.Collection == c.Tool.Collection() && old.Tier == c.Tool.Tier.String() {
+			continue
+		}
+		delete(described, c.asked.tool)
+		repair.Tools = append(repair.Tools, c.Tool.Describe())
+		i, listed := slices.BinarySearchFunc(repair.Changes, uint32(c.index), func(change *api.Change, index uint32) int {
+			return cmp.Compare(change.Index, index)
+		})
+		if !listed {
+			repair.Changes = slices.Insert(repair.Changes, i, &api.Change{
+				Index: uint32(c.index), Tool: c.Tool.Name, ArgumentsJson: string(c.Arguments),
+				Description: fmt.Sprintf("%s has been configured anew, and the records that it uses may differ.", c.Tool.Name),
+			})
+		}
+	}
 }
 
 // dropOutdatedBases forgets the records of each collection that has changed since they may have been loaded. Their

@@ -225,3 +225,33 @@ func TestAReadOfADocumentQueuesUnlessItsCallerCannotWait(t *testing.T) {
 		r.want("the second read", queued.result(), `{"by":"ada"}`)
 	})
 }
+
+func TestARunThatReliedOnAnOutdatedDescriptionIsRepaired(t *testing.T) {
+	for name, c := range map[string]struct {
+		reliedOn *api.Tool
+		want     string
+	}{
+		"as it is":           {&api.Tool{Name: "count", Tier: "bufferable", Collection: "orders"}, "COMMITTED"},
+		"an older worker":    {&api.Tool{}, "COMMITTED"},
+		"not listed":         {&api.Tool{Name: "count"}, "REPAIR"},
+		"no collection":      {&api.Tool{Name: "count", Tier: "bufferable"}, "REPAIR"},
+		"another collection": {&api.Tool{Name: "count", Tier: "bufferable", Collection: "refunds"}, "REPAIR"},
+		"a read":             {&api.Tool{Name: "count", Tier: "read", Collection: "orders"}, "REPAIR"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onOrdersRig(t, func(r *rig) {
+				r.commitOrders("first", "1=ada")
+				a := r.begin("a")
+				a.call("count", 1, 5)
+				r.want("the commit", a.startEnd(&api.CommitRequest{ReliedOn: []*api.Tool{c.reliedOn}}).result(), c.want)
+				if c.want == "REPAIR" {
+					corrected := a.attempt.repair.Tools
+					r.want("the corrections", len(corrected), 1)
+					a.call("count", 1, 5)
+					r.want("the next run's commit", a.startEnd(&api.CommitRequest{ReliedOn: corrected}).result(), "COMMITTED")
+				}
+				r.want("the order", r.begin("b").startCallWith("orders.get", `{"key":"1"}`).result(), `{"by":"ada","n":5}`)
+			})
+		})
+	}
+}

@@ -29,7 +29,7 @@ Merging the function's changes into the tool's, field by field, was rejected: `p
 
 `Tool` and `Answer` have a new field, `collection`. An older gateway does not send it, and its clients behave as before.
 After such a tool, each record of its collection that the function uses again takes one more call. A function that has written to the collection before the call can no longer drop its writes,
-so its error ends the workflow even if the tool refused. If the tool was configured after the worker connected, a call that follows such a write is an error until the worker restarts.
+so its error ends the workflow even if the tool refused. If the tool was configured after the worker connected, the run is [repaired once](withdrawn-setting-misses-a-running-worker.md).
 A search did not see the run's statements, which is [search-misses-its-own-statement](search-misses-its-own-statement.md).
 
 ## The attempt to break it

@@ -11,22 +11,32 @@ A worker uses the list of tools from when it connected, so it kept its writes un
 
 ## Fix
 
-A function now also fails if the answer of a listed statement names a collection in which it had unsent writes. The error says to restart the worker. Go sends each write at once, and needed no change.
-Nobody else has tried to break this fix.
+A run that has used records now says, with its commit, which tier and collection it took each of its tools to have. Before each seal the gateway compares those with the configuration that the seal is validated under.
+If a tool that uses a collection was described otherwise, the run is repaired, and the repair brings the worker the present description. The next run sends its writes ahead of the call, so no restart is needed.
+A run goes by one description of a tool throughout, even if another run's repair changes the worker's list meanwhile.
 
-**A part is still open.** If code outside the function makes the call, between the function's blind set and its return, the set still overwrites the statement's change. A test shows that in TypeScript, and Python's code has the same rule.
-To read each such record before every statement would catch it. That was not done, since it would bring [many-sets-beside-a-call](many-sets-beside-a-call.md) to the statements that have the setting.
-The new check also needs the call's answer, so by the code it can miss a call that the function does not wait for. A full fix would have the gateway refuse a call whose worker has an outdated list, which changes the protocol and has not been tried.
+The check is at the commit and not at the call, since a call is bound to the configuration anew at each seal, and a worker answers some calls itself. Nothing is lost by that: a tool that uses a collection changes nothing before the commit.
+It replaces the workers' own check of each call's answer, also for tools that are not on their lists. Go sends each write at once, and needed no change. A worker of the last release describes nothing, and is served as before.
+
+The first fix, 1bf7647a, failed a function if a statement's answer named a collection in which it had unsent writes. It missed a call from beside the function, a call that the function did not wait for, and an answer from a gateway that had not heard of the change.
 
 ## Tests
 
-`TestPythonWithdrawnSetting` and `TestTypeScriptWithdrawnSetting` in sdk/scenarios. `TestTypeScriptWithdrawnSettingBesideAFunction` shows the open part, and is expected to fail.
+`TestARunThatReliedOnAnOutdatedDescriptionIsRepaired` in internal/gateway, and the five tests in sdk/scenarios whose names have `WithdrawnSetting`. Those make one run after the change, which must leave 49, or be refused if its call is beside the function.
+`test_a_tool_that_is_not_listed_cannot_overtake_a_write` used to demand the error that said to restart the worker. It now demands the right stock.
 
 ## Cost
 
-Such functions fail until their worker is restarted. A function also compares its records with what was stored at each call of a bufferable tool, and in TypeScript of any tool that is not a read.
+`CommitRequest` and `Repair` each have a new field. A run that uses records sends a few more bytes for each other tool that it calls. After such a change, each worker's runs that are under way with that tool are repaired once.
 
-## A change to its tests
+## The second reading of a change to its tests
 
-`TestTypeScriptWithdrawnSetting` failed once in `make test`, since its second run committed. It took for granted that the worker's gateway has the new statement as soon as `config apply` returns, and that the worker still has the old list of tools.
-Which of the two was false is not known, and the stock was not read. Both SDKs' tests now run until the change shows, as the refusal or as a stock of 49, and fail if the stock stays 50. Nobody else has read this change yet.
+`TestTypeScriptWithdrawnSetting` failed once in `make test`, since its second run committed. ac2fae30 then had both SDKs' tests run until the change showed, on the ground that a gateway may still have the old statement.
+A developer who did not write that change has checked it, and found it **less strict, and wrong**.
+
+- **The failure was a wrong commit.** Nothing commits with the old statement once `config apply` has returned (I30). A gateway that was behind answered the call by the old description, so the worker saw no collection in the answer.
+  Its seal was sent back, and it sealed the same calls under the new statement, whose change the set then undid. With the first fix, and with the stock read after one run, 3 of 12 runs committed 50, and the other 9 were refused.
+- **The rewritten tests hid that,** since they took a stock of 50 as a reason to try again.
+- They did still fail without 1bf7647a, in both SDKs, since the stock then stayed 50 for all their 30 seconds.
+
+The tests again allow one run, and now read the stock. With the present fix, 12 of 12 runs left 49.

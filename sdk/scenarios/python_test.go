@@ -127,5 +127,10 @@ func auditEachRecord(t *testing.T, setting string) {
 
 func TestPythonWithdrawnSetting(t *testing.T) {
 	t.Parallel()
-	withdrawSetting(t, python, "../python/tests/withdrawn_setting.py")
+	withdrawSetting(t, python, "../python/tests/withdrawn_setting.py", "function")
+}
+
+func TestPythonWithdrawnSettingBesideAFunction(t *testing.T) {
+	t.Parallel()
+	withdrawSetting(t, python, "../python/tests/withdrawn_setting.py", "sibling")
 }

@@ -14,8 +14,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"sluice/internal/lab/knownbug"
 )
 
 func TestTypeScript(t *testing.T) { testRunner(t, "node", compiled(t, "runner.js")) }
@@ -174,8 +172,11 @@ func TestTypeScriptWithdrawnSetting(t *testing.T) {
 }
 
 func TestTypeScriptWithdrawnSettingBesideAFunction(t *testing.T) {
-	if startDatabase != nil && knownbug.Open(t, "withdrawn-setting-misses-a-running-worker") {
-		return
-	}
+	t.Parallel()
 	withdrawSetting(t, "node", compiled(t, "withdrawn_setting.js"), "sibling")
+}
+
+func TestTypeScriptWithdrawnSettingAheadOfTheAnswer(t *testing.T) {
+	t.Parallel()
+	withdrawSetting(t, "node", compiled(t, "withdrawn_setting.js"), "unawaited")
 }

@@ -229,9 +229,10 @@ def test_a_member_that_the_type_lacks_keeps_the_add(sku):
 
 def test_a_tool_that_is_not_listed_cannot_overtake_a_write(sku, monkeypatch):
     monkeypatch.delitem(app.client._tools, "reserve")
-    with pytest.raises(sluice.SluiceError, match="restart the worker"):
-        in_function(lambda: (products.update({sku: Product(100)}), reserve(sku, 3)))
     assert in_function(lambda: (products[sku].stock, reserve(sku, 3), products[sku].stock)[::2]) == (10, 7)
+    del app.client._tools["reserve"]
+    in_function(lambda: (products.update({sku: Product(100)}), reserve(sku, 3))[0])
+    assert stored(sku).stock == 97
 
 
 def test_writes_that_were_sent_ahead_do_not_outlast_an_error(sku):

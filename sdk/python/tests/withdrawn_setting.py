@@ -1,15 +1,17 @@
 """Calls a statement that has come to use the records. `withdrawSetting` in sdk/scenarios runs this."""
 
+import asyncio
 import subprocess
 import sys
-import time
+
+import pytest
 
 import sluice
 from sluice._current import current_tx
 
+caller, *command = sys.argv[1:]
 app = sluice.App()
 stocks = app.records("stocks", int)
-counts = []
 
 
 @app.transactional
@@ -18,30 +20,37 @@ def restock():
     current_tx().call("audit", {"what": "crate"})
 
 
+async def restock_beside_the_call():
+    """Makes the call outside the function, between that function's set and its return."""
+    has_set, has_called = asyncio.Event(), asyncio.Event()
+
+    @app.transactional
+    async def restock_slowly():
+        stocks["crate"] = 40
+        has_set.set()
+        await has_called.wait()
+
+    async def audit():
+        await has_set.wait()
+        await current_tx().call("audit", {"what": "crate"})
+        has_called.set()
+
+    await asyncio.gather(restock_slowly(), audit())
+
+
 @app.transactional
-def count():
-    counts.append(stocks["crate"])
-
-
-def restock_until_the_change_shows():
-    """A gateway may still have the old statement, which leaves 50. The new one must be refused, or else leave 49."""
-    end = time.monotonic() + 30
-    while time.monotonic() < end:
-        try:
-            app.run(restock)
-        except sluice.SluiceError as error:
-            assert "restart the worker" in str(error), error
-            return
-        app.run(count)
-        if counts[-1] != 50:
-            assert counts[-1] == 49
-            return
-    raise AssertionError("the set has undone the statement's change")
+def stock():
+    return stocks["crate"]
 
 
 with app:
     app.run(restock)
-    app.run(count)
-    assert counts[-1] == 50
-    subprocess.run(sys.argv[1:], check=True)
-    restock_until_the_change_shows()
+    assert app.run(stock).value == 50
+    subprocess.run(command, check=True)  # nothing commits with the old statement once this has returned
+    if caller == "sibling":
+        with pytest.raises(sluice.SluiceError, match="would undo that"):
+            asyncio.run(app.run_async(restock_beside_the_call))
+        assert app.run(stock).value == 50
+    else:
+        app.run(restock)
+        assert app.run(stock).value == 49

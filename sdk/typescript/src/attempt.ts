@@ -240,6 +240,7 @@ export class OpenAttempt {
       resultJson: commit.resultJson,
       decline: commit.decline,
       submissions: this.run.submissions,
+      reliedOn: this.run.reliedOn(),
       needsWorker: this.run.submitted && this.run.afterCommit.length + this.run.streams.size > 0,
       steps: this.details ? describeSteps(this.run.notedSteps) : [],
       slowestStepMs: milliseconds(this.slowestStepMs),

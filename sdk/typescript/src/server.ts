@@ -31,7 +31,7 @@ export interface Offer extends Pick<Options, "scope" | "timeoutMs" | "observe"> 
 /** Asks the cluster for submitted workflows, and runs them. Client.serve makes it. */
 export class Server {
   readonly #link: Link;
-  readonly #tools: ReadonlyMap<string, pb.Tool>;
+  readonly #tools: Map<string, pb.Tool>;
   readonly #slots: number;
   readonly #offers = new Map<string, Offer>();
   readonly #held = new Map<Assignment, { ended: Latch; stop: AbortController }>();
@@ -40,7 +40,7 @@ export class Server {
   #stopping = false;
 
   /** @internal */
-  constructor(link: Link, tools: ReadonlyMap<string, pb.Tool>, slots = defaultSlots) {
+  constructor(link: Link, tools: Map<string, pb.Tool>, slots = defaultSlots) {
     if (!Number.isInteger(slots) || slots < 1) throw new TypeError(`slots must be a whole number from 1, not ${slots}`);
     if (link.serving) throw new SluiceError("INVALID", "a client may have one server at a time");
     link.serving = true;

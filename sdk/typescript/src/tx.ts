@@ -153,6 +153,7 @@ export class Run implements Tx {
   readonly documents = new Map<string, Seen>(); // by resource, each record that its functions have seen
   beforeAnyCall?: (call: Call) => void; // of the unit of the function that is running
   readonly #questionCounts = new Map<string, number>();
+  readonly #tools = new Map<string, pb.Tool | undefined>();
   readonly #steps: Steps;
   readonly #owner: OpenAttempt;
   readonly #transcript?: Transcript;
@@ -224,9 +225,22 @@ export class Run implements Tx {
     return (this.calls[call.index] === call || this.#delayed.has(call)) && this.mayHaveChanged(call);
   }
 
+  /** Returns a tool's entry in the client's list. The list may change, but a run goes by one entry throughout. */
+  #listed(name: string): pb.Tool | undefined {
+    if (!this.#tools.has(name)) this.#tools.set(name, this.#owner.job.tools.get(name));
+    return this.#tools.get(name);
+  }
+
+  /** Lists the entries by which its transactional functions have kept records and delayed writes, for the gateway to check. */
+  reliedOn(): { name: string; tier?: string; collection?: string }[] {
+    if (!this.calls.some((call) => call.fromUnit)) return [];
+    const names = new Set(this.calls.filter((call) => !call.fromUnit).map((call) => call.tool));
+    return [...names].map((name) => ({ name, tier: this.#listed(name)?.tier, collection: this.#listed(name)?.collection }));
+  }
+
   /** Returns the collection that a call uses, "*" if it may use any, or "". Of a tool that is not listed, only the answer says which. */
   collectionOf({ tool, answer }: Call): string | undefined {
-    const listed = this.#owner.job.tools.get(tool)?.collection;
+    const listed = this.#listed(tool)?.collection;
     if (collectionTool.test(tool)) return tool.replace(collectionTool, "");
     return answer?.collection || (listed ?? (answer || tool.includes(".") ? "" : undefined));
   }
@@ -343,7 +357,7 @@ export class Run implements Tx {
   /** Reports whether a call is not a read, and has taken effect or still may. Its answer knows better than the client's list. */
   mayHaveChanged(call: Call): boolean {
     if (call.answer?.toolKind) return call.answer.toolKind === pb.Answer_ToolKind.CHANGES;
-    const tier = this.#owner.job.tools.get(call.tool)?.tier;
+    const tier = this.#listed(call.tool)?.tier;
     return mayStand(call) && !(tier ? tier === "read" : /\.(get|find)$/.test(call.tool));
   }
 
@@ -370,7 +384,7 @@ export class Run implements Tx {
     this.check();
     this.calls.push(call);
     startedCalls.getStore()?.push(call);
-    if (this.#transcript) call.answer = this.#transcript.answer(call, call.index, this.#owner.job.tools.get(tool));
+    if (this.#transcript) call.answer = this.#transcript.answer(call, call.index, this.#listed(tool));
     else this.#owner.takeShortcut(call);
     if (call.answer) {
       call.answered.set();
@@ -393,7 +407,7 @@ export class Run implements Tx {
 
   /** Only its answer says that a tool changes something, if it was declared, or stopped being a read, after the client had connected. */
   #checkRepeat(call: Call): void {
-    if ((this.#owner.job.tools.get(call.tool)?.tier ?? "read") !== "read") this.#refuseRepeat(call);
+    if ((this.#listed(call.tool)?.tier ?? "read") !== "read") this.#refuseRepeat(call);
     else if (!collectionTool.test(call.tool)) this.#unchecked.push(call);
   }
 
@@ -446,6 +460,7 @@ export class Run implements Tx {
 
   next(repair: pb.Repair): Run {
     this.withdraw();
+    for (const tool of repair.tools) this.#owner.job.tools.set(tool.name, tool);
     const misguessed = this.#transcript?.misguessed || repair.changes.some((change) => this.calls[change.index]?.guessed);
     return new Run(this.#owner, this.run + 1, repair.changes, new Transcript(this.calls, repair.answers, repair.placeholderPrefix, misguessed));
   }

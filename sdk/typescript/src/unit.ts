@@ -319,8 +319,6 @@ export class Unit {
   beforeCall(call: Call): Promise<void> | undefined {
     if (this.ending) return undefined;
     const collection = this.run.collectionOf(call);
-    // The list of tools is from when the worker connected. Only the answer says what a tool uses now.
-    if (collection === undefined || (collection === "" && this.run.mayHaveChanged(call))) this.#refuseIfItOvertakes(call);
     const writes = collection ? [...this.#slots.values()].filter((slot) => covers(collection, slot.kind) && (this.#sending || !isAsStored(slot))).map(writeOf) : [];
     if (!this.#sending && writes.length === 0) return undefined;
     const send = () => this.#send(writes.filter(({ slot, state }) => state !== slot.stored)); // an earlier call may have sent some
@@ -347,15 +345,6 @@ export class Unit {
   async end(): Promise<void> {
     this.run.beforeAnyCall = undefined;
     await Promise.allSettled(this.#overtaken.values());
-  }
-
-  #refuseIfItOvertakes(call: Call): void {
-    const unsent = [...this.#slots.values()].filter((slot) => !isAsStored(slot));
-    this.#objections.push(() => {
-      if (!unsent.some((slot) => covers(this.run.collectionOf(call) ?? "", slot.kind))) return;
-      const advice = "restart the worker, or call it outside that function";
-      throw new SluiceError("INVALID", `${call.tool} was configured after this worker had connected, and missed the writes of ${this.name}: ${advice}`);
-    });
   }
 
   async #send(changed: Write[]): Promise<void> {

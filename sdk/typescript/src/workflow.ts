@@ -98,7 +98,7 @@ export interface Result<T> {
 /** One call of Client.run. */
 export interface Job extends Workflow {
   link: Link;
-  tools: ReadonlyMap<string, pb.Tool>;
+  tools: Map<string, pb.Tool>;
   fn(tx: Tx): unknown;
   inputJson: string;
   assignment?: Assignment; // set for a submitted workflow

@@ -11,6 +11,12 @@ const stocks = app.records("stocks", z.number());
 const audit = () => currentTx()!.call("audit", { what: "crate" });
 const restock = app.transactional("restock", z.void(), async () => void (await stocks.set("crate", 50), await audit()));
 
+async function stock(): Promise<number | undefined> {
+  let left: number | undefined;
+  await app.run(() => app.transactional("count", z.void(), async () => void (left = await stocks.get("crate")))());
+  return left;
+}
+
 /** Makes the call outside the function, between that function's set and its return. */
 async function restockBesideTheCall(): Promise<void> {
   let [hasSet, hasCalled] = [() => {}, () => {}];
@@ -19,24 +25,21 @@ async function restockBesideTheCall(): Promise<void> {
   await Promise.all([restock(), set.then(audit).finally(hasCalled)]);
 }
 
-/** A gateway may still have the old statement, which leaves 50. The new one must be refused, or else leave 49. */
-async function restockUntilTheChangeShows(): Promise<void> {
-  let left: number | undefined;
-  const count = app.transactional("count", z.void(), async () => void (left = await stocks.get("crate")));
-  for (const end = Date.now() + 30_000; Date.now() < end; ) {
-    try {
-      await app.run(() => restock());
-    } catch (error) {
-      return assert.match(String(error), /restart the worker/);
-    }
-    await app.run(() => count());
-    if (left !== 50) return assert.equal(left, 49);
-  }
-  assert.fail("the set has undone the statement's change");
+/** Leaves it to the workflow to wait for the function's call. */
+async function restockAheadOfTheAnswer(): Promise<void> {
+  let call: Promise<unknown> | undefined;
+  await app.transactional("restock", z.void(), async () => void (await stocks.set("crate", 50), (call = audit())))();
+  await call;
 }
 
 await app.run(() => restock());
-execFileSync(command!, args);
-if (caller === "function") await restockUntilTheChangeShows();
-else await assert.rejects(app.run(restockBesideTheCall), /restart the worker|would undo that/);
+assert.equal(await stock(), 50);
+execFileSync(command!, args); // nothing commits with the old statement once this has returned, whatever a gateway has heard
+if (caller === "sibling") {
+  await assert.rejects(app.run(restockBesideTheCall), /would undo that/);
+  assert.equal(await stock(), 50);
+} else {
+  await app.run(caller === "function" ? () => restock() : restockAheadOfTheAnswer);
+  assert.equal(await stock(), 49);
+}
 await app.stop();

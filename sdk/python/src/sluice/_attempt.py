@@ -273,6 +273,7 @@ class AttemptState:
                 result_json=self.commit.result_json,
                 decline=self.commit.decline,
                 submissions=self.run.submissions,
+                relied_on=self.run.relied_on(),
                 needs_worker=bool(self.assignment and (self.run.after_commit or self.run.streams)),
                 steps=describe_steps(self.run.noted_steps) if self.details else (),
                 slowest_step_ms=_milliseconds(self.slowest_step),

@@ -93,6 +93,7 @@ class Run:
         self.number = number
         self.repair = repair or pb.Repair()
         self.calls: list[Entry] = []
+        self.tools: dict[str, pb.Tool | None] = {}  # the entries of the client's list that it has gone by
         self.unchecked: list[tuple[Entry, pb.Tool | None, str]] = []  # see `late_repeat`
         self.sealed = False
         self.declined: Exception | None = None  # what `Tx.abort` raised
@@ -242,6 +243,13 @@ class Run:
             if room.tool == call.tool and type(amount) is int and 1 <= amount <= room.max_amount:
                 return _ok(room.tag)
         return None
+
+    def relied_on(self) -> list[pb.Tool]:
+        """Lists the entries by which its functions have kept records and delayed writes, for the gateway to check."""
+        if not any(entry.from_unit for entry in self.calls):
+            return []
+        called = {e.made.tool: self.tools.get(e.made.tool) or pb.Tool() for e in self.calls if not e.from_unit}
+        return [pb.Tool(name=name, tier=tool.tier, collection=tool.collection) for name, tool in called.items()]
 
     def unseen_by(self, stream: Stream | None) -> list[pb.MadeCall]:
         """Lists the answered calls that a stream has not carried, which it is about to."""

@@ -110,8 +110,13 @@ class AsyncCall(BaseCall):
 
 
 class BaseTx:
-    def __init__(self, state: AttemptState, tools: Mapping[str, pb.Tool]):
+    def __init__(self, state: AttemptState, tools: dict[str, pb.Tool]):
         self._state, self._run, self._tools = state, state.run, tools
+        tools.update({tool.name: tool for tool in self._run.repair.tools})
+
+    def _listed(self, name: str) -> pb.Tool | None:
+        """Returns a tool's entry in the client's list. The list may change, but a run goes by one entry throughout."""
+        return self._run.tools.setdefault(name, self._tools.get(name))
 
     @property
     def attempt(self) -> Attempt:
@@ -225,7 +230,7 @@ class BaseTx:
             prepare(self._run, tool)
         with self._state.link.lock:
             self._check_open()
-            declared = self._tools.get(tool)
+            declared = self._listed(tool)
             known_to_change = declared is not None and declared.tier != "read"
             if known_to_change or (declared is None and not tool.endswith((".get", ".find"))):
                 refuse_if_left_behind(self._run)
@@ -253,7 +258,7 @@ class BaseTx:
 
     def _changed(self, entries: Iterable[Entry]) -> bool:
         """Reports whether any of the calls changes something, and has taken effect or still may."""
-        return any(entry.may_change(self._tools.get(entry.made.tool)) for entry in entries)
+        return any(entry.may_change(self._listed(entry.made.tool)) for entry in entries)
 
     def _step(
         self,

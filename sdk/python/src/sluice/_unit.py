@@ -200,7 +200,6 @@ class Unit:
         self._guards: list[tuple[Entry, str, Any]] = []  # reads just before writes, and the JSON that each must find
         self._overtaken: dict[str, Entry] = {}  # by resource, a read just before a call that went ahead of its write
         self._pairs: list[tuple[Entry, Entry, str]] = []  # each of those, and a later read that must find the same
-        self._overtaking: list[tuple[int, str, set[str]]] = []  # calls that went ahead of collections' writes
         self.failure: Exception | None = None  # of a nested function, after which its writes cannot be trusted
         # Values that code which a nested function has left behind may hold, with their state and that function's error.
         self._watched: list[tuple[Slot, object, Exception]] = []
@@ -341,7 +340,7 @@ class Unit:
         return self.tx._changed(entry for entry in later if self._touches(entry, collection))
 
     def _touches(self, entry: Entry, collection: str) -> bool:
-        return entry.touches(collection, self.tx._tools.get(entry.made.tool))
+        return entry.touches(collection, self.tx._listed(entry.made.tool))
 
     def _is_statement(self, entry: Entry) -> bool:
         return entry.may_change(self.tx._tools.get(entry.made.tool)) and self._touches(entry, "*")
@@ -437,21 +436,16 @@ class Unit:
         """Sends the writes that a call must see, since it may use the same records."""
         if run is not self.tx._run or self.over:
             return
-        declared = self.tx._tools.get(tool)
-        if touched := collection_of(tool, declared):
+        if touched := collection_of(tool, self.tx._listed(tool)):
             slots = [(name, slot) for name, slot in list(self._slots.items()) if touched in (name[0], "*")]
             self._send([(name, slot) for name, slot in slots if slot.state() != slot.stored])
-        elif (declared.tier == "bufferable") if declared else ("." not in tool):
-            # The list of tools is from when the worker connected. Only the answer says what a tool uses now.
-            unsent = {name for (name, _), slot in list(self._slots.items()) if slot.state_if_whole() != slot.stored}
-            self._overtaking.append((len(run.calls), tool, unsent))
 
     def before_any_call(self, tool: str) -> None:
         """Reads each record that the function has only set, if other code is about to call a tool that may change it.
 
         The writes cannot go first, since that call may be a sibling's, and the function may yet raise and drop them.
         """
-        declared = self.tx._tools.get(tool)
+        declared = self.tx._listed(tool)
         only_reads = declared.tier == "read" if declared else tool.endswith((".get", ".find"))
         if only_reads or (current_unit.get() is self and not self.over):
             return
@@ -470,13 +464,6 @@ class Unit:
         for entry in self._overtaken.values():
             with contextlib.suppress(SluiceError):
                 await BaseCall(self.tx._state, entry)._result(style)
-
-    def _refuse_overtaking(self) -> None:
-        for index, tool, unsent in self._overtaking:
-            calls = [entry for entry in self.tx._run.calls[index:] if entry.made.tool == tool][:1]
-            if any(entry.answer and self._touches(entry, name) for entry in calls for name in unsent):
-                message = f"{tool} was configured after this worker had connected, and missed the writes of {self.name}"
-                raise SluiceError(f"{message}: restart the worker, or call it outside that function", Code.INVALID)
 
     def _send(self, changed: list[tuple[tuple[str, str], Slot]]) -> None:
         writes = [(name, key, slot, slot.state(), slot.document(f"{name}/{key}")) for (name, key), slot in changed]
@@ -502,7 +489,6 @@ class Unit:
 
     async def flush(self, style: Style) -> None:
         """Sends the writes. If only some of them are taken, `_Effects` keeps the run from committing."""
-        self._refuse_overtaking()
         for (name, key), slot in self._changed():
             if slot.blind and self._may_be_outdated(name, key):
                 if slot.depends_on_original(f"{name}/{key}", slot.document(f"{name}/{key}")):

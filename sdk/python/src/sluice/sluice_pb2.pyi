@@ -457,7 +457,7 @@ class ServiceWait(_message.Message):
     def __init__(self, answered: bool = ..., elapsed_us: _Optional[int] = ..., service_us: _Optional[int] = ...) -> None: ...
 
 class CommitRequest(_message.Message):
-    __slots__ = ("workflow", "attempt", "result_json", "run", "calls", "made", "decline", "slowest_step_ms", "submissions", "steps", "needs_worker")
+    __slots__ = ("workflow", "attempt", "result_json", "run", "calls", "made", "decline", "slowest_step_ms", "submissions", "steps", "needs_worker", "relied_on")
     WORKFLOW_FIELD_NUMBER: _ClassVar[int]
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     RESULT_JSON_FIELD_NUMBER: _ClassVar[int]
@@ -469,6 +469,7 @@ class CommitRequest(_message.Message):
     SUBMISSIONS_FIELD_NUMBER: _ClassVar[int]
     STEPS_FIELD_NUMBER: _ClassVar[int]
     NEEDS_WORKER_FIELD_NUMBER: _ClassVar[int]
+    RELIED_ON_FIELD_NUMBER: _ClassVar[int]
     workflow: str
     attempt: int
     result_json: str
@@ -480,7 +481,8 @@ class CommitRequest(_message.Message):
     submissions: _containers.RepeatedCompositeFieldContainer[SubmitRequest]
     steps: _containers.RepeatedCompositeFieldContainer[HistoryStep]
     needs_worker: bool
-    def __init__(self, workflow: _Optional[str] = ..., attempt: _Optional[int] = ..., result_json: _Optional[str] = ..., run: _Optional[int] = ..., calls: _Optional[int] = ..., made: _Optional[_Iterable[_Union[MadeCall, _Mapping]]] = ..., decline: _Optional[str] = ..., slowest_step_ms: _Optional[int] = ..., submissions: _Optional[_Iterable[_Union[SubmitRequest, _Mapping]]] = ..., steps: _Optional[_Iterable[_Union[HistoryStep, _Mapping]]] = ..., needs_worker: bool = ...) -> None: ...
+    relied_on: _containers.RepeatedCompositeFieldContainer[Tool]
+    def __init__(self, workflow: _Optional[str] = ..., attempt: _Optional[int] = ..., result_json: _Optional[str] = ..., run: _Optional[int] = ..., calls: _Optional[int] = ..., made: _Optional[_Iterable[_Union[MadeCall, _Mapping]]] = ..., decline: _Optional[str] = ..., slowest_step_ms: _Optional[int] = ..., submissions: _Optional[_Iterable[_Union[SubmitRequest, _Mapping]]] = ..., steps: _Optional[_Iterable[_Union[HistoryStep, _Mapping]]] = ..., needs_worker: bool = ..., relied_on: _Optional[_Iterable[_Union[Tool, _Mapping]]] = ...) -> None: ...
 
 class CommitResponse(_message.Message):
     __slots__ = ("outcome", "repair")
@@ -491,14 +493,16 @@ class CommitResponse(_message.Message):
     def __init__(self, outcome: _Optional[_Union[Outcome, _Mapping]] = ..., repair: _Optional[_Union[Repair, _Mapping]] = ...) -> None: ...
 
 class Repair(_message.Message):
-    __slots__ = ("answers", "changes", "placeholder_prefix")
+    __slots__ = ("answers", "changes", "placeholder_prefix", "tools")
     ANSWERS_FIELD_NUMBER: _ClassVar[int]
     CHANGES_FIELD_NUMBER: _ClassVar[int]
     PLACEHOLDER_PREFIX_FIELD_NUMBER: _ClassVar[int]
+    TOOLS_FIELD_NUMBER: _ClassVar[int]
     answers: _containers.RepeatedCompositeFieldContainer[Answer]
     changes: _containers.RepeatedCompositeFieldContainer[Change]
     placeholder_prefix: str
-    def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ..., changes: _Optional[_Iterable[_Union[Change, _Mapping]]] = ..., placeholder_prefix: _Optional[str] = ...) -> None: ...
+    tools: _containers.RepeatedCompositeFieldContainer[Tool]
+    def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ..., changes: _Optional[_Iterable[_Union[Change, _Mapping]]] = ..., placeholder_prefix: _Optional[str] = ..., tools: _Optional[_Iterable[_Union[Tool, _Mapping]]] = ...) -> None: ...
 
 class Change(_message.Message):
     __slots__ = ("index", "tool", "arguments_json", "description")
