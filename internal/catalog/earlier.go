@@ -20,6 +20,9 @@ type earlierSchema struct {
 func indexEarlierSchemas(list []*wire.EarlierSchema) map[string][]earlierSchema {
 	index := map[string][]earlierSchema{}
 	for _, earlier := range list {
+		if earlier.Requests != nil {
+			continue
+		}
 		compile := sync.OnceValues(func() (*schema, error) { return compileSchema(earlier.Schema) })
 		index[earlier.Tool] = append(index[earlier.Tool], earlierSchema{earlier, compile})
 	}

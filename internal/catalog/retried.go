@@ -68,6 +68,78 @@ func (t *Tool) checkNotRenamed(request *Request, values *template.Values) error 
 	return nil
 }
 
+// RequestsChangedBy lists the arguments that each tool's requests take now, if next changes that or drops the tool.
+func (c *Catalog) RequestsChangedBy(next *Catalog) (changed []*wire.EarlierSchema) {
+	for _, tool := range inOrder(c.Tools) {
+		taken := &wire.EarlierRequests{Request: tool.Request.takes(), Undo: tool.Undo.takes()}
+		if tool.Tier == Read || len(taken.Request)+len(taken.Undo) == 0 {
+			continue
+		}
+		now := next.Tools[tool.Name]
+		if now == nil || !slices.Equal(now.Request.takes(), taken.Request) || !slices.Equal(now.Undo.takes(), taken.Undo) {
+			changed = append(changed, &wire.EarlierSchema{Tool: tool.Name, Requests: taken})
+		}
+	}
+	return changed
+}
+
+// takes returns the paths of the arguments that a request takes, as wire.EarlierRequests has them. The request may be nil.
+func (r *Request) takes() (paths []string) {
+	if r == nil {
+		return nil
+	}
+	for _, hole := range r.holes {
+		if hole.Name == "@arguments" {
+			paths = append(paths, strings.Join(hole.Parts()[1:], "."))
+		} else if !hole.Runtime() {
+			paths = append(paths, strings.Join(hole.Parts(), "."))
+		}
+	}
+	slices.Sort(paths)
+	return slices.Compact(paths)
+}
+
+// CheckStillSent finds the renamed argument whose old name the schema still lists, for an effect that was committed at a version.
+// A retry may leave out a value that is missing, but not while it also leaves out one that its own request would have sent.
+func (c *Catalog) CheckStillSent(tool *Tool, arguments []byte, version uint64, undo bool) error {
+	i := slices.IndexFunc(c.earlierRequests, func(e *wire.EarlierSchema) bool { return e.Tool == tool.Name && version < e.ChangedIn })
+	if i < 0 {
+		return nil
+	}
+	then, now := c.earlierRequests[i].Requests.Request, tool.Request.takes()
+	if undo {
+		then, now = c.earlierRequests[i].Requests.Undo, tool.Undo.takes()
+	}
+	at := func(path string) gjson.Result { return gjson.GetBytes(arguments, cmp.Or(path, "@this")) }
+	missing := slices.IndexFunc(now, func(path string) bool { return !at(path).Exists() })
+	if missing < 0 {
+		return nil
+	}
+	for _, path := range then {
+		if unsent := firstUnsent(at(path), path, now); unsent != "" {
+			return fmt.Errorf("it has nothing for {%s}, and has %q, which its request took at its commit and no longer takes", now[missing], unsent)
+		}
+	}
+	return nil
+}
+
+// firstUnsent returns the path of a part of the value at path that lies within none of the paths that are taken.
+func firstUnsent(value gjson.Result, path string, taken []string) string {
+	within := func(inner, outer string) bool { return outer == "" || strings.HasPrefix(inner+".", outer+".") }
+	if value.Type == gjson.Null || slices.ContainsFunc(taken, func(outer string) bool { return within(path, outer) }) {
+		return ""
+	}
+	if !value.IsObject() && !value.IsArray() {
+		return path
+	}
+	for key, member := range value.ForEach {
+		if unsent := firstUnsent(member, strings.TrimPrefix(path+"."+key.String(), "."), taken); unsent != "" {
+			return unsent
+		}
+	}
+	return ""
+}
+
 // unknownMember returns the path of a member that none of a value's schemas lists, and at which none of the named paths arrives.
 // It looks inside a member only if a request takes a part of it, and none takes all of it. If the member can have no such
 // part, as a string has no id, its path is returned as reshaped. The root is the tool's whole schema.

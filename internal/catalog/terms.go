@@ -192,6 +192,7 @@ func (c *Catalog) At(configuration *wire.Configuration) *Catalog {
 	}
 	versioned.earlierLifetimes, versioned.DeclaredBy = configuration.EarlierLifetimes, configuration.Owners
 	versioned.earlierSchemas = indexEarlierSchemas(configuration.EarlierSchemas)
+	versioned.earlierRequests = slices.DeleteFunc(slices.Clone(configuration.EarlierSchemas), func(e *wire.EarlierSchema) bool { return e.Requests == nil })
 	return &versioned
 }
 

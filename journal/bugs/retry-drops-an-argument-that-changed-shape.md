@@ -27,3 +27,11 @@ A retry on new terms is held back for such an argument even if the old request d
 
 A tester retried sixteen effects after a forced change at 1a568505. A change of shape was held back at the top, in a nested member and in a list's item. A null, an empty list, an object that now goes whole, and schemas with `$ref`, `anyOf` or a reference to their own root were sent.
 One rename still gets through. After `{to.zip}` became `{to.postcode}`, the retry went out with an empty body, because an `anyOf` in the schema listed both names. A member that any branch of the schema lists counts as known, as one in its own `properties` does.
+
+## The rename that a schema still lists
+
+A developer confirmed that case, and fixed it. The schema cannot say what the old request sent, so the cluster now keeps which arguments a tool's requests took whenever a file changes that, beside its earlier schemas.
+A retry is held back if its request lacks a value while it has an argument, or a part of one, that the request of its commit took and the present one does not, whatever the schema lists.
+The tests are `TestARetryOnNewTermsKeepsAnArgumentWhoseOldNameIsStillInTheSchema` in internal/gateway/relay, and `TestARetryIsHeldBackAfterARenameThatItsSchemaAllows` in internal/node.
+
+It costs a new field in the configuration's row, from protocol level 3. If an operator drops an argument on purpose, a retry that also leaves out an optional one is held back until the request takes the first again, or the operator carries it out.

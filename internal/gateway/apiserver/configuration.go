@@ -56,7 +56,7 @@ func (a admin) Configure(ctx context.Context, r *api.ConfigureRequest) (*api.Con
 		if err != nil {
 			return nil, api.Errorf(api.Error_INVALID, "%s", validText(err.Error()))
 		}
-		configure.EarlierSchemas = before.SchemasChangedBy(tools)
+		configure.EarlierSchemas = append(before.SchemasChangedBy(tools), before.RequestsChangedBy(tools)...)
 		tools.MarkRestated(configure.Settings.Routes, before)
 		tools.MarkInheritance(configure.Settings.Routes, before)
 		tools.MarkDroppedResources(configure.Settings.Routes, before)

@@ -107,6 +107,9 @@ func (c *Relay) refit(tool *catalog.Tool, arguments []byte, effect *wire.Effect)
 		return nil, misfit(errors.New("its workflow counts on undoing it, and its tool has no undo now"))
 	}
 	arguments, err := c.config.Catalog.AsCommitted(tool, effect.ConfigurationVersion).Refit(arguments, effect.References, effect.Undo)
+	if err == nil {
+		err = c.config.Catalog.CheckStillSent(tool, arguments, *effect.VersionAtCommit, effect.Undo)
+	}
 	if err != nil {
 		return nil, misfit(err)
 	}

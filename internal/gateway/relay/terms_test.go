@@ -9,13 +9,13 @@ import (
 )
 
 // retriedUnder returns a world whose effect was committed at version 0, and retried at version 1, which has changed every route.
-func retriedUnder(t *testing.T, text string) *world {
+func retriedUnder(t *testing.T, text string, earlier ...*wire.EarlierSchema) *world {
 	c := parse(t, text)
 	routes := c.Settings().Routes
 	for _, route := range routes {
 		route.Since = 1
 	}
-	w := worldOf(c.At(&wire.Configuration{Version: 1, Routes: routes}))
+	w := worldOf(c.At(&wire.Configuration{Version: 1, Routes: routes, EarlierSchemas: earlier}))
 	e := w.job.Effects[0]
 	e.Service, e.Generation, e.ConfigurationVersion, e.VersionAtCommit = "s", 1, 1, new(uint64(0))
 	return w
@@ -94,6 +94,38 @@ func TestARetryOnNewTermsKeepsItsNestedArguments(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := retriedUnder(t, plainService+"[tools.act]\nservice = 's'\n"+c.schema+"request = { path = '/', body = { "+c.body+" } }")
+			w.job.Effects[0].Payload = payload("act", c.arguments)
+			if !c.fits {
+				wantMisfit(t, w)
+			} else if result, err := w.deliver(); err != nil || result.Kind != wire.Result_DONE {
+				t.Errorf("got %v and %v", result, err)
+			}
+		})
+	}
+}
+
+func TestARetryOnNewTermsKeepsAnArgumentWhoseOldNameIsStillInTheSchema(t *testing.T) {
+	file := func(body string) string {
+		return plainService + "[tools.act]\nservice = 's'\nrequest = { path = '/', body = " + body + " }\n" +
+			"schema = { properties = { to = { anyOf = [{ properties = { zip = {}, floor = {} } }, { properties = { postcode = {} } }] } } }"
+	}
+	for name, c := range map[string]struct {
+		then, now, arguments string
+		fits                 bool
+	}{
+		"renamed":             {then: "{ zip = '{to.zip}' }", now: "{ zip = '{to.postcode}' }", arguments: `{"to":{"zip":"1"}}`},
+		"in a whole object":   {then: "{ to = '{to}' }", now: "{ zip = '{to.postcode}' }", arguments: `{"to":{"zip":"1"}}`},
+		"among all arguments": {then: "'{@arguments}'", now: "{ zip = '{to.postcode}' }", arguments: `{"to":{"zip":"1"}}`},
+
+		"never sent":         {then: "{ zip = '{to.zip}' }", now: "{ zip = '{to.postcode}' }", arguments: `{"to":{"floor":2}}`, fits: true},
+		"under both names":   {then: "{ zip = '{to.zip}' }", now: "{ zip = '{to.zip}', code = '{to.postcode}' }", arguments: `{"to":{"zip":"1"}}`, fits: true},
+		"now taken in parts": {then: "{ to = '{to}' }", now: "{ zip = '{to.zip}', floor = '{to.floor}' }", arguments: `{"to":{"zip":"1"}}`, fits: true},
+		"dropped on purpose": {then: "{ to = '{to}' }", now: "{ zip = '{to.zip}' }", arguments: `{"to":{"zip":"1","floor":2}}`, fits: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			earlier := parse(t, file(c.then)).RequestsChangedBy(parse(t, file(c.now)))
+			earlier[0].ChangedIn = 1
+			w := retriedUnder(t, file(c.now), earlier...)
 			w.job.Effects[0].Payload = payload("act", c.arguments)
 			if !c.fits {
 				wantMisfit(t, w)
