@@ -102,3 +102,29 @@ request = { path = "/tally" }
 		})
 	}
 }
+
+func TestTheSuccessorOfADroppedToolWaitsForItsParkedUndo(t *testing.T) {
+	t.Parallel()
+	c := prepare(t)
+	c.text += `
+[tools.keep]
+service = "shop"
+tier = "reversible"
+resources = ["berth/{key}"]
+request = { path = "/sit" }
+undo = { path = "/stand" }
+`
+	c.configure()
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	first := c.begin("first")
+	first.call("keep", "{'key':'7'}")
+	must(t, c.apply(true, "tools.keep]", "tools.successor]", `"berth/{key}"`, `"ship/berth/{key}", "berth/{key}"`))
+	first.send("Abort", "")
+	c.await("the undo is parked", func() bool { return c.status().Get("parked").Int() == 1 })
+
+	second := c.named("second")
+	second.send("Begin", "'timeout_ms':2000")
+	if got := second.call("successor", "{'key':'7'}"); got.Get("answer.kind").Str == "REFUSED" || got.Get("answer.kind").Str == "OK" {
+		t.Errorf("got %s while the berth was held for an aborted workflow", got.Raw)
+	}
+}

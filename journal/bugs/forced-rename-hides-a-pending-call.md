@@ -26,3 +26,10 @@ A tool may still be dropped by force. Its successor must then name the same reso
 ## The attempt to break it
 
 With a call pending, forced renames of the resources of a tool and of a purchase were refused, and were accepted after the undo. Adding or reordering resources, changing a path and renaming the resources of an idle tool still worked. Giving a purchase another hold with other resources passed by force, which is the case of a successor above.
+
+## A successor with other resource names is no bug
+
+A developer confirmed that such a successor does not wait for the dropped tool's parked undo. The force is not the cause: it would not wait for the old tool's calls either if that tool had been kept.
+Resource names are all that Sluice knows of what two tools share, and the promise of a serial order has always had the [condition](../../docs/conditions.md) that a tool's resources cover all that it touches.
+Nothing in a file says that one tool succeeds another, so a refusal could not tell a successor from an unrelated tool. The safe way is in [the guide](../../docs/operations.md): give the successor the old names too, until the parked calls are resolved.
+`TestTheSuccessorOfADroppedToolWaitsForItsParkedUndo` in internal/node shows that it then waits.
