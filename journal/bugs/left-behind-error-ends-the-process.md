@@ -31,4 +31,7 @@ The process gains a listener. An application's own listener is still told of the
 ## The attempt to break it
 
 A tester found that a late write, bare or under `finally` and `Promise.all`, no longer ends a real Node process, and that an unrelated rejection still does.
-The process still ends if the left-behind code wraps the SDK's error in its own. No regression was found.
+The process still ended if the left-behind code wrapped the SDK's error in its own. No regression was found.
+
+The SDK now also excuses an error whose `cause` is its own, at any depth, and an `AggregateError` of such errors only. `TestAWrappedStopDoesNotEndTheProcess` shows that.
+An error that the code throws with no such cause still ends the process, which is no bug of the SDK's. It is the program's own unhandled rejection, and cannot be told from one that must stay fatal.

@@ -47,7 +47,7 @@ function listen(): void {
 
 /** Node calls it in the promise's context. Code that is not left behind may await the same error, and must handle it. */
 function noteUnhandled(reason: unknown, promise: Promise<unknown>): void {
-  if (stops.get(reason as object)?.leftBehindBy()) {
+  if (isAStop(reason)) {
     process.emitWarning(`sluice: code that a failed transactional function had left running was stopped: ${describe(reason)}`);
     return;
   }
@@ -58,6 +58,14 @@ function noteUnhandled(reason: unknown, promise: Promise<unknown>): void {
     process.off("unhandledRejection", noteUnhandled);
     void Promise.reject(reason);
   }
+}
+
+/** Reports whether an error is one with which the calling code was stopped, or has only such errors as its causes. */
+function isAStop(error: unknown, within: unknown[] = []): boolean {
+  if (stops.get(error as object)?.leftBehindBy()) return true;
+  if (!(error instanceof Error) || within.includes(error)) return false;
+  const causes: unknown[] = error instanceof AggregateError ? error.errors : [error.cause];
+  return causes.length > 0 && causes.every((cause) => isAStop(cause, [...within, error]));
 }
 
 function noteHandled(promise: Promise<unknown>): void {
