@@ -24,3 +24,10 @@ A tool's default, and a workflow's default that is a dataclass or a model, is on
 ## The attempt to break it
 
 A workflow's list default was separate in two runs. The rest was only read, and showed no fault.
+
+## In TypeScript
+
+A developer confirmed that a TypeScript tool with `.default(() => outbox)` was given a copy, if the outbox was an array, a plain object, a map or a set. Its mail committed, and went into the copy.
+A tool now gets the very object if its default yields the same one each time. Other defaults are still copied, and so are those of records, workflows and transactional functions, whose changes an abort must drop.
+The test is `TestAToolGetsItsSharedDefault` in internal/lab/repro. The cost is that a tool which changes such a default changes it for its later calls, as it would without Sluice.
+A shared object inside a default [is still copied](part-of-a-default-is-copied.md).

@@ -6,11 +6,15 @@ import { objectsIn, partsOf } from "./sharing.js";
 import { isObject } from "./values.js";
 
 const maxSchemas = 10_000; // since a lazy schema may make new ones without end
-const constantsBySchema = new WeakMap<object, Set<object>>();
+const [allConstants, constantsOfTools] = [new WeakMap<object, Set<object>>(), new WeakMap<object, Set<object>>()];
 
-/** Returns what a schema has made, with a copy in the place of each object that belongs to one of the schema's defaults. */
-export function withOwnDefaults<T>(schema: Schema<any, T>, made: T): T {
-  if (!constantsBySchema.has(schema)) constantsBySchema.set(schema, constantsOf(schema));
+/**
+ * Returns what a schema has made, with a copy in the place of each object that belongs to one of the schema's defaults.
+ * A tool is there to have effects, so it gets the very object of .default(() => outbox). A copy would swallow its mail.
+ */
+export function withOwnDefaults<T>(schema: Schema<any, T>, made: T, forATool = false): T {
+  const constantsBySchema = forATool ? constantsOfTools : allConstants;
+  if (!constantsBySchema.has(schema)) constantsBySchema.set(schema, constantsOf(schema, forATool));
   const [constants, visited] = [constantsBySchema.get(schema)!, new Map<object, object>()];
 
   const own = (value: any): any => {
@@ -29,14 +33,16 @@ export function withOwnDefaults<T>(schema: Schema<any, T>, made: T): T {
 }
 
 /** Follows the definitions that Zod documents for libraries. ArkType takes only a function as the default of an object. */
-function constantsOf(root: object): Set<object> {
+function constantsOf(root: object, forATool: boolean): Set<object> {
   const [schemas, constants] = [new Set<any>([root]), new Set<object>()];
   for (const { _zod: zod } of schemas) {
     if (!zod?.def || schemas.size > maxSchemas) continue;
     const { def } = zod;
     const inner = [def.innerType, def.element, def.valueType, def.catchall, def.rest, def.in, def.out, def.left, def.right, def.options, def.items];
     for (const part of [...inner.flat(), ...Object.values(def.shape ?? {}), def.type === "lazy" && zod.innerType]) if (part) schemas.add(part);
-    for (const part of objectsIn(defaultOf(def))) if (isData(part)) constants.add(part);
+    const given = defaultOf(def);
+    if (forATool && def.type !== "catch" && given === defaultOf(def)) continue; // Zod makes a new object of any other default
+    for (const part of objectsIn(given)) if (isData(part)) constants.add(part);
   }
   return constants;
 }

@@ -8,7 +8,7 @@ import { CallError, describe, Refused, SluiceError } from "./errors.js";
 import type * as pb from "./gen/sluice_pb.js";
 import { currentInvocation, ResultLost } from "./host.js";
 import { decode, decodeReturned, encode } from "./json.js";
-import { jsonSchemaOf, parse, type Schema } from "./schema.js";
+import { jsonSchemaOf, parseForATool, type Schema } from "./schema.js";
 import type { Run } from "./tx.js";
 import { currentUnit } from "./unit.js";
 import { checkInput, encodeResult, finished, refuseGenerator } from "./values.js";
@@ -119,7 +119,7 @@ export function addFunction(app: App, tier: Tier, name: string, schema: Schema<a
   };
 
   const inputOf = (invocation: pb.Invocation): Promise<unknown> => {
-    return parse(schema, givenOf(invocation)).catch((error) => {
+    return parseForATool(schema, givenOf(invocation)).catch((error) => {
       throw new Refused(`the arguments do not fit the schema of ${tool}: ${describe(error)}`);
     });
   };
@@ -205,7 +205,7 @@ export function addFunction(app: App, tier: Tier, name: string, schema: Schema<a
     }
     const outer = currentInvocation.getStore()?.name;
     if (outer === undefined) return Promise.reject(app.outsideAWorkflow(`${tool} was called`, "call it in app.run"));
-    if (tier === "read") return parse(schema, input).then(fn); // inside another tool's function it is plain code
+    if (tier === "read") return parseForATool(schema, input).then(fn); // inside another tool's function it is plain code
     const message = `${outer} calls ${tool}, which would commit alone each time that ${outer} is run: call both from the workflow`;
     return Promise.reject(new SluiceError("INVALID", message));
   };

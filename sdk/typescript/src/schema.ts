@@ -48,6 +48,11 @@ export async function parse<T>(schema: Schema<any, T>, value: unknown): Promise<
   return withOwnDefaults(schema, valueOf(await schema["~standard"].validate(value)));
 }
 
+/** Is parse for the input that a tool's function is about to be given. */
+export async function parseForATool<T>(schema: Schema<any, T>, value: unknown): Promise<T> {
+  return withOwnDefaults(schema, valueOf(await schema["~standard"].validate(value)), true);
+}
+
 /** Returns the names that lead to the part which an issue is about. */
 export function placeOf({ path = [] }: Issue): string[] {
   return path.map((part) => String(typeof part === "object" ? part.key : part));
