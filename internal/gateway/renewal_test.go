@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"sluice/api"
+	"sluice/internal/lab/knownbug"
 )
 
 // The hold names a hall, and its purchase only a ticket.
@@ -71,6 +72,23 @@ func TestADecidingCallThatFitsInNoOrderIsToldHowToStayInItsWorkflow(t *testing.T
 				t.Errorf("%q does not say %q", got, way)
 			}
 		}
+	})
+}
+
+func TestAPaymentWithNoUndoCommitsWithAPurchaseWhoseHoldItOverlaps(t *testing.T) {
+	if knownbug.Open(t, "buy-and-pay-fit-in-no-order") {
+		return
+	}
+	onRig(t, hallTools, func(r *rig) {
+		for hall, order := range [][]string{{"buy", "close_now"}, {"close_now", "buy"}} {
+			a := r.begin(order[0])
+			if !strings.HasPrefix(a.call(order[0], hall, 0), "FAILED") && !strings.HasPrefix(a.call(order[1], hall, 0), "FAILED") {
+				r.want("the commit", a.commit(), "COMMITTED")
+				return
+			}
+			a.abort()
+		}
+		t.Error("the two calls are refused in both orders")
 	})
 }
 

@@ -25,3 +25,9 @@ The program is still refused until its configuration is changed. A payment that 
 
 A tester followed both ways that the error names, with real processes at 1a568505. Each committed a hold, a payment and a purchase.
 When the payment or the hold was refused instead, nothing was bought, and whatever had been made was undone. The finder's program is still refused in both orders.
+
+## What is still open
+
+A payment that has no undo, and that really can change the hold's answer, has no safe way to share a workflow with the purchase. `TestAPaymentWithNoUndoCommitsWithAPurchaseWhoseHoldItOverlaps` shows that, and is expected to fail.
+A deciding payment is made before the purchase in either order of the calls. If the hold then expires, the payment may have made the venue refuse another, and the workflow would stand paid with no seat.
+To accept the two calls would trade a refusal for that half of a workflow, so the refusal was kept.

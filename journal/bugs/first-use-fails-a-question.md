@@ -29,3 +29,9 @@ A `None`, a `null` or an `undefined` that is filled in, and two cached propertie
 
 Two shapes get past the check in every run, so they pay for nine drafts, ask eight times and are parked, as in [fingerprint-asks-for-ever](fingerprint-asks-for-ever.md).
 One is a shared object with a counter and, before that, a field that each run fills in and sets back to `None` or `null` in a `finally`. The other is a shared Pydantic model that gains an extra member in each run. Only the first part that has changed is judged. Both are open, as a part of [input-differs-between-workers](input-differs-between-workers.md). No worker was replaced during these runs.
+
+## What is still open
+
+A developer confirmed that the first workflow fails, with nothing committed, if a plain object in its input gains a key. `TestASharedInputGainsAKey` in internal/lab/repro shows it in TypeScript, and is expected to fail.
+A run cannot tell an object that gains one key from a cache that gains one in every run. To let both ask would put the second's question to a person eight times, as happens to the Pydantic model above, so the error was kept.
+Start the member as `null`, or fetch the shared object in the workflow's function, as the error says.

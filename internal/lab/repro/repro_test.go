@@ -358,6 +358,28 @@ func TestLeftBehindCodeDoesNotEndTheProcess(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs left_behind_code_ends_the_process")
 }
 
+func TestAWrappedStopDoesNotEndTheProcess(t *testing.T) {
+	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs wrapped_stop_ends_the_process")
+}
+
+func TestAToolGetsItsSharedDefault(t *testing.T) {
+	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs tool_gets_a_copy_of_a_shared_default")
+}
+
+func TestAToolGetsASharedPartOfItsDefault(t *testing.T) {
+	if knownbug.Open(t, "part-of-a-default-is-copied") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs tool_gets_a_copy_of_a_part_of_a_default")
+}
+
+func TestASharedInputGainsAKey(t *testing.T) {
+	if knownbug.Open(t, "first-use-fails-a-question") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs shared_input_gains_a_key")
+}
+
 func TestNoStepIsReusedWithAnotherRunsPrivateID(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py private_id_is_made_anew")
 }
