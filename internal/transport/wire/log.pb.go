@@ -284,7 +284,7 @@ func (x Result_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Kind.Descriptor instead.
 func (Result_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80, 0}
 }
 
 // Entry is the payload of one Raft entry, and the only way that time reaches
@@ -5617,6 +5617,7 @@ type EarlierSchema struct {
 	ChangedIn     uint64                 `protobuf:"varint,2,opt,name=changed_in,json=changedIn,proto3" json:"changed_in,omitempty"` // that version
 	Schema        string                 `protobuf:"bytes,3,opt,name=schema,proto3" json:"schema,omitempty"`
 	MaxArguments  uint32                 `protobuf:"varint,4,opt,name=max_arguments,json=maxArguments,proto3" json:"max_arguments,omitempty"`
+	Requests      *EarlierRequests       `protobuf:"bytes,5,opt,name=requests,proto3" json:"requests,omitempty"` // if it is set, the entry tells of the tool's requests, and not of its schema
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5679,6 +5680,66 @@ func (x *EarlierSchema) GetMaxArguments() uint32 {
 	return 0
 }
 
+func (x *EarlierSchema) GetRequests() *EarlierRequests {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+// EarlierRequests lists the arguments that a tool's requests took, by paths such as "to.zip". An empty path is all of them.
+type EarlierRequests struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Request       []string               `protobuf:"bytes,1,rep,name=request,proto3" json:"request,omitempty"`
+	Undo          []string               `protobuf:"bytes,2,rep,name=undo,proto3" json:"undo,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarlierRequests) Reset() {
+	*x = EarlierRequests{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlierRequests) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlierRequests) ProtoMessage() {}
+
+func (x *EarlierRequests) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlierRequests.ProtoReflect.Descriptor instead.
+func (*EarlierRequests) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *EarlierRequests) GetRequest() []string {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *EarlierRequests) GetUndo() []string {
+	if x != nil {
+		return x.Undo
+	}
+	return nil
+}
+
 // EarlierOutcomeMemory is an outcome_memory that has been raised. Outcomes from before then were kept only for so long.
 type EarlierOutcomeMemory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -5690,7 +5751,7 @@ type EarlierOutcomeMemory struct {
 
 func (x *EarlierOutcomeMemory) Reset() {
 	*x = EarlierOutcomeMemory{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5702,7 +5763,7 @@ func (x *EarlierOutcomeMemory) String() string {
 func (*EarlierOutcomeMemory) ProtoMessage() {}
 
 func (x *EarlierOutcomeMemory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5715,7 +5776,7 @@ func (x *EarlierOutcomeMemory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierOutcomeMemory.ProtoReflect.Descriptor instead.
 func (*EarlierOutcomeMemory) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *EarlierOutcomeMemory) GetRaisedWallMs() int64 {
@@ -5751,7 +5812,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5763,7 +5824,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5776,7 +5837,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{53}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Configuration) GetVersion() uint64 {
@@ -5865,7 +5926,7 @@ type Declare struct {
 
 func (x *Declare) Reset() {
 	*x = Declare{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5877,7 +5938,7 @@ func (x *Declare) String() string {
 func (*Declare) ProtoMessage() {}
 
 func (x *Declare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5890,7 +5951,7 @@ func (x *Declare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declare.ProtoReflect.Descriptor instead.
 func (*Declare) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{54}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Declare) GetReplaces() uint64 {
@@ -5947,7 +6008,7 @@ type EarlierLifetime struct {
 
 func (x *EarlierLifetime) Reset() {
 	*x = EarlierLifetime{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5959,7 +6020,7 @@ func (x *EarlierLifetime) String() string {
 func (*EarlierLifetime) ProtoMessage() {}
 
 func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5972,7 +6033,7 @@ func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierLifetime.ProtoReflect.Descriptor instead.
 func (*EarlierLifetime) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{55}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *EarlierLifetime) GetService() string {
@@ -6005,7 +6066,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6017,7 +6078,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6030,7 +6091,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
 }
 
 type Identity struct {
@@ -6043,7 +6104,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6055,7 +6116,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6068,7 +6129,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Identity) GetCluster() string {
@@ -6108,7 +6169,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6120,7 +6181,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6133,7 +6194,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Settings) GetLeaseUs() int64 {
@@ -6252,7 +6313,7 @@ type EmbeddedCollection struct {
 
 func (x *EmbeddedCollection) Reset() {
 	*x = EmbeddedCollection{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6264,7 +6325,7 @@ func (x *EmbeddedCollection) String() string {
 func (*EmbeddedCollection) ProtoMessage() {}
 
 func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6277,7 +6338,7 @@ func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmbeddedCollection.ProtoReflect.Descriptor instead.
 func (*EmbeddedCollection) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *EmbeddedCollection) GetName() string {
@@ -6310,7 +6371,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6322,7 +6383,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6335,7 +6396,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Route) GetName() string {
@@ -6401,7 +6462,7 @@ type ServiceLimits struct {
 
 func (x *ServiceLimits) Reset() {
 	*x = ServiceLimits{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6413,7 +6474,7 @@ func (x *ServiceLimits) String() string {
 func (*ServiceLimits) ProtoMessage() {}
 
 func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6426,7 +6487,7 @@ func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLimits.ProtoReflect.Descriptor instead.
 func (*ServiceLimits) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ServiceLimits) GetName() string {
@@ -6488,7 +6549,7 @@ type HeartbeatBatch struct {
 
 func (x *HeartbeatBatch) Reset() {
 	*x = HeartbeatBatch{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6500,7 +6561,7 @@ func (x *HeartbeatBatch) String() string {
 func (*HeartbeatBatch) ProtoMessage() {}
 
 func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6513,7 +6574,7 @@ func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatBatch.ProtoReflect.Descriptor instead.
 func (*HeartbeatBatch) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *HeartbeatBatch) GetLeases() []uint64 {
@@ -6576,7 +6637,7 @@ type Offers struct {
 
 func (x *Offers) Reset() {
 	*x = Offers{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6588,7 +6649,7 @@ func (x *Offers) String() string {
 func (*Offers) ProtoMessage() {}
 
 func (x *Offers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6601,7 +6662,7 @@ func (x *Offers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offers.ProtoReflect.Descriptor instead.
 func (*Offers) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Offers) GetNumber() uint64 {
@@ -6628,7 +6689,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6640,7 +6701,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6653,7 +6714,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Offer) GetService() string {
@@ -6687,7 +6748,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6699,7 +6760,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6712,7 +6773,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Forward) GetFrom() uint64 {
@@ -6775,7 +6836,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6787,7 +6848,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6800,7 +6861,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Ticket) GetReport() *Report {
@@ -6828,7 +6889,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6840,7 +6901,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6853,7 +6914,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Grant) GetWorker() string {
@@ -6882,7 +6943,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6894,7 +6955,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6907,7 +6968,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Payload) GetTool() string {
@@ -6975,7 +7036,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6987,7 +7048,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7000,7 +7061,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Effect) GetId() uint64 {
@@ -7300,7 +7361,7 @@ type Links struct {
 
 func (x *Links) Reset() {
 	*x = Links{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7312,7 +7373,7 @@ func (x *Links) String() string {
 func (*Links) ProtoMessage() {}
 
 func (x *Links) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7325,7 +7386,7 @@ func (x *Links) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Links.ProtoReflect.Descriptor instead.
 func (*Links) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Links) GetInherited() bool {
@@ -7739,7 +7800,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7751,7 +7812,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7764,7 +7825,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Write) GetResource() string {
@@ -7800,7 +7861,7 @@ type Reference struct {
 
 func (x *Reference) Reset() {
 	*x = Reference{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7812,7 +7873,7 @@ func (x *Reference) String() string {
 func (*Reference) ProtoMessage() {}
 
 func (x *Reference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7825,7 +7886,7 @@ func (x *Reference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reference.ProtoReflect.Descriptor instead.
 func (*Reference) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Reference) GetIndex() uint32 {
@@ -7871,7 +7932,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7883,7 +7944,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7896,7 +7957,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Job) GetGrant() uint64 {
@@ -7946,7 +8007,7 @@ type Assigned struct {
 
 func (x *Assigned) Reset() {
 	*x = Assigned{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7958,7 +8019,7 @@ func (x *Assigned) String() string {
 func (*Assigned) ProtoMessage() {}
 
 func (x *Assigned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7971,7 +8032,7 @@ func (x *Assigned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assigned.ProtoReflect.Descriptor instead.
 func (*Assigned) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Assigned) GetGateway() uint64 {
@@ -8011,7 +8072,7 @@ type Send struct {
 
 func (x *Send) Reset() {
 	*x = Send{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8023,7 +8084,7 @@ func (x *Send) String() string {
 func (*Send) ProtoMessage() {}
 
 func (x *Send) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8036,7 +8097,7 @@ func (x *Send) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Send.ProtoReflect.Descriptor instead.
 func (*Send) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Send) GetEffect() uint64 {
@@ -8097,7 +8158,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8109,7 +8170,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8122,7 +8183,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Report) GetEffect() uint64 {
@@ -8190,7 +8251,7 @@ type Postponement struct {
 
 func (x *Postponement) Reset() {
 	*x = Postponement{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8202,7 +8263,7 @@ func (x *Postponement) String() string {
 func (*Postponement) ProtoMessage() {}
 
 func (x *Postponement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8215,7 +8276,7 @@ func (x *Postponement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
 func (*Postponement) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Postponement) GetPauseUs() int64 {
@@ -8285,7 +8346,7 @@ type Failing struct {
 
 func (x *Failing) Reset() {
 	*x = Failing{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8297,7 +8358,7 @@ func (x *Failing) String() string {
 func (*Failing) ProtoMessage() {}
 
 func (x *Failing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8310,7 +8371,7 @@ func (x *Failing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failing.ProtoReflect.Descriptor instead.
 func (*Failing) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Failing) GetCount() uint32 {
@@ -8390,7 +8451,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8402,7 +8463,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8415,7 +8476,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Result) GetKind() Result_Kind {
@@ -8523,7 +8584,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8535,7 +8596,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8548,7 +8609,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Receipt) GetBase() *Base {
@@ -8598,7 +8659,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8610,7 +8671,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8623,7 +8684,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Digest) GetLeadership() uint64 {
@@ -8660,7 +8721,7 @@ type Standing_Call struct {
 
 func (x *Standing_Call) Reset() {
 	*x = Standing_Call{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8672,7 +8733,7 @@ func (x *Standing_Call) String() string {
 func (*Standing_Call) ProtoMessage() {}
 
 func (x *Standing_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9231,13 +9292,17 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\tConfigure\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.sluice.v1.ConfigureRequestR\arequest\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.sluice.wire.SettingsR\bsettings\x12D\n" +
-	"\x0fearlier_schemas\x18\x8e\a \x03(\v2\x1a.sluice.wire.EarlierSchemaR\x0eearlierSchemas\"\x7f\n" +
+	"\x0fearlier_schemas\x18\x8e\a \x03(\v2\x1a.sluice.wire.EarlierSchemaR\x0eearlierSchemas\"\xb9\x01\n" +
 	"\rEarlierSchema\x12\x12\n" +
 	"\x04tool\x18\x01 \x01(\tR\x04tool\x12\x1d\n" +
 	"\n" +
 	"changed_in\x18\x02 \x01(\x04R\tchangedIn\x12\x16\n" +
 	"\x06schema\x18\x03 \x01(\tR\x06schema\x12#\n" +
-	"\rmax_arguments\x18\x04 \x01(\rR\fmaxArguments\"L\n" +
+	"\rmax_arguments\x18\x04 \x01(\rR\fmaxArguments\x128\n" +
+	"\brequests\x18\x05 \x01(\v2\x1c.sluice.wire.EarlierRequestsR\brequests\"?\n" +
+	"\x0fEarlierRequests\x12\x18\n" +
+	"\arequest\x18\x01 \x03(\tR\arequest\x12\x12\n" +
+	"\x04undo\x18\x02 \x03(\tR\x04undo\"L\n" +
 	"\x14EarlierOutcomeMemory\x12$\n" +
 	"\x0eraised_wall_ms\x18\x01 \x01(\x03R\fraisedWallMs\x12\x0e\n" +
 	"\x02us\x18\x02 \x01(\x03R\x02us\"\xf8\x03\n" +
@@ -9561,7 +9626,7 @@ func file_internal_transport_wire_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 84)
+var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
 var file_internal_transport_wire_log_proto_goTypes = []any{
 	(Base_State)(0),                     // 0: sluice.wire.Base.State
 	(Op_Kind)(0),                        // 1: sluice.wire.Op.Kind
@@ -9620,79 +9685,80 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*Join)(nil),                        // 54: sluice.wire.Join
 	(*Configure)(nil),                   // 55: sluice.wire.Configure
 	(*EarlierSchema)(nil),               // 56: sluice.wire.EarlierSchema
-	(*EarlierOutcomeMemory)(nil),        // 57: sluice.wire.EarlierOutcomeMemory
-	(*Configuration)(nil),               // 58: sluice.wire.Configuration
-	(*Declare)(nil),                     // 59: sluice.wire.Declare
-	(*EarlierLifetime)(nil),             // 60: sluice.wire.EarlierLifetime
-	(*Leave)(nil),                       // 61: sluice.wire.Leave
-	(*Identity)(nil),                    // 62: sluice.wire.Identity
-	(*Settings)(nil),                    // 63: sluice.wire.Settings
-	(*EmbeddedCollection)(nil),          // 64: sluice.wire.EmbeddedCollection
-	(*Route)(nil),                       // 65: sluice.wire.Route
-	(*ServiceLimits)(nil),               // 66: sluice.wire.ServiceLimits
-	(*HeartbeatBatch)(nil),              // 67: sluice.wire.HeartbeatBatch
-	(*Offers)(nil),                      // 68: sluice.wire.Offers
-	(*Offer)(nil),                       // 69: sluice.wire.Offer
-	(*Forward)(nil),                     // 70: sluice.wire.Forward
-	(*Ticket)(nil),                      // 71: sluice.wire.Ticket
-	(*Grant)(nil),                       // 72: sluice.wire.Grant
-	(*Payload)(nil),                     // 73: sluice.wire.Payload
-	(*Effect)(nil),                      // 74: sluice.wire.Effect
-	(*Links)(nil),                       // 75: sluice.wire.Links
-	(*Write)(nil),                       // 76: sluice.wire.Write
-	(*Reference)(nil),                   // 77: sluice.wire.Reference
-	(*Job)(nil),                         // 78: sluice.wire.Job
-	(*Assigned)(nil),                    // 79: sluice.wire.Assigned
-	(*Send)(nil),                        // 80: sluice.wire.Send
-	(*Report)(nil),                      // 81: sluice.wire.Report
-	(*Postponement)(nil),                // 82: sluice.wire.Postponement
-	(*Failing)(nil),                     // 83: sluice.wire.Failing
-	(*Result)(nil),                      // 84: sluice.wire.Result
-	(*Receipt)(nil),                     // 85: sluice.wire.Receipt
-	(*Digest)(nil),                      // 86: sluice.wire.Digest
-	nil,                                 // 87: sluice.wire.Command.TimeoutsMsEntry
-	(*Standing_Call)(nil),               // 88: sluice.wire.Standing.Call
-	(*api.GetSubmissionRequest)(nil),    // 89: sluice.v1.GetSubmissionRequest
-	(*api.SteerRequest)(nil),            // 90: sluice.v1.SteerRequest
-	(*api.RecordSteps)(nil),             // 91: sluice.v1.RecordSteps
-	(*api.Release)(nil),                 // 92: sluice.v1.Release
-	(*api.ResolveRequest)(nil),          // 93: sluice.v1.ResolveRequest
-	(*api.ApprovalDecision)(nil),        // 94: sluice.v1.ApprovalDecision
-	(*api.GetOutcomeRequest)(nil),       // 95: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 96: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 97: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 98: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 99: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 100: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 101: sluice.v1.ListSubmissionsRequest
-	(*api.ListResolutionsRequest)(nil),  // 102: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 103: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 104: sluice.v1.ListApprovalsRequest
-	(*api.Error)(nil),                   // 105: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 106: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 107: sluice.v1.Status
-	(*api.HotResource)(nil),             // 108: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 109: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 110: sluice.v1.ListWorkflowsResponse
-	(*api.Submission)(nil),              // 111: sluice.v1.Submission
-	(*api.Assignment)(nil),              // 112: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 113: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 114: sluice.v1.ListApprovalsResponse
-	(*api.Preview)(nil),                 // 115: sluice.v1.Preview
-	(*api.SubmitRequest)(nil),           // 116: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 117: sluice.v1.Take
-	(*api.ConfigureRequest)(nil),        // 118: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 119: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 120: sluice.v1.Declaration
-	(*api.Invocation)(nil),              // 121: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 122: sluice.v1.Return
+	(*EarlierRequests)(nil),             // 57: sluice.wire.EarlierRequests
+	(*EarlierOutcomeMemory)(nil),        // 58: sluice.wire.EarlierOutcomeMemory
+	(*Configuration)(nil),               // 59: sluice.wire.Configuration
+	(*Declare)(nil),                     // 60: sluice.wire.Declare
+	(*EarlierLifetime)(nil),             // 61: sluice.wire.EarlierLifetime
+	(*Leave)(nil),                       // 62: sluice.wire.Leave
+	(*Identity)(nil),                    // 63: sluice.wire.Identity
+	(*Settings)(nil),                    // 64: sluice.wire.Settings
+	(*EmbeddedCollection)(nil),          // 65: sluice.wire.EmbeddedCollection
+	(*Route)(nil),                       // 66: sluice.wire.Route
+	(*ServiceLimits)(nil),               // 67: sluice.wire.ServiceLimits
+	(*HeartbeatBatch)(nil),              // 68: sluice.wire.HeartbeatBatch
+	(*Offers)(nil),                      // 69: sluice.wire.Offers
+	(*Offer)(nil),                       // 70: sluice.wire.Offer
+	(*Forward)(nil),                     // 71: sluice.wire.Forward
+	(*Ticket)(nil),                      // 72: sluice.wire.Ticket
+	(*Grant)(nil),                       // 73: sluice.wire.Grant
+	(*Payload)(nil),                     // 74: sluice.wire.Payload
+	(*Effect)(nil),                      // 75: sluice.wire.Effect
+	(*Links)(nil),                       // 76: sluice.wire.Links
+	(*Write)(nil),                       // 77: sluice.wire.Write
+	(*Reference)(nil),                   // 78: sluice.wire.Reference
+	(*Job)(nil),                         // 79: sluice.wire.Job
+	(*Assigned)(nil),                    // 80: sluice.wire.Assigned
+	(*Send)(nil),                        // 81: sluice.wire.Send
+	(*Report)(nil),                      // 82: sluice.wire.Report
+	(*Postponement)(nil),                // 83: sluice.wire.Postponement
+	(*Failing)(nil),                     // 84: sluice.wire.Failing
+	(*Result)(nil),                      // 85: sluice.wire.Result
+	(*Receipt)(nil),                     // 86: sluice.wire.Receipt
+	(*Digest)(nil),                      // 87: sluice.wire.Digest
+	nil,                                 // 88: sluice.wire.Command.TimeoutsMsEntry
+	(*Standing_Call)(nil),               // 89: sluice.wire.Standing.Call
+	(*api.GetSubmissionRequest)(nil),    // 90: sluice.v1.GetSubmissionRequest
+	(*api.SteerRequest)(nil),            // 91: sluice.v1.SteerRequest
+	(*api.RecordSteps)(nil),             // 92: sluice.v1.RecordSteps
+	(*api.Release)(nil),                 // 93: sluice.v1.Release
+	(*api.ResolveRequest)(nil),          // 94: sluice.v1.ResolveRequest
+	(*api.ApprovalDecision)(nil),        // 95: sluice.v1.ApprovalDecision
+	(*api.GetOutcomeRequest)(nil),       // 96: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 97: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 98: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 99: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 100: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 101: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 102: sluice.v1.ListSubmissionsRequest
+	(*api.ListResolutionsRequest)(nil),  // 103: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 104: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 105: sluice.v1.ListApprovalsRequest
+	(*api.Error)(nil),                   // 106: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 107: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 108: sluice.v1.Status
+	(*api.HotResource)(nil),             // 109: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 110: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 111: sluice.v1.ListWorkflowsResponse
+	(*api.Submission)(nil),              // 112: sluice.v1.Submission
+	(*api.Assignment)(nil),              // 113: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 114: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 115: sluice.v1.ListApprovalsResponse
+	(*api.Preview)(nil),                 // 116: sluice.v1.Preview
+	(*api.SubmitRequest)(nil),           // 117: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 118: sluice.v1.Take
+	(*api.ConfigureRequest)(nil),        // 119: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 120: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 121: sluice.v1.Declaration
+	(*api.Invocation)(nil),              // 122: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 123: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	6,   // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
 	7,   // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
 	20,  // 2: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
 	11,  // 3: sluice.wire.Command.lookup:type_name -> sluice.wire.Lookup
-	87,  // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
+	88,  // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
 	21,  // 5: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
 	24,  // 6: sluice.wire.Command.read:type_name -> sluice.wire.Read
 	25,  // 7: sluice.wire.Command.opaque_read:type_name -> sluice.wire.OpaqueRead
@@ -9702,26 +9768,26 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	38,  // 11: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
 	39,  // 12: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
 	40,  // 13: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
-	89,  // 14: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
-	90,  // 15: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
+	90,  // 14: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
+	91,  // 15: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
 	44,  // 16: sluice.wire.Command.take:type_name -> sluice.wire.Take
-	91,  // 17: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
-	92,  // 18: sluice.wire.Command.release:type_name -> sluice.v1.Release
+	92,  // 17: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
+	93,  // 18: sluice.wire.Command.release:type_name -> sluice.v1.Release
 	42,  // 19: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
 	41,  // 20: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
 	54,  // 21: sluice.wire.Command.join:type_name -> sluice.wire.Join
 	55,  // 22: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
-	59,  // 23: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
-	70,  // 24: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
-	67,  // 25: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
-	72,  // 26: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	80,  // 27: sluice.wire.Command.send:type_name -> sluice.wire.Send
-	81,  // 28: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	93,  // 29: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	60,  // 23: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
+	71,  // 24: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
+	68,  // 25: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
+	73,  // 26: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	81,  // 27: sluice.wire.Command.send:type_name -> sluice.wire.Send
+	82,  // 28: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	94,  // 29: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
 	8,   // 30: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	61,  // 31: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	62,  // 31: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
 	37,  // 32: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
-	94,  // 33: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
+	95,  // 33: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
 	49,  // 34: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
 	19,  // 35: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
 	12,  // 36: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
@@ -9733,44 +9799,44 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	23,  // 42: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
 	33,  // 43: sluice.wire.Query.search:type_name -> sluice.wire.Search
 	25,  // 44: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	79,  // 45: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	95,  // 46: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	96,  // 47: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	97,  // 48: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	98,  // 49: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	99,  // 50: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	100, // 51: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	101, // 52: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	102, // 53: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	103, // 54: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	104, // 55: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	80,  // 45: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	96,  // 46: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	97,  // 47: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	98,  // 48: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	99,  // 49: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	100, // 50: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	101, // 51: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	102, // 52: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	103, // 53: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	104, // 54: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	105, // 55: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
 	10,  // 56: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	105, // 57: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	106, // 58: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	106, // 57: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	107, // 58: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
 	22,  // 59: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
 	27,  // 60: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	78,  // 61: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	79,  // 61: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
 	36,  // 62: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
 	43,  // 63: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
 	30,  // 64: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
-	62,  // 65: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	58,  // 66: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	107, // 67: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	108, // 68: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	109, // 69: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	110, // 70: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	74,  // 71: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	63,  // 65: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	59,  // 66: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	108, // 67: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	109, // 68: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	110, // 69: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	111, // 70: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	75,  // 71: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
 	48,  // 72: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	111, // 73: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	111, // 74: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	112, // 75: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	113, // 76: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	114, // 77: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	112, // 73: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	112, // 74: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	113, // 75: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	114, // 76: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	115, // 77: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
 	11,  // 78: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
 	15,  // 79: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
 	19,  // 80: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
 	16,  // 81: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	86,  // 82: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	87,  // 82: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
 	14,  // 83: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
 	12,  // 84: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
 	17,  // 85: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
@@ -9782,87 +9848,88 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	22,  // 91: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
 	20,  // 92: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
 	27,  // 93: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	84,  // 94: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	85,  // 94: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
 	32,  // 95: sluice.wire.Seal.records:type_name -> sluice.wire.Access
 	25,  // 96: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
 	33,  // 97: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
 	35,  // 98: sluice.wire.Seal.held:type_name -> sluice.wire.Held
 	40,  // 99: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	105, // 100: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	106, // 100: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
 	31,  // 101: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
 	45,  // 102: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
 	43,  // 103: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
 	30,  // 104: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
-	88,  // 105: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	115, // 106: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	89,  // 105: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	116, // 106: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
 	22,  // 107: sluice.wire.Access.base:type_name -> sluice.wire.Base
 	34,  // 108: sluice.wire.Access.ops:type_name -> sluice.wire.Op
 	1,   // 109: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
 	52,  // 110: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	105, // 111: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	105, // 112: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	106, // 111: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	106, // 112: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
 	43,  // 113: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	116, // 114: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	92,  // 115: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	117, // 114: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	93,  // 115: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
 	43,  // 116: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
 	25,  // 117: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	84,  // 118: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	117, // 119: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	85,  // 118: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	118, // 119: sluice.wire.Take.request:type_name -> sluice.v1.Take
 	2,   // 120: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
 	47,  // 121: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
 	52,  // 122: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
 	51,  // 123: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
 	34,  // 124: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	84,  // 125: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	85,  // 125: sluice.wire.Step.result:type_name -> sluice.wire.Result
 	3,   // 126: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
 	53,  // 127: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	63,  // 128: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	62,  // 129: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	118, // 130: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	63,  // 131: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	64,  // 128: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	63,  // 129: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	119, // 130: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	64,  // 131: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
 	56,  // 132: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	65,  // 133: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	119, // 134: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	60,  // 135: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	56,  // 136: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	57,  // 137: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	120, // 138: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	120, // 139: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	63,  // 140: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	66,  // 141: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	65,  // 142: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	64,  // 143: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	68,  // 144: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	86,  // 145: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	69,  // 146: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	121, // 147: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	122, // 148: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	81,  // 149: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	80,  // 150: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	76,  // 151: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	77,  // 152: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	84,  // 153: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	83,  // 154: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	75,  // 155: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	34,  // 156: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	27,  // 157: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	74,  // 158: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	46,  // 159: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	70,  // 160: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	84,  // 161: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	82,  // 162: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	83,  // 163: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	84,  // 164: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	4,   // 165: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	52,  // 166: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	22,  // 167: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	25,  // 168: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	84,  // 169: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	170, // [170:170] is the sub-list for method output_type
-	170, // [170:170] is the sub-list for method input_type
-	170, // [170:170] is the sub-list for extension type_name
-	170, // [170:170] is the sub-list for extension extendee
-	0,   // [0:170] is the sub-list for field type_name
+	57,  // 133: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	66,  // 134: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	120, // 135: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	61,  // 136: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	56,  // 137: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	58,  // 138: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	121, // 139: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	121, // 140: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	64,  // 141: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	67,  // 142: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	66,  // 143: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	65,  // 144: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	69,  // 145: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	87,  // 146: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	70,  // 147: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	122, // 148: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	123, // 149: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	82,  // 150: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	81,  // 151: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	77,  // 152: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	78,  // 153: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	85,  // 154: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	84,  // 155: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	76,  // 156: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	34,  // 157: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	27,  // 158: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	75,  // 159: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	46,  // 160: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	71,  // 161: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	85,  // 162: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	83,  // 163: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	84,  // 164: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	85,  // 165: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	4,   // 166: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	52,  // 167: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	22,  // 168: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	25,  // 169: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	85,  // 170: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	171, // [171:171] is the sub-list for method output_type
+	171, // [171:171] is the sub-list for method input_type
+	171, // [171:171] is the sub-list for extension type_name
+	171, // [171:171] is the sub-list for extension extendee
+	0,   // [0:171] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -9932,17 +9999,17 @@ func file_internal_transport_wire_log_proto_init() {
 	file_internal_transport_wire_log_proto_msgTypes[22].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[24].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[29].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[69].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[70].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[76].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[79].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[71].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[77].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[80].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_log_proto_rawDesc), len(file_internal_transport_wire_log_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   84,
+			NumMessages:   85,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

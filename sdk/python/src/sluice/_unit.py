@@ -343,7 +343,7 @@ class Unit:
         return entry.touches(collection, self.tx._listed(entry.made.tool))
 
     def _is_statement(self, entry: Entry) -> bool:
-        return entry.may_change(self.tx._tools.get(entry.made.tool)) and self._touches(entry, "*")
+        return entry.may_change(self.tx._listed(entry.made.tool)) and self._touches(entry, "*")
 
     async def get(self, collection: str, codec: Codec, key: str, style: Style) -> Any:
         self._uses += 1
