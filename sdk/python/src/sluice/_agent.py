@@ -318,9 +318,12 @@ class AgentRun:
     def changes_something(self, tool: str) -> bool:
         return tool in self.tx._tools and self.tx._tools[tool].tier != "read"
 
-    def ask_approval(self, tool: str, arguments: Any) -> str | None:
-        """Pauses the workflow. Returns None if the answer is true, and otherwise what to tell the model."""
-        answer = self.tx.pause({"approve": tool, "arguments": arguments})
+    def ask_approval(self, tool: str, arguments: Any, **owner: str) -> str | None:
+        """Pauses the workflow. Returns None if the answer is true, and otherwise what to tell the model.
+
+        An answer is reused for the same question, so `owner` must tell the tool from others that have its name.
+        """
+        answer = self.tx.pause({"approve": tool, "arguments": arguments, **owner})
         return None if answer is True else describe_denial(answer)
 
     def take_history(self, history: Hashable) -> None:
@@ -524,6 +527,12 @@ class AgentRun:
         """Lets the calls that were interrupted go on. Their tools are entered again, and repeat nothing."""
         for slot in self._slots.values():
             slot.uses.clear()
+
+    def continue_call(self, id: str) -> list[Entry]:
+        """Lets a tool be entered again for the next part of one call. Returns the calls that it has made so far."""
+        if id in self._slots:
+            self._slots[id].uses.clear()
+        return list(self._uses[id].entries) if id in self._uses else []
 
     def started_separately(self, first: Turn, second: Turn) -> bool:
         """Reports whether two turns belong to agents that the code of one tool or workflow has run.

@@ -14,14 +14,15 @@ import agents
 from agents.run import CallModelData, ModelInputData
 from openai.types import responses
 
-from ._agent import CUT_CALLS, NO_ENDING, AgentRun, NothingChanged, is_own_ending, native_cut, running
+from ._agent import CUT_CALLS, NO_ENDING, AgentRun, NothingChanged, is_own_ending, member_of, native_cut, running
 from ._agent_steps import Step, describe
 from ._assignment import StepCodec
 from ._current import OPENAI_AGENTS
 from ._errors import Code, SluiceError
 from ._json import same_value
+from ._openai_native import CALL_TYPES, TOOLS, Runner, members_of, texts_in, watch_native_tools, words_to_show
 from ._style import Awaiting
-from ._tx import BaseTx
+from ._tx import BaseTx, started_calls
 
 
 def _load_output(items: list[Any]) -> list[Any]:
@@ -42,6 +43,7 @@ _RESPONSE = StepCodec(_dump_response, _load_response)
 _STREAMED = StepCodec(
     lambda response: response.to_json(indent=None), lambda text: responses.Response.model_construct(**json.loads(text))
 )
+_CALL_TYPES = {"function_call", *CALL_TYPES}
 _QUOTED_ITEM = re.compile(r"^\d+\. (\{.*\})$", re.MULTILINE)
 _STREAM_PARAMETERS = list(inspect.signature(agents.Model.stream_response).parameters)[1:]
 
@@ -56,6 +58,8 @@ class RunnerRun(AgentRun):
         self._open_turns: list[set[str]] = []
         self._handoffs: set[str] = set()  # the names of their tools
         self.tool_spans: list[object] = []  # of the calls that its recorded models have asked for
+        self._words: dict[str, list[str]] = {}  # by call id, what a tool that is not a function has said
+        watch_native_tools(_native_runner)
 
     def makes(self, framework: str, call: Any) -> bool:
         return framework == OPENAI_AGENTS and (call.span_data.type != "function" or call in self.tool_spans)
@@ -68,8 +72,8 @@ class RunnerRun(AgentRun):
         self._require_true_results(_items(request))
         self._handoffs.update(to.tool_name for to in request["handoffs"])
         items = _items(request)
-        since = itertools.takewhile(lambda item: item.get("type") != "function_call", reversed(items))
-        latest_ids = [item["call_id"] for item in since if "call_id" in item and "output" in item]
+        since = itertools.takewhile(lambda item: item.get("type") not in _CALL_TYPES, reversed(items))
+        latest_ids = [item["call_id"] for item in since if _is_result(item)]
         self.note_shown(list(_results(items)), [item.get("content") for item in items], latest_ids)
         name = getattr(model, "model", type(model).__name__)
         latest = request["input"] if isinstance(request["input"], str) else request["input"][-1:]
@@ -102,11 +106,31 @@ class RunnerRun(AgentRun):
         if calls:
             self._open_turns.append(set(calls))
         shown = [item["call_id"] for item in items if "call_id" in item]
+        hosted = [item for item in response.output if item.type == "shell_call_output"]  # perhaps of an earlier turn
+        self.note_shown([(item.call_id, None) for item in hosted], [], [])
         self.note_response(calls.items(), shown, [id for id, _ in _results(items)])
         for id in calls:
             self.note_begun(id)  # no hook can discard a response
-        if any(item.type == "function_call" and item.status == "incomplete" for item in response.output):
+            self._words.pop(id, None)
+        if any(item.type in _CALL_TYPES and member_of(item, "status") == "incomplete" for item in response.output):
             self.refuse(CUT_CALLS.format("incomplete"))
+
+    async def run_native(self, call: Any, tool: str, code: Callable[[], Awaitable[Any]], continues: bool) -> Any:
+        """Runs a tool that is not a function. Each operation of a patch answers for the changes of those before it."""
+        id = str(member_of(call, "call_id"))
+        if id in self.all.turns:
+            self.tool_spans.append(agents.get_current_span())
+        earlier = self.continue_call(id) if continues else []
+
+        async def body() -> Any:
+            if (calls := started_calls.get()) is not None:
+                calls.extend(earlier)
+            return await code()
+
+        given = {name: value for name, value in members_of(call).items() if name not in ("id", "call_id")}
+        value = await self.run_tool(Awaiting(), id, tool, given, body, is_async=True)
+        self._words.setdefault(id, []).extend(words_to_show(call, value))
+        return value
 
     def require_watched(self, id: str, tool: str) -> None:
         if not self.was_requested(id, tool):
@@ -120,23 +144,31 @@ class RunnerRun(AgentRun):
 
     def _require_true_results(self, items: list[Any]) -> None:
         """Aborts if a guardrail or filter has replaced a change's result. A model that reads "failed" repeats it."""
-        results = {item["call_id"]: item["output"] for item in items if item.get("type") == "function_call_output"}
+        results = {item["call_id"]: item for item in items if _is_result(item)}
         for id in self._changes() & results.keys() & set().union(*self._open_turns):
-            if (returned := self._uses[id].result) and not _spells(results[id], returned[0]):
+            if results[id].get("status") == "failed":
+                self.refuse(f"{self._uses[id].tool} reported a failure after it had changed something through Sluice")
+            if (returned := self._uses[id].result) and not self._is_true(id, results[id].get("output"), returned[0]):
                 self.refuse(
                     "the result of a call that changes something was replaced, so the model cannot know what it did. "
                     "Reject such a call with an input guardrail"
                 )
+
+    def _is_true(self, id: str, output: Any, value: Any) -> bool:
+        if id not in self._words:
+            return _spells(output, value)
+        return all(any(words in text for text in texts_in(output)) for words in self._words[id] if words)
 
     def require_finished(self, result: agents.RunResult | agents.RunResultStreaming) -> None:
         """Aborts unless the run finished. The SDK raises for most other endings, but not for a nested agent's."""
         if not result.raw_responses or _cut_short(result.raw_responses[-1]):
             self.refuse("the agent did not finish: the model's last answer was empty or cut short")
         last = _calls(result.raw_responses[-1])  # if there are any, the agent has stopped at a tool's result
-        results = {item.call_id: item.output for item in result.new_items if item.type == "tool_call_output_item"}
+        results = {item.call_id: item for item in result.new_items if item.type == "tool_call_output_item"}
         for id, tool in last.items():
             returned = self._uses[id].result if id in self._uses else None
-            if returned is None or results.get(id) is not returned[0]:
+            failed = id not in results or member_of(results[id].raw_item, "status") == "failed"
+            if returned is None or failed or (id not in self._words and results[id].output is not returned[0]):
                 self.refuse(f"the agent did not finish: the call of {tool} in its last turn failed, or was rejected")
         own = {id for response in result.raw_responses for id in _calls(response)}
         if self._changes() - own and any(turn - own for turn in self._open_turns):
@@ -151,6 +183,16 @@ class RunnerRun(AgentRun):
                 )
 
 
+def _native_runner() -> Runner | None:
+    run = running()
+    return run.run_native if isinstance(run, RunnerRun) else None
+
+
+def _is_result(item: Any) -> bool:
+    """The result of a patch may have no output."""
+    return "call_id" in item and ("output" in item or item.get("type") == "apply_patch_call_output")
+
+
 def _items(request: dict[str, Any]) -> list[Any]:
     return [] if isinstance(request["input"], str) else list(request["input"])
 
@@ -158,8 +200,8 @@ def _items(request: dict[str, Any]) -> list[Any]:
 def _results(items: list[Any]) -> Iterator[tuple[str, Any]]:
     """Yields the id and output of each result. `nest_handoff_history` quotes them in a message, one to a line."""
     for item in items:
-        if "call_id" in item and "output" in item:
-            yield item["call_id"], item["output"]
+        if _is_result(item):
+            yield item["call_id"], item.get("output")
         elif isinstance(item.get("content"), str):
             for quoted in _QUOTED_ITEM.findall(item["content"]):
                 with suppress(ValueError):
@@ -193,8 +235,9 @@ async def _replay(response: responses.Response) -> Any:
 
 
 def _calls(response: Any) -> dict[str, str]:
-    """Returns the tool of each call, by its id."""
-    return {item.call_id: item.name for item in response.output if item.type == "function_call"}
+    """Returns the tool of each call that is for the client, by its id."""
+    calls = [item for item in response.output if item.type in _CALL_TYPES and _awaits_result(item, response.output)]
+    return {item.call_id: getattr(item, "name", None) or item.type.removesuffix("_call") for item in calls}
 
 
 def _cut_short(response: Any) -> bool:
@@ -276,6 +319,12 @@ def _without_cache_key(request: dict[str, Any]) -> dict[str, Any]:
 
 
 def _describe(tool: agents.Tool) -> object:
+    """Leaves out a tool's code, whose address differs in each worker. No model is shown it."""
+    if isinstance(tool, TOOLS):
+        return (
+            type(tool),
+            [member_of(tool, name) for name in ("name", "tool_config", "environment", "allowed_callers")],
+        )
     return (tool.name, tool.description, tool.params_json_schema) if isinstance(tool, agents.FunctionTool) else tool
 
 

@@ -19,6 +19,7 @@ from ._agent import choose_tools, current, transact
 from ._client import BaseClient
 from ._errors import CallError, Code, RefusedError, SluiceError
 from ._json import decode
+from ._openai_native import members_of
 from ._openai_run import RunnerRun, recording
 from ._provisional import after_commit, provisional
 from ._style import Awaiting
@@ -29,6 +30,9 @@ __all__ = ["AgentResult", "SluiceRunner"]
 
 Run = agents.RunResult | agents.RunResultStreaming
 Input = str | list[agents.TResponseInputItem]
+
+# What a call says about its own making. It may differ when a model asks for the same thing again.
+_BOOKKEEPING = {"type", "name", "id", "call_id", "status", "caller", "created_by", "provider_data"}
 
 _UNSAFE_SETTINGS = {
     "conversation_id": "a repair cannot withdraw turns from a conversation that the server keeps: use a session",
@@ -86,7 +90,7 @@ class SluiceRunner:
                     run.take_history(session.session_id)
                 result = await _run(agent, copy.deepcopy([*history, *asked]), show, settings)
                 while result.interruptions:
-                    result = await _run(agent, _resume(run, result), show, settings)
+                    result = await _run(agent, _resume(run, agent, result), show, settings)
                 run.require_finished(result)
             if session:
                 after_commit(session.add_items, [*copy.deepcopy(asked), *_new_items(result)])
@@ -117,19 +121,40 @@ def _new_items(result: Run) -> list[agents.TResponseInputItem]:
     return run_items_to_input_items(result.new_items, getattr(result, "_reasoning_item_id_policy", None))
 
 
-def _resume(run: RunnerRun, result: Run) -> Any:
+def _resume(run: RunnerRun, first: agents.Agent[Any], result: Run) -> Any:
     """Asks a person about each call that needs approval, and returns the state to go on from."""
     if not run.tx.submitted:
         run.refuse("the run was interrupted, and half of its work must not commit. Only a submitted workflow can pause")
     run.note_resumed()
     state = result.to_state()
     for call in result.interruptions:
-        denial = run.ask_approval(call.name or "", decode(call.arguments or "{}"))
+        denial = run.ask_approval(call.qualified_name or call.name or "", _arguments(call), **_owner(call, first))
         if denial is None:
             state.approve(call)
         else:
             state.reject(call, rejection_message=denial)
     return state
+
+
+def _arguments(call: agents.ToolApprovalItem) -> Any:
+    """Returns all that a call asks for. A command, a patch or a free text is in a member of its own."""
+    members = members_of(call.raw_item)
+    if members.get("type") not in ("function_call", "mcp_approval_request"):
+        return {name: value for name, value in members.items() if name not in _BOOKKEEPING}
+    try:
+        return decode(call.arguments or "{}", unique_names=True)
+    except ValueError:
+        return call.arguments
+
+
+def _owner(call: agents.ToolApprovalItem, first: agents.Agent[Any]) -> dict[str, str]:
+    """Two MCP servers, or two agents, may each have a tool of one name."""
+    local_server = call.tool_origin.mcp_server_name if call.tool_origin else None
+    owner = {
+        "server": members_of(call.raw_item).get("server_label") or local_server,
+        "agent": call.agent.name if call.agent.name != first.name else None,
+    }
+    return {kind: name for kind, name in owner.items() if name}
 
 
 def _refuse_unsafe(input: object, settings: dict[str, Any]) -> None:
