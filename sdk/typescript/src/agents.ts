@@ -54,7 +54,7 @@ export function separateTasks<T>(fn: () => T): T {
 }
 
 export class Agents {
-  /** The model requests that have no whole response, by input, with the reason. A retry that succeeds clears one. */
+  /** The model requests that have no whole response, by input, and a provider's pauses, with the reason. A retry or a continuation that succeeds clears one. */
   readonly unanswered = new Map<string, string>();
   /** Counts the turns that are being prepared, and have not asked their model yet. */
   turnsBegun = 0;

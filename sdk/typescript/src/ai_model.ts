@@ -9,8 +9,12 @@ export const abortTool = "abort_workflow";
 /** Ends the message of each refusal. A result that keeps it tells the model enough, even if the reason has been redacted. */
 export const nothingChanged = "The call changed nothing.";
 
-// Gemini's reasons for a limit, a filter or an error. Other providers' native reasons may be any word at all.
-const geminiCuts = new Set([
+// How providers say that a model ended its own turn, in lower case. The SDK also says "stop" of Anthropic's "pause_turn".
+const ownEndings = /^(stop|end_turn|stop_sequence|eos|eos_token|completed?|tool[_-]calls?|tool_use|function_call)$/;
+
+// Gemini's reasons for a limit, a filter or an error, and Anthropic's for a pause. Other providers' native reasons may be any word at all.
+const nativeCuts = new Set([
+  "pause_turn",
   ...["MAX_TOKENS", "SAFETY", "RECITATION", "LANGUAGE", "OTHER", "BLOCKLIST", "PROHIBITED_CONTENT", "SPII", "MODEL_ARMOR"],
   ...["IMAGE_SAFETY", "IMAGE_PROHIBITED_CONTENT", "IMAGE_RECITATION", "IMAGE_OTHER"],
   ...["MALFORMED_FUNCTION_CALL", "MALFORMED_RESPONSE", "UNEXPECTED_TOOL_CALL", "TOO_MANY_TOOL_CALLS"],
@@ -71,7 +75,7 @@ class Exchange {
       return toJson({ ...rest, finishReason, response: response && { id: response.id, modelId: response.modelId, timestamp: response.timestamp } });
     });
     const result: Generated = JSON.parse(text);
-    this.#hear(result.content, result.finishReason.unified);
+    this.#hear(result.content, result.finishReason);
     return { ...result, response: result.response && withDate(result.response) };
   }
 
@@ -101,7 +105,7 @@ class Exchange {
       };
       const finish = (text: string) => {
         const parts: Part[] = JSON.parse(text);
-        this.#hear(parts, parts.find((part) => part.type === "finish")!.finishReason.unified);
+        this.#hear(parts, parts.find((part) => part.type === "finish")!.finishReason);
         for (const part of parts) if (!live || endsResponse(part)) pass(part.type === "response-metadata" ? withDate(part) : part);
         open({ stream });
       };
@@ -124,11 +128,20 @@ class Exchange {
     }
   }
 
-  #hear(content: Content[], ending: string): void {
+  #hear(content: Content[], { unified: ending, raw }: Generated["finishReason"]): void {
     const calls = content.filter((part) => part.type === "tool-call").filter((call) => !call.providerExecuted);
     const uses = calls.map((call) => ({ id: call.toolCallId, tool: call.toolName, argumentsJson: call.input || "{}" }));
     const turn = this.agents.hear(uses, this.#shown);
     this.agents.unanswered.delete(this.#prompt);
+    for (const key of resumedBy(this.request.prompt)) this.agents.unanswered.delete(key);
+    for (const part of content) {
+      if (part.type !== "tool-approval-request") continue;
+      this.agents.unanswered.set(`approval ${part.approvalId}`, "its provider has paused for an approval, and no model was given an answer. Send one, or have that tool ask for none");
+    }
+    const foreign = raw && !ownEndings.test(raw.toLowerCase()) ? raw : undefined;
+    // The SDK goes on from a pause by itself if a call of the provider's has no result yet.
+    const paused = foreign && ending === "stop" && calls.length === 0 && content.filter((part) => part.type === "tool-call").at(-1);
+    if (paused) this.agents.unanswered.set(`pause ${paused.toolCallId}`, `the model's last answer was cut short (${raw}). Run the agent again with its messages`);
     const abort = uses.find((use) => use.tool === abortTool);
     if (abort) this.agents.run.decline(`the model asked to abort: ${abort.argumentsJson}`); // even if its call is malformed
     if (new Set(uses.map((use) => use.id)).size < uses.length) {
@@ -136,7 +149,9 @@ class Exchange {
       this.agents.refuse("two calls of a model's response have the same id, so they cannot be told apart. Turn the model's parallel tool calls off");
     }
     turn.open = () => {
+      if (paused) return undefined;
       if (ending !== "stop" && !(ending === "tool-calls" && calls.length > 0)) return `the model's last answer was cut short (${ending})`;
+      if (foreign) return `the model's last answer was cut short (${foreign})`;
       if (calls.length === 0) return hasAnswer(content) ? undefined : "the model's last answer was empty, or only commentary";
       if (!uses.some((use) => this.finalTools.has(use.tool))) {
         return `the model did not answer after it had asked for ${uses[0].tool}. Raise the limit in stopWhen, or list that tool in finalTools`;
@@ -147,10 +162,19 @@ class Exchange {
   }
 }
 
-/** LiteLLM's proxy says "tool_calls" of each response of Gemini's that has calls, and keeps the real reason elsewhere. */
+/** Returns the keys of the pauses from which a prompt goes on: it answers an approval, or it ends with the paused turn itself. */
+function resumedBy(prompt: Request["prompt"]): string[] {
+  const answers = prompt.flatMap((message) => (message.role === "tool" ? message.content : [])).filter((part) => part.type === "tool-approval-response");
+  const last = prompt.at(-1);
+  const calls = last?.role === "assistant" ? last.content.filter((part) => part.type === "tool-call") : [];
+  return [...answers.map((answer) => `approval ${answer.approvalId}`), ...calls.map((call) => `pause ${call.toolCallId}`)];
+}
+
+/** LiteLLM's proxy says "tool_calls" of each response of Gemini's that has calls, and "stop" of a paused one. It keeps the real reason elsewhere, as OpenRouter does. */
 function nativeCut(body: any): Generated["finishReason"] | undefined {
-  const raw = body?.choices?.[0]?.provider_specific_fields?.native_finish_reason;
-  return geminiCuts.has(raw) ? { unified: raw === "MAX_TOKENS" ? "length" : "other", raw } : undefined;
+  const choice = body?.choices?.[0];
+  const raw = (choice?.provider_specific_fields ?? choice)?.native_finish_reason;
+  return nativeCuts.has(raw) ? { unified: raw === "MAX_TOKENS" ? "length" : "other", raw } : undefined;
 }
 
 function endsResponse(part: Part): boolean {

@@ -17,14 +17,14 @@ const counts = app.records("tallies", z.number());
 const client = await app.client();
 after(() => app.stop());
 
-type Turn = string | { cutShort: string } | { content: object[]; ending: string } | [string, object | string][] | (() => Turn | Promise<Turn>);
+type Turn = string | { cutShort: string } | { content: object[]; ending: string; raw?: string } | [string, object | string][] | (() => Turn | Promise<Turn>);
 
 function scripted(...script: Turn[]): MockLanguageModelV3 {
   const respond = async (): Promise<any> => {
     let turn = script.shift()!;
     while (typeof turn === "function") turn = await turn();
     const usage = { inputTokens: {}, outputTokens: {} };
-    if (typeof turn === "object" && "content" in turn) return { content: turn.content, finishReason: { unified: turn.ending }, usage, warnings: [] };
+    if (typeof turn === "object" && "content" in turn) return { content: turn.content, finishReason: { unified: turn.ending, raw: turn.raw }, usage, warnings: [] };
     if (!Array.isArray(turn)) {
       const [text, unified] = typeof turn === "string" ? [turn, "stop"] : ["Now I will bo", turn.cutShort];
       return { content: [{ type: "text", text }], finishReason: { unified }, usage, warnings: [] };
@@ -55,6 +55,11 @@ const styles = {
 const own = (execute?: () => unknown, more = {}) => tool({ inputSchema: z.object({}), execute, ...more } as any);
 const commentary = { type: "text", text: "Now I will book.", providerMetadata: { openai: { phase: "commentary" } } };
 const shipping = (input: string) => ({ type: "tool-call", toolCallId: "same", toolName: "ship", input });
+const words = { type: "text", text: "Let me look that up." };
+const search = { type: "tool-call", toolCallId: "search", toolName: "search", input: "{}", providerExecuted: true };
+const found = { type: "tool-result", toolCallId: "search", toolName: "search", result: [] };
+const approval = [{ ...search, dynamic: true }, { type: "tool-approval-request", approvalId: "asked", toolCallId: "search" }];
+const searching = { tools: { search: { type: "provider", id: "mock.search", args: {}, inputSchema: z.object({}), supportsDeferredResults: true } } };
 const outage = () => Promise.reject(new Error("the model is down"));
 
 /** A name that one test uses as its record, which starts at 10, and as its order. */
@@ -100,6 +105,13 @@ for (const [style, ask] of Object.entries(styles)) {
     await order.settlesAs("charge()");
   });
 
+  test(`${style}: an agent commits if it goes on from its provider's pause`, async () => {
+    const order = new Order();
+    const model = scripted(order.charge(), { content: [words, search], ending: "stop", raw: "pause_turn" }, { content: [found, words], ending: "stop", raw: "end_turn" });
+    await app.run(() => ask(recorded(settings(model, searching))));
+    await order.settlesAs("charge()");
+  });
+
   const endings: Record<string, [Turn[], any, RegExp]> = {
     "a limit on steps": [[], { stopWhen: stepCountIs(1) }, /did not answer after/],
     "a limit on tokens": [[{ cutShort: "length" }], {}, /cut short/],
@@ -109,6 +121,10 @@ for (const [style, ask] of Object.entries(styles)) {
     commentary: [[{ content: [commentary], ending: "stop" }], {}, /only commentary/],
     "a call that a limit has left without arguments": [[{ content: [shipping("")], ending: "length" }, "Shipped."], { tools: { ship: own(() => "shipped") } }, /cut short/],
     "two calls with one id": [[{ content: [shipping('{"n":1}'), shipping('{"n":2}')], ending: "tool-calls" }], { tools: { ship: own(() => "shipped", { needsApproval: true }) } }, /the same id/],
+    "a provider's pause": [[{ content: [words, search, found], ending: "stop", raw: "pause_turn" }], searching, /pause_turn/],
+    "a provider's pause without a call": [[{ content: [words], ending: "stop", raw: "pause_turn" }], {}, /pause_turn/],
+    "a provider's request for approval": [[{ content: [words, ...approval], ending: "stop" }], {}, /paused for an approval/],
+    "an answer that passes over such a request": [[{ content: [...approval, shipping("{}")], ending: "tool-calls" }, "Shipped."], { tools: { ship: own(() => "shipped") } }, /did not finish/],
     "an outage": [[outage], {}, /the model is down/],
     "a tool with no function": [[[["ask", {}]]], { tools: { ask: own() } }, /did not answer after/],
     "an approval": [[[["ship", {}]]], { tools: { ship: own(() => "shipped", { needsApproval: true }) } }, /only a submitted workflow/],
@@ -406,4 +422,15 @@ test("a call is not made if only the native reason of LiteLLM's proxy says that 
   for (const reason of ["MAX_TOKENS", "SAFETY"]) await assert.rejects(ask(reason), /cut short/);
   assert.equal(shipped, 0);
   assert.equal((await ask("finished")).value, "Shipped.");
+});
+
+test("an agent commits if its code answers the provider's request for approval", async () => {
+  const order = new Order();
+  const model = scripted(order.charge(), { content: [words, ...approval], ending: "stop" }, "Shipped.");
+  await app.run(async () => {
+    const { response } = await generateText(recorded(settings(model)));
+    const answer = { role: "tool", content: [{ type: "tool-approval-response", approvalId: "asked", approved: true, providerExecuted: true }] };
+    await generate(recorded(settings(model, { prompt: [{ role: "user", content: "Ship it." }, ...response.messages, answer] })));
+  });
+  await order.settlesAs("charge()");
 });
