@@ -316,6 +316,13 @@ func TestUnreportedStreamIsCut(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE py_streams.py unreported_stream_is_cut")
 }
 
+func TestOwnLimitThenAWriter(t *testing.T) {
+	if knownbug.Open(t, "own-limit-then-a-writer") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE py_limits.py own_limit_then_a_writer")
+}
+
 func TestFixedDefaultArrivesSet(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py fixed_default_arrives_set")
 }

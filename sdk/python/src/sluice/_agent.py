@@ -12,7 +12,7 @@ import re
 import threading
 import time
 from collections import Counter, defaultdict
-from collections.abc import Awaitable, Callable, Hashable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Container, Hashable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass, field
@@ -69,6 +69,8 @@ _GEMINI_CUTS = (
     "TOO_MANY_TOOL_CALLS",
 )
 
+_NATIVE_CUTS = (*_GEMINI_CUTS, "pause_turn")  # which is Anthropic's, for a turn that must be continued
+
 # How long a call waits for the one that the model wrote before it, which the framework may never make.
 ORDER_SECONDS = 1
 
@@ -95,9 +97,25 @@ def is_own_ending(ending: object, has_calls: bool) -> bool:
 
 
 def native_cut(choice: object) -> str | None:
-    """LiteLLM says `tool_calls` of each response of Gemini's that has calls, and keeps the real reason elsewhere."""
-    native = member_of(member_of(choice, "provider_specific_fields"), "native_finish_reason")
-    return str(native) if native in _GEMINI_CUTS else None
+    """LiteLLM says `tool_calls` of each response of Gemini's that has calls, and `stop` of a paused one.
+
+    It keeps the real reason elsewhere, and so does OpenRouter.
+    """
+    native = member_of(member_of(choice, "provider_specific_fields") or choice, "native_finish_reason")
+    return str(native) if native in _NATIVE_CUTS else None
+
+
+def refuse_dropped_request(item: object, dropped: Container[str]) -> None:
+    """Aborts at an item of OpenAI's Responses API that waits for the client, if the framework drops items of its type.
+
+    The words before it would pass for a final answer. A shell in one of OpenAI's containers waits for nobody.
+    """
+    run, kind = running(), str(member_of(item, "type"))
+    if run and kind in dropped and member_of(member_of(item, "environment"), "type") in (None, "local"):
+        run.refuse(
+            f"the agent did not finish: its provider has paused for an answer to its {kind}, which the framework "
+            "drops. Make that tool a function, or one that the provider runs without asking"
+        )
 
 
 def member_of(response: object, name: str) -> object:
@@ -407,9 +425,9 @@ class AgentRun:
             twins = sum(other.id == call.id and other.turn is call.turn for other in self._open)
             if call.refusal is None:
                 return len(own) >= twins
-            if sum(_quotes(text, NOTHING_CHANGED) for text in own) >= twins:
+            if sum(quotes(text, NOTHING_CHANGED) for text in own) >= twins:
                 return True
-            return any(_quotes(text, call.refusal) for text in own or [*others, *(content for _, content in results)])
+            return any(quotes(text, call.refusal) for text in own or [*others, *(content for _, content in results)])
 
         with self.all.lock:
             self._open = [call for call in self._open if not is_shown(call)]
@@ -719,7 +737,7 @@ async def transact(
     return result, None if result.repeat else last[result.attempt_id]
 
 
-def _quotes(content: Any, words: str) -> bool:
+def quotes(content: Any, words: str) -> bool:
     """Reports whether a message has some words, however many times they have been escaped."""
     text = str(content).replace("\\", "")
     return any(spelled.replace("\\", "") in text for spelled in (words, encode(words)[1:-1]))

@@ -8,7 +8,9 @@ import copy
 import itertools
 import json
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
 from contextvars import ContextVar
+from dataclasses import dataclass
 from typing import Any
 from uuid import UUID
 from weakref import WeakKeyDictionary
@@ -31,7 +33,7 @@ from langchain_core.runnables import ensure_config
 from langgraph.errors import ParentCommand
 from langgraph.types import Command
 
-from ._agent import CUT_CALLS, AgentRun, OpenCall, Turn, is_own_ending, running
+from ._agent import CUT_CALLS, AgentRun, OpenCall, Turn, is_own_ending, quotes, running
 from ._agent_steps import Step
 from ._assignment import StepCodec, digest
 from ._current import LANGGRAPH
@@ -47,6 +49,22 @@ catalog_call: ContextVar[str] = ContextVar("sluice.call_id", default="")
 """The id of the call of a catalog's tool that is being made, if it has one."""
 
 
+@dataclass(frozen=True)
+class _Asker:
+    """What asks a model in a graph. A loop has the same in each of its turns."""
+
+    nodes: tuple[str, ...]  # the node's name, and those of the nodes that enclose its graph
+    offers_tools: bool
+    wants_structure: bool  # by `with_structured_output`
+
+
+@dataclass
+class _Exchange:
+    asker: _Asker
+    turn: Turn
+    response: AIMessage
+
+
 class GraphRun(AgentRun, BaseCallbackHandler):
     """A *task* is what LangChain calls a run: one execution of a graph, node, tool or model."""
 
@@ -58,10 +76,17 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         self.heard_ending = False  # a response has said why it ended
         self.declared_finished = False  # by the graph's own code
         self.direct_tools: set[str] = set()  # that end an agent's loop
+        self.node_tools: set[str] = set()  # that a `ToolNode` of the graph would run
+        self.direct_node_tools: set[str] = set()  # those of them that have `return_direct`
+        self._askers: dict[UUID, _Asker] = {}  # for each model's task
+        self._exchanges: list[_Exchange] = []
+        self._answered: set[str] = set()  # the ids of the calls for which any node has given a result
+        self._results: set[tuple[str, str]] = set()  # the id and text of each that a node or a prompt has had
+        self._awaited: dict[str, str] = {}  # by id, the type of each request that is no tool call and has no answer
         self._responses: dict[str | None, AIMessage] = {}  # by message id, the latest last
         self._model_failure: BaseException | None = None  # of the latest request
         self._parents: dict[UUID, UUID | None] = {}
-        self._nodes: set[UUID] = set()  # tasks that a graph started
+        self._nodes: dict[UUID, str] = {}  # the names of the tasks that a graph started
         self._prompted: dict[UUID, list[BaseMessage]] = {}  # for each model's task
         self._requesters: dict[str | None, UUID] = {}  # for each call id, the model's task
         self._decided: list[tuple[UUID | None, Entry]] = []  # each call, with the task that decided to make it
@@ -70,6 +95,7 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         self._returned: dict[str, str] = {}  # by call id, the text that each tool returned
         self._requested: dict[str, ToolCall] = {}  # by id
         self._shown: set[str] = set()  # the ids of changes whose results a model has read
+        self._quoted: set[str] = set()  # the ids of the calls whose results it has read within another message
         self._malformed: set[str] = set()  # the ids of the calls that LangChain could not parse
         self._before_pause: set[str | None] = set()  # the ids of the responses at the latest static interrupt
         self._lost_work: str | None = None
@@ -87,7 +113,23 @@ class GraphRun(AgentRun, BaseCallbackHandler):
     def on_chain_start(self, serialized: Any, inputs: Any, *, run_id: UUID, **details: Any) -> None:
         self._parents[run_id] = details.get("parent_run_id")
         if any(tag.startswith("graph:step:") for tag in details.get("tags") or []):
-            self._nodes.add(run_id)
+            self._nodes[run_id] = details.get("name") or ""
+
+    def on_chain_end(self, outputs: Any, *, run_id: UUID, **details: Any) -> None:
+        """A subgraph may keep its messages to itself."""
+        if run_id not in self._nodes:
+            return
+        updates = list(outputs.values()) if isinstance(outputs, dict) else getattr(outputs, "messages", outputs)
+        with suppress(ValueError, KeyError):  # a node's own data may only look like a message
+            for result in _results_in(updates):
+                if self._is_new(result) and result.status != "error":
+                    self._answered.add(result.tool_call_id)
+
+    def _is_new(self, result: ToolMessage) -> bool:
+        """A node may return all its messages, and some models reuse ids."""
+        is_new = (result.tool_call_id, result.text) not in self._results
+        self._results.add((result.tool_call_id, result.text))
+        return is_new
 
     def on_tool_start(self, serialized: Any, input_str: str, *, run_id: UUID, **details: Any) -> None:
         self._parents[run_id] = details.get("parent_run_id")
@@ -103,6 +145,11 @@ class GraphRun(AgentRun, BaseCallbackHandler):
     def on_chat_model_start(self, serialized: Any, messages: Any, *, run_id: UUID, **details: Any) -> None:
         self._parents[run_id] = details.get("parent_run_id")
         self._prompted[run_id] = [message for prompt in messages for message in prompt]
+        self._askers[run_id] = _Asker(
+            tuple(self._nodes[task] for task in self._ancestors(run_id) if task in self._nodes),
+            bool((details.get("invocation_params") or {}).get("tools")),
+            "ls_structured_output_format" in (details.get("options") or {}),
+        )
         for prompt in messages:
             self._note_shown(prompt)
         self.check()
@@ -123,9 +170,16 @@ class GraphRun(AgentRun, BaseCallbackHandler):
                     "Let middleware pass such a result on as it is, or reject the call before it is made"
                 )
         for message in prompt:
+            if isinstance(message, ToolMessage):
+                self._is_new(message)
+            for id in _answer_ids(message):
+                self._awaited.pop(id, None)
             if isinstance(message, ToolMessage) and message.text == self._returned.get(message.tool_call_id):
                 self._shown.add(message.tool_call_id)
         results = [(message.tool_call_id, message.text) for message in prompt if isinstance(message, ToolMessage)]
+        for id in self._returned.keys() - self._shown - self._quoted:
+            if self._changed(id) and any(quotes(message.text, self._returned[id]) for message in prompt):
+                self._quoted.add(id)
         latest = [result.tool_call_id for result in _latest_results(prompt)]
         self.note_shown(results, [message.text for message in prompt], latest)
 
@@ -144,6 +198,8 @@ class GraphRun(AgentRun, BaseCallbackHandler):
             self._tool_tasks.pop(id, None)  # some models reuse ids
             self._changes.discard(id)
             self._shown.discard(id)
+            self._quoted.discard(id)
+            self._answered.discard(id)
         if repeats_a_name(response):
             self._objection = "the arguments of a model's call have the same name twice, and LangChain keeps only one"
 
@@ -160,6 +216,9 @@ class GraphRun(AgentRun, BaseCallbackHandler):
             self._responses[message.id] = message.model_copy()
             self._requesters |= {call["id"]: run_id for call in message.tool_calls}
             self._note_requested(message)
+            self._awaited |= _other_requests(message)
+            for id in _answer_ids(message):  # the provider has made that call itself
+                self._awaited.pop(id, None)
             self.heard_ending |= has_ending(message.response_metadata)
             if message.tool_calls and (ending := _foreign_ending(message)):
                 self._objection = CUT_CALLS.format(ending)
@@ -167,7 +226,10 @@ class GraphRun(AgentRun, BaseCallbackHandler):
             malformed = [(call["id"] or "", call["name"] or "a tool") for call in message.invalid_tool_calls]
             self._malformed = self._malformed.difference(id for id, _ in calls).union(id for id, _ in malformed)
             results = [shown.tool_call_id for shown in prompt if isinstance(shown, ToolMessage)]
-            self.note_response(calls + malformed, _call_ids(prompt), results, run_id)
+            turn = self.note_response(calls + malformed, _call_ids(prompt), results, run_id)
+            if asker := self._askers.pop(run_id, None):
+                own = message.model_copy(update={"tool_calls": copy.deepcopy(message.tool_calls)})
+                self._exchanges.append(_Exchange(asker, turn, own))
 
     def started_separately(self, first: Turn, second: Turn) -> bool:
         """Finds where the paths to two model requests part. At two nodes, a graph chose both, and not code."""
@@ -263,7 +325,65 @@ class GraphRun(AgentRun, BaseCallbackHandler):
             self._require(f"its last model request failed with {self._model_failure!r}")
         elif last is not None:
             self._require(self._why_not_final(last, state))
-        self._require(self._why_left_open(messages))
+        for kind in self._awaited.values():
+            self._require(f"its provider has paused for an answer to its {kind}, and no model was given one")
+        self._require(self._why_left_open(messages) or self._why_cut_off(state))
+
+    def _why_cut_off(self, state: Any) -> str | None:
+        """Finds a loop whose last response was no answer, although another model has spoken since.
+
+        A model debits, and asks for the credit. Its loop is at a limit and drops that call, and a later node writes
+        a letter. A hook may discard a response too, but then the same node asks again in the same conversation.
+        """
+        for index, last in enumerate(self._exchanges):
+            later = (one for one in self._exchanges[index + 1 :] if one.asker == last.asker)
+            if any(last.turn.earlier <= one.turn.earlier for one in later):
+                continue
+            if last.turn.begun:
+                if tool := self._unread_change(last):
+                    return f"no model was shown the result of {tool}, and the one that asked for it was not asked again"
+                continue
+            earlier = (one for one in self._exchanges[:index] if one.asker == last.asker)
+            in_loop = any(last.turn.knows(one.turn) for one in earlier)
+            response, calls = last.response, last.response.tool_calls
+            if (in_loop or last.asker.offers_tools) and (ending := _foreign_ending(response)):
+                return f"a model's last answer was cut short ({ending})"
+            if last.asker.wants_structure:
+                continue
+            if in_loop and not (calls or response.invalid_tool_calls or _has_answer(response)):
+                return "a model's last answer was empty, or only commentary"
+            kept = next((message for message in state["messages"] if message.id == response.id), response)
+            for call in calls:
+                if call["id"] in self._answered or self._is_output(call, state):
+                    continue
+                # Otherwise the call may be how a router has answered, which only the graph's code reads.
+                if in_loop or call["name"] in self.node_tools or not _call_ids([kept]):
+                    return f"the model's call of {call['name']} was never made, and the model was not asked again"
+        return None
+
+    def _unread_change(self, last: _Exchange) -> str | None:
+        """Finds a change in a loop's last turn that no model has heard of, unless that turn was meant to end it."""
+        calls = {call["id"] or "": call["name"] for call in last.response.tool_calls}
+        answered_by_code = (calls.keys() & self._answered) - self._tool_tasks.keys()  # as a structured output is
+        if answered_by_code or (self.direct_tools | self.direct_node_tools).intersection(calls.values()):
+            return None
+        unread = (calls.keys() & self._returned.keys()) - self._shown - self._quoted
+        return next((calls[id] for id in sorted(unread) if self.all.turns[id] is last.turn and self._changed(id)), None)
+
+    def _is_output(self, call: ToolCall, state: Any) -> bool:
+        """Reports whether a call is the state's structured response. Another node may have put that there."""
+        output = state.get("structured_response")
+        if output is None or call["id"] in self._tool_tasks or call["name"] in self.node_tools:
+            return False
+        fields, given = (
+            set(output if isinstance(output, Mapping) else getattr(output, "__dict__", ())),
+            set(call["args"]),
+        )
+        return (
+            call["name"] == type(output).__name__
+            or fields == given
+            or (bool(fields & given) and (fields < given or given < fields))
+        )
 
     def _why_left_open(self, messages: Sequence[BaseMessage]) -> str | None:
         """Finds a loop that was cut off, after which another model, such as one that writes titles, spoke last.
@@ -305,7 +425,11 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         tools = {call["name"] for call in response.tool_calls}
         if response.additional_kwargs.get("refusal") or not (tools or _has_answer(response)):
             return "the model's last answer was empty or only commentary, or its provider refused the request"
-        if tools and not tools & self.direct_tools and state.get("structured_response") is None:
+        if (
+            tools
+            and not tools & self.direct_tools
+            and not any(self._is_output(call, state) for call in response.tool_calls)
+        ):
             return f"the model did not answer after it had asked for {', '.join(sorted(tools))}"
         if not all(self.was_made(call["id"] or "", call["name"]) for call in response.tool_calls):
             return "a call of its last turn was never made"
@@ -350,6 +474,37 @@ def _has_answer(response: AIMessage) -> bool:
     blocks = [response.content] if isinstance(response.content, str) else response.content
     said = [block for block in blocks if phase(block) != "commentary"]
     return bool(response.model_copy(update={"content": said}).text.strip())
+
+
+def _blocks(message: BaseMessage) -> Iterator[dict[str, Any]]:
+    """Yields the provider's own items in a message, wherever its `output_version` has put them."""
+    for block in [
+        *(message.content if isinstance(message.content, list) else []),
+        *(message.additional_kwargs.get("tool_outputs") or []),
+    ]:
+        if isinstance(block, dict):
+            yield block.get("value", {}) if block.get("type") == "non_standard" else block
+
+
+def _other_requests(response: AIMessage) -> dict[str, str]:
+    """Returns the type of each item that waits for an answer and is no tool call, by id. LangChain answers none."""
+    calls = {call["id"] for call in (*response.tool_calls, *response.invalid_tool_calls)}
+    requests = {}
+    for block in _blocks(response):
+        kind = str(block.get("type"))
+        id = block.get("id") if kind.endswith("_request") else kind.endswith("_call") and block.get("call_id")
+        if id and id not in calls and block.get("execution") != "server":
+            requests[str(id)] = kind
+    return requests
+
+
+def _answer_ids(message: BaseMessage) -> Iterator[str]:
+    """Yields the ids of the calls and requests that a message answers."""
+    if isinstance(message, ToolMessage):
+        yield message.tool_call_id
+    for block in _blocks(message):
+        if str(block.get("type")).endswith(("_output", "_response")):
+            yield str(block.get("approval_request_id") or block.get("call_id"))
 
 
 def _unanswered(messages: Sequence[BaseMessage]) -> list[ToolCall]:

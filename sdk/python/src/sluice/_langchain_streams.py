@@ -6,6 +6,7 @@ The error is raised within the request, so nothing is recorded, and a middleware
 import functools
 import inspect
 import json
+import sys
 from collections.abc import AsyncIterator, Callable, Iterator, Mapping
 from contextlib import contextmanager
 from contextvars import ContextVar
@@ -18,7 +19,7 @@ from langchain_core.messages import AIMessageChunk, BaseMessage
 from langchain_core.outputs import ChatGenerationChunk, ChatResult
 from langchain_core.outputs.chat_generation import merge_chat_generation_chunks
 
-from ._agent import member_of, native_cut, running
+from ._agent import member_of, native_cut, refuse_dropped_request, running
 from ._errors import Code, SluiceError
 from ._langchain_run import GraphRun, has_ending
 
@@ -66,6 +67,7 @@ def _watching(method: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(method)
     def watched(model: BaseChatModel, /, *args: Any, **kwargs: Any) -> Any:
         if isinstance(running(), GraphRun):
+            _refuse_dropped_requests()
             for name, wrap in _WRAPPERS.items():
                 owner = next((base for base in type(model).__mro__ if name in vars(base)), object)
                 generate = getattr(owner, name, None)
@@ -77,6 +79,24 @@ def _watching(method: Callable[..., Any]) -> Callable[..., Any]:
         return method(model, *args, **kwargs)
 
     return watched
+
+
+def _refuse_dropped_requests() -> None:
+    """ChatOpenAI leaves a call of a shell out of its message. One function converts a response, streamed or not."""
+    module, name = sys.modules.get("langchain_openai.chat_models.base"), "_construct_lc_result_from_responses_api"
+    convert = getattr(module, name, None)
+    if convert is None or hasattr(convert, "checks_items"):
+        return
+
+    @functools.wraps(convert)
+    def converting(response: Any, *args: Any, **kwargs: Any) -> Any:
+        if isinstance(running(), GraphRun):
+            for item in response.output or []:
+                refuse_dropped_request(item, ("shell_call", "local_shell_call"))
+        return convert(response, *args, **kwargs)
+
+    setattr(converting, "checks_items", True)  # noqa: B010
+    setattr(module, name, converting)
 
 
 def _checking(generate: Callable[..., Any]) -> Callable[..., Any]:

@@ -19,7 +19,7 @@ from langchain_core.tools import BaseTool
 from langgraph.checkpoint.base import BaseCheckpointSaver
 from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.errors import ParentCommand
-from langgraph.prebuilt.tool_node import ToolCallRequest
+from langgraph.prebuilt.tool_node import ToolCallRequest, ToolNode
 from langgraph.pregel import Pregel
 from langgraph.types import Command, Interrupt, StateSnapshot
 
@@ -236,6 +236,10 @@ class _Invocation:
 
     async def _loop(self, tx: BaseTx) -> tuple[State, State]:
         run, store = GraphRun(tx), self._agent.checkpointer
+        for tool in _node_tools(self._agent):
+            run.node_tools.add(tool.name)
+            if tool.return_direct:
+                run.direct_node_tools.add(tool.name)
         config = merge_configs(self._config, {"callbacks": [run]})
         with run.entered():
             if not isinstance(store, BaseCheckpointSaver):
@@ -312,6 +316,14 @@ class _Ending:
             self.interrupts = {**(self.interrupts or {}), **{one.id: one for one in payload["__interrupt__"]}}
         if mode == "values":
             self.state = payload
+
+
+def _node_tools(graph: Graph) -> Iterator[BaseTool]:
+    """Yields the tools in the `ToolNode`s of a graph and its subgraphs."""
+    for own in (graph, *(subgraph for _, subgraph in graph.get_subgraphs(recurse=True))):
+        for node in getattr(own, "nodes", {}).values():
+            if isinstance(node.bound, ToolNode):
+                yield from node.bound.tools_by_name.values()
 
 
 def _conversations(snapshot: StateSnapshot) -> Iterator[list[BaseMessage]]:

@@ -46,6 +46,7 @@ from ._agent import (
     is_own_ending,
     member_of,
     native_cut,
+    refuse_dropped_request,
     running,
 )
 from ._agent_steps import Step, describe
@@ -66,6 +67,7 @@ _BOOKKEEPING = {
     *("usage", "failed_attempts", "model_id"),
 }
 _NATIVE_CUT = "native_cut"  # among a response's details, so that its record has it too
+_DROPPED = {"mcp_approval_request", "apply_patch_call", "shell_call", "local_shell_call", "custom_tool_call"}
 _RANDOM_ID = re.compile(r"<\w+:[0-9a-f]{6}>")  # which each run gives to a capability that has no id
 _PARTIAL_CHANGE = (
     "an output function or validator changed something for a part of a streamed answer, and is run for each part. "
@@ -311,6 +313,28 @@ def _keep_native_cuts() -> None:
         client._process_response = _with_native_cut(client._process_response)
 
 
+def _refuse_dropped_requests() -> None:
+    """The client for the Responses API passes over the items that it does not know, with only a warning."""
+    module = sys.modules.get("pydantic_ai.models.openai")
+    client = getattr(module, "OpenAIResponsesModel", None)
+    stream = getattr(module, "OpenAIResponsesStreamedResponse", None)
+    if client and stream and not hasattr(client._process_response, "checks_items"):
+        stream._map_output_item_added = _checking_items(stream._map_output_item_added, lambda event: [event.item])
+        client._process_response = _checking_items(client._process_response, lambda response: response.output)
+
+
+def _checking_items(convert: Callable[..., Any], items_of: Callable[[Any], Any]) -> Callable[..., Any]:
+    @functools.wraps(convert)
+    def converting(owner: Any, /, *args: Any, **kwargs: Any) -> Any:
+        if args and isinstance(running(), _Run):
+            for item in items_of(args[0]) or []:
+                refuse_dropped_request(item, _DROPPED)
+        return convert(owner, *args, **kwargs)
+
+    setattr(converting, "checks_items", True)  # noqa: B010
+    return converting
+
+
 def _with_streamed_cut(details_of: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(details_of)
     def mapping(stream: StreamedResponse, chunk: Any) -> Any:
@@ -376,6 +400,7 @@ class _Model(WrapperModel):
         response: ModelResponse = step.result
         if not step.found:
             _keep_native_cuts()
+            _refuse_dropped_requests()
             response = await self.wrapped.request(messages, model_settings, model_request_parameters)
             step.store(response)
         run.hear(response, messages)
@@ -396,6 +421,7 @@ class _Model(WrapperModel):
             yield CompletedStreamedResponse(response, model_request_parameters=asked, replay_events=True)
         else:
             _keep_native_cuts()
+            _refuse_dropped_requests()
             async with self.wrapped.request_stream(messages, model_settings, asked, run_context) as stream:
                 yield stream
             response = stream.get()

@@ -1,0 +1,40 @@
+"""A graph whose own edge leaves its agent's loop at a limit."""
+
+from langchain_core.language_models.fake_chat_models import GenericFakeChatModel
+from langchain_core.messages import AIMessage
+from langgraph.graph import START, MessagesState, StateGraph
+from langgraph.prebuilt import ToolNode
+
+import sluice
+from cases import case, main, name
+from sluice.langchain import SluiceMiddleware
+
+
+@case
+def own_limit_then_a_writer():
+    app, middleware = sluice.App(), SluiceMiddleware()
+    accounts = app.records(name("accounts"), int)
+
+    @app.transactional
+    def move(account: str, cents: int) -> None:
+        """Adds to an account."""
+        accounts[account] = accounts.get(account, 0) + cents
+
+    def asking(script):
+        model = GenericFakeChatModel(messages=iter(script))
+        return lambda state: {"messages": [model.invoke(state["messages"])]}
+
+    moves = [{"account": "ada", "cents": -30}, {"account": "bob", "cents": 30}]
+    turns = [AIMessage("", tool_calls=[{"name": "move", "args": one, "id": one["account"]}]) for one in moves]
+    graph = StateGraph(MessagesState).add_node("clerk", asking(turns)).add_node("writer", asking(["Dear Ada"]))
+    graph.add_node("tools", ToolNode([move], wrap_tool_call=middleware.wrap_tool_call))
+    graph.add_edge(START, "clerk").add_edge("clerk", "tools")
+    graph.add_conditional_edges("tools", lambda state: "clerk" if len(state["messages"]) < 3 else "writer")
+    try:
+        app.run(lambda: middleware.invoke(graph.compile(), {"messages": "Move 30."}) and None)
+    except sluice.AbortedError:
+        return None
+    return "the debit has committed without its credit"
+
+
+main()

@@ -1,0 +1,142 @@
+"""A loop of a graph that is cut off, after which other nodes go on. See test_agents.py for scripts."""
+
+import pytest
+from langchain.agents import create_agent
+from langchain.agents.middleware import wrap_model_call
+from langchain.agents.structured_output import ToolStrategy
+from langchain_core.messages import AIMessage
+from langchain_core.tools import tool
+from langgraph.graph import START, MessagesState, StateGraph
+from langgraph.prebuilt import ToolNode, create_react_agent
+from pydantic import BaseModel
+from test_agent_functions import add, app, count_of  # noqa: F401
+from test_agents import chat_model
+from typing_extensions import TypedDict
+
+import sluice
+from sluice.langchain import SluiceMiddleware
+
+# ruff: noqa: F811
+
+pytestmark = pytest.mark.filterwarnings("ignore:create_react_agent")
+ADD = [("add", {"amount": 1})]
+middleware = SluiceMiddleware()
+
+
+class Report(BaseModel):
+    summary: str
+
+
+class Plain(TypedDict):
+    summary: str
+
+
+class State(MessagesState):
+    structured_response: Report
+
+
+def tool_node(add):
+    return ToolNode([add], wrap_tool_call=middleware.wrap_tool_call)
+
+
+def then_a_writer(agent, private):
+    """A private agent passes on only the text of its last message."""
+
+    def delegate(state):
+        return {"messages": [AIMessage(agent.invoke(state)["messages"][-1].text)]}
+
+    writer = chat_model(["Dear customer"])
+    graph = StateGraph(MessagesState).add_node("clerk", delegate if private else agent)
+    graph.add_node("writer", lambda state: {"messages": [writer.invoke(state["messages"])]})
+    return graph.add_edge(START, "clerk").add_edge("clerk", "writer").compile()
+
+
+def play(app, graph, streamed=False, **config):
+    on_event = [].append if streamed else None
+    app.run(
+        lambda: middleware.invoke(graph, {"messages": "Go."}, config, on_event=on_event, stream_mode="updates") and None
+    )
+
+
+def adding(id):
+    return AIMessage("", tool_calls=[{"name": "add", "args": {"amount": 1}, "id": id}])
+
+
+@pytest.mark.parametrize("streamed", [False, True])
+@pytest.mark.parametrize("ids", ["ab", "aa"])
+@pytest.mark.parametrize(("limit", "private"), [(2, True), (4, True), (4, False)])
+def test_an_agent_at_its_limit_does_not_commit(app, add, limit, ids, private, streamed):
+    agent = create_react_agent(chat_model([*map(adding, ids), "Done."]), tool_node(add))
+    graph = then_a_writer(agent.with_config(recursion_limit=limit), private)
+    with pytest.raises(sluice.AbortedError, match="was never made"):
+        play(app, graph, streamed, **({} if private else {"recursion_limit": limit}))
+    assert count_of(app, add) == 0
+
+
+@pytest.mark.parametrize("last", [" ", AIMessage("Let me look.", response_metadata={"stop_reason": "pause_turn"})])
+def test_a_writer_does_not_stand_for_an_agents_answer(app, add, last):
+    with pytest.raises(sluice.AbortedError, match="did not finish"):
+        play(app, then_a_writer(create_react_agent(chat_model([ADD, last]), tool_node(add)), private=False))
+
+
+@pytest.mark.parametrize("private", [False, True])
+@pytest.mark.parametrize("ending", ["text", "structure", "discarded"])
+def test_an_agent_that_has_finished_commits(app, add, private, ending):
+    @wrap_model_call
+    def discard(request, handler):
+        response = handler(request)
+        return handler(request) if response.result[0].text == "Discard this." else response
+
+    unwanted = AIMessage("Discard this.", tool_calls=adding("unwanted").tool_calls)
+    turns = {"text": ["Done."], "structure": [[("Report", {"summary": ""})]], "discarded": [unwanted, "Done."]}[ending]
+    format = ToolStrategy(Report) if ending == "structure" else None
+    agent = create_agent(chat_model([ADD, *turns]), [add], middleware=[discard], response_format=format)
+    play(app, then_a_writer(agent, private))
+    assert count_of(app, add) == 1
+
+
+@pytest.mark.parametrize("schema", [Report, Plain, Report.model_json_schema()])
+def test_each_kind_of_structured_answer_commits(app, add, schema):
+    model = chat_model([ADD, [("Plain" if schema is Plain else "Report", {"summary": "added"})]])
+    play(app, create_agent(model, [add], middleware=[middleware], response_format=ToolStrategy(schema)))
+    assert count_of(app, add) == 1
+
+
+def test_another_nodes_structured_response_is_no_answer(app, add):
+    model = chat_model([ADD])
+    graph = StateGraph(State).add_node("model", lambda state: {"messages": [model.invoke(state["messages"])]})
+    graph.add_node("tools", tool_node(add)).add_node("report", lambda _: {"structured_response": Report(summary="")})
+    graph.add_edge(START, "model").add_edge("model", "tools").add_edge("tools", "report")
+    with pytest.raises(sluice.AbortedError, match="did not answer after"):
+        play(app, graph.compile())
+    assert count_of(app, add) == 0
+
+
+@pytest.mark.parametrize("shown", ["nothing", "a quotation", "the messages"])
+def test_a_later_model_must_be_shown_the_last_change(app, add, shown):
+    model = chat_model([ADD, "Dear customer"])
+
+    def write(state):
+        prompts = {"nothing": "Write.", "a quotation": f"It is {state['messages'][-1].text}."}
+        return {"messages": [model.invoke(prompts.get(shown, state["messages"]))]}
+
+    graph = StateGraph(MessagesState).add_node("model", lambda state: {"messages": [model.invoke(state["messages"])]})
+    graph.add_node("tools", tool_node(add)).add_node(write)
+    graph.add_edge(START, "model").add_edge("model", "tools").add_edge("tools", "write")
+    if shown == "nothing":
+        with pytest.raises(sluice.AbortedError, match="no model was shown"):
+            play(app, graph.compile())
+    else:
+        play(app, graph.compile())
+    assert count_of(app, add) == (shown != "nothing")
+
+
+def test_an_agent_may_end_at_a_direct_tool(app, add):
+    agent = create_react_agent(chat_model([ADD]), tool_node(tool(add, return_direct=True)))
+
+    def delegate(state):
+        agent.invoke(state)
+        return {"messages": [chat_model(["Dear customer"]).invoke("Write.")]}
+
+    play(app, StateGraph(MessagesState).add_node(delegate).add_edge(START, "delegate").compile())
+    assert count_of(app, add) == 1
