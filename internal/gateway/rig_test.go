@@ -337,9 +337,10 @@ type company struct {
 	noOverdrafts   bool  // even by an undo
 	frozenVersions bool  // as with a coarse timestamp
 	refuseRefunds  bool
-	numbersNoes    bool // each refusal of an entry has a request id
-	down           bool // the profile tool is
-	raises         bool // as its function does in an outage
+	numbersNoes    bool   // each refusal of an entry has a request id
+	down           bool   // the profile tool is
+	raises         bool   // as its function does in an outage
+	raisesFor      string // or only for this customer
 	hotel          *hotel
 	slow           map[string]chan struct{} // by request: it takes effect at once, and is answered when this closes
 
@@ -420,7 +421,7 @@ func (f *company) serve(c *driver.Call, key string) driver.Answer {
 		return f.enter(c)
 	case f.hotel != nil && (name == "book" || name == "vacancies"):
 		return f.hotel.serve(c)
-	case name == "profile" && f.raises:
+	case name == "profile" && (f.raises || f.raisesFor != "" && f.raisesFor == key):
 		return driver.Answer{Kind: driver.Failed, Raised: true, Reason: "the connection was refused"}
 	case name == "profile" && f.down:
 		return driver.Answer{Kind: driver.Retry, Reason: "it is down"}

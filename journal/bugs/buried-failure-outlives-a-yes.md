@@ -1,7 +1,5 @@
 # A read's failure was kept over a wait for approval
 
-This bug is open.
-
 ## How it showed
 
 A tester found it, with real processes. A workflow looked for an order, caught the error that there was none, opened one, and asked for approval of a payment.
@@ -9,17 +7,21 @@ Another program opened an order for that customer while the person thought. The 
 
 ## Cause
 
-After a yes, only the reads that were answered are made again or compared. A read that failed is [taken for an outage](failed-read-is-not-validated.md), whether or not one of the run's calls lies on it.
+After a yes, only the reads that were answered were made again or compared. A read that failed was [taken for an outage](failed-read-is-not-validated.md), whether or not one of the run's calls lay on it.
 
 ## What was tried
 
 The failed read was compared before and after the yes, as an answered read is. That mended this case, but led another workflow to commit a payment for a cancelled order, so it was not kept.
-[The other entry](failed-read-is-not-validated.md#what-was-tried) has the details, and what is left to try.
+[The other entry](failed-read-is-not-validated.md#what-was-tried) has the details.
 
-## The safe way
+## Fix
 
-Have the read return "none" as a value, or refuse. Sluice then notices the other order, cancels its own, and asks again.
+A failure that a service gives in answer to a read [goes the way of a refusal](failed-read-is-not-validated.md#fix). It is made again after a wait, or compared if a call lies on it.
 
 ## Tests
 
-In `internal/gateway`, `TestAFailureThatEndsWhileAPersonThinksIsNoticed` is expected to fail.
+In `internal/gateway`, `TestAFailureThatEndsWhileAPersonThinksIsNoticed` and `TestAnAdoptedRunIsGivenTheFailureBeneathItsOrderUnlessThatHasChanged`.
+
+## Cost
+
+See [the other entry](failed-read-is-not-validated.md#cost).
