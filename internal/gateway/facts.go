@@ -242,7 +242,7 @@ func (t *Attempt) logCall(ctx context.Context, c *Call) error {
 	p := newPendingCall(c, t.name(c))
 	p.Exclusive = exclusive
 	if t.gateway.atLevel(3) {
-		p.Origin = t.origin
+		p.Origin, p.LeavesTrace = t.origin, c.reversible.Tool.UndoLeavesTrace
 	}
 	logCall := &wire.Command{Body: &wire.Command_LogCall{LogCall: &wire.LogCall{PendingCall: p, Informed: t.informed(p)}}}
 	reply, err := t.log(t.gateway.life, logCall)

@@ -3,16 +3,21 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"sluice/internal/gateway/driver"
 	"sluice/internal/lab/knownbug"
+	"sluice/internal/transport/wire"
+	"sluice/internal/txn"
+	"sluice/internal/txn/table"
 )
 
 // shop is a service with one order number. It answers the tools of the invoice: paid looks for the order, and add_fee opens it.
 type shop struct {
 	*company
+	declared   bool // its tool has undo_leaves_trace
 	keepsTrace bool // a cancelled order is still found, and its number stays taken
 	rivalAfter int  // unless 0, another program opens the order after so many have been cancelled
 	open       bool
@@ -40,12 +45,22 @@ func (s *shop) Send(_ context.Context, _ time.Time, c *driver.Call) driver.Answe
 	return answer
 }
 
+func (s *shop) serve(t *testing.T, story func(*rig)) {
+	tools := invoiceTools
+	if s.declared {
+		tools = strings.Replace(tools, "add_fee = {", "add_fee = { undo_leaves_trace = true,", 1)
+	}
+	onRig(t, tools, func(r *rig) {
+		s.company = r.company
+		r.gateway.Relay.Reconfigure(r.gateway.Catalog(), map[string]driver.Driver{"company": s})
+		story(r)
+	})
+}
+
 // orderOnce plays a function that opens its order unless that exists, and is repaired because another workflow changes the price.
 // It learns that the order exists from a read or from a refusal.
 func orderOnce(t *testing.T, s *shop, looksFirst bool) (end string) {
-	onRig(t, invoiceTools, func(r *rig) {
-		s.company = r.company
-		r.gateway.Relay.Reconfigure(r.gateway.Catalog(), map[string]driver.Driver{"company": s})
+	s.serve(t, func(r *rig) {
 		r.committed("first price", "put", "price", 1)
 		a := r.begin("a")
 		for end = "REPAIR"; end == "REPAIR"; end = a.commit() {
@@ -92,4 +107,110 @@ func TestARepairCommitsOnAnotherProgramsOrderThatLooksLikeATrace(t *testing.T) {
 			t.Errorf("the end is %s, after\n%q, and a service that keeps a trace says\n%q", end, s.said, traced.said)
 		}
 	}
+}
+
+const metTrace = "ABORTED SERVICE_FAILED"
+
+func declaredShop() *shop { return &shop{keepsTrace: true, declared: true} }
+
+// reload replaces the state machine with one that is loaded from its checkpoint. It can be called once.
+func (r *rig) reload() {
+	r.pass(time.Second)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	store := table.Memory{}
+	r.machine.StartCheckpoint(store.Put)
+	for !r.machine.StepCheckpoint(1000) {
+	}
+	r.machine = txn.Load(store)
+}
+
+func TestNoRepairCommitsOnADeclaredTrace(t *testing.T) {
+	for _, looksFirst := range []bool{false, true} {
+		s := declaredShop()
+		if end := orderOnce(t, s, looksFirst); end != metTrace {
+			t.Errorf("the end is %s, after %q", end, s.said)
+		}
+	}
+}
+
+func TestNoLaterAttemptCommitsOnADeclaredTrace(t *testing.T) {
+	for name, end := range map[string]func(*agent){"abort": (*agent).abort, "decline": func(a *agent) { a.decline() }} {
+		t.Run(name, func(t *testing.T) {
+			declaredShop().serve(t, func(r *rig) {
+				a := r.begin("a")
+				a.call("add_fee", "ann", 1)
+				end(a)
+				r.reload()
+				r.pass(2 * time.Minute)
+				a = &agent{rig: r, request: a.request, run: 1}
+				a.request.Attempt++
+				a.open()
+				r.want("the next attempt finds the cancelled order", a.call("paid", "ann", 0), "true")
+				r.want("its commit", a.commit(), metTrace)
+				r.want("retryable", a.attempt.outcome.Error.Retryable, false)
+				r.putAndCommit("b")
+			})
+		})
+	}
+}
+
+func TestNoWorkflowCommitsOnADeclaredTraceThatWasLeftWhileItWaited(t *testing.T) {
+	for name, pauses := range map[string]bool{"pause": true, "approval": false} {
+		t.Run(name, func(t *testing.T) {
+			declaredShop().serve(t, func(r *rig) {
+				a := r.take()
+				r.want("the first look", a.call("paid", "ann", 0), "false")
+				a.call("add_fee", "ann", 1)
+				a.waitForPerson(pauses, func() { r.committed("reader", "paid", "ann", 0) })
+				a = r.take()
+				r.want("the second look", a.call("paid", "ann", 0), "true")
+				r.want("the end", a.finishAfterWait(pauses), metTrace)
+			})
+		})
+	}
+}
+
+func TestADeclaredTraceCostsNothingUntilItsCallIsUndone(t *testing.T) {
+	s := declaredShop()
+	s.serve(t, func(r *rig) {
+		a := r.begin("a")
+		for _, end := range []string{"REPAIR", "COMMITTED"} {
+			r.want("the look", a.call("paid", "ann", 0), "false")
+			a.call("add_fee", "ann", 1)
+			a.call("get", "price", 0)
+			a.call("put", "total", 1)
+			if end == "REPAIR" {
+				r.committed("rival", "put", "price", 2)
+			}
+			r.want("the end of the run", a.commit(), end)
+		}
+		r.want("the order is open", s.open, true)
+	})
+}
+
+func TestADeclineWhoseCheckLeavesADeclaredTraceEndsWithItsOwnReason(t *testing.T) {
+	s := &shop{declared: true}
+	s.serve(t, func(r *rig) {
+		a := r.begin("a")
+		a.call("paid", "ann", 0)
+		a.call("add_fee", "ann", 1)
+		a.call("paid", "bob", 0)
+		r.want("the end", a.decline(), "ABORTED REQUESTED")
+		r.want("the requests", strings.HasPrefix(s.said[len(s.said)-1], "paid"), true) // the check has undone the call
+	})
+}
+
+func TestADeclaredTraceIsForgottenWithItsOutcome(t *testing.T) {
+	declaredShop().serve(t, func(r *rig) {
+		a := r.begin("a")
+		a.call("add_fee", "ann", 1)
+		a.abort()
+		r.apply(&wire.Command{Body: &wire.Command_HeartbeatBatch{HeartbeatBatch: &wire.HeartbeatBatch{}}}, r.config.Runtime.OutcomeMemory)
+		r.pass(2 * time.Minute)
+		a = &agent{rig: r, request: a.request, run: 1}
+		a.request.Attempt++
+		a.open()
+		r.want("a new workflow with that id", a.commit(), "COMMITTED")
+	})
 }

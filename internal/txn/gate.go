@@ -55,6 +55,9 @@ func (m *Machine) inadmissible(t *attempts.Attempt, seal *wire.Seal) *api.Error 
 	if seal.Decider.GetKind() == wire.Decider_CALL && decidingCall(seal) == nil {
 		return api.Errorf(api.Error_INVALID, "workflow %q names a deciding call that it did not make", t.Id.Workflow)
 	}
+	if err := m.mayHaveSeenTrace(t, seal); err != nil {
+		return err
+	}
 	if err := m.shed(t, seal.Decider); err != nil {
 		return err
 	}

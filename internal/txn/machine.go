@@ -40,6 +40,7 @@ type Machine struct {
 
 	configurations *table.Table[uint64, wire.Configuration, *wire.Configuration] // has one row
 	undoCounts     *table.Table[string, wire.UndoCountRow, *wire.UndoCountRow]   // by undoCountKey
+	traces         *table.Table[string, wire.TraceRow, *wire.TraceRow]           // by workflow
 
 	recentWrites recentWrites
 
@@ -76,6 +77,10 @@ func Load(store table.Store) *Machine {
 	set := table.NewSet(store)
 	m := &Machine{Set: set, log: cluster.Load(set), configurations: table.Resident[uint64, wire.Configuration](set, 'f')}
 	m.undoCounts = table.Resident[string, wire.UndoCountRow](set, 'U')
+	m.traces = table.Resident[string, wire.TraceRow](set, 'V')
+	for row := range m.traces.All() {
+		m.countTrace(row, +1)
+	}
 	m.leases = leases.Load(set, m.log)
 	m.submissions = submissions.Load(set, m.log, owner{m})
 	m.waitingLists = waitinglists.Load(set, m.log, m.noteRefusal)
@@ -237,6 +242,9 @@ func (m *Machine) passTime() {
 		if m.log.SweptUs/grantSweepEveryUs != m.log.ClockUs/grantSweepEveryUs {
 			m.expireGrants()
 			m.submissions.WakeRefused(m.hasEased)
+		}
+		if m.log.SweptUs/traceSweepEveryUs != m.log.ClockUs/traceSweepEveryUs {
+			m.forgetTraces()
 		}
 		m.log.SweptUs = m.log.ClockUs
 		m.handOverCallsOf(m.outbox.Expiring(m.log.ClockUs))

@@ -49,6 +49,7 @@ func (m *Machine) undo(t *attempts.Attempt, chosen func(*attempts.Call) bool) {
 //	a debit times out, and its attempt aborts     the refund finds nothing to refund
 //	the debit lands                               the customer has paid for an aborted workflow
 func (m *Machine) compensate(t *attempts.Attempt, c *attempts.Call, after uint64) (effect uint64) {
+	m.noteTrace(t, c)
 	m.handToOutbox(c)
 	e := m.newEffect(dispatch.BuiltIn, t.Id.Workflow, c.Service)
 	e.Undo, e.Payload, e.ConfigurationVersion = true, c.Payload, c.ConfigurationVersion

@@ -1,6 +1,6 @@
 # repair-commits-on-its-own-undo: a repaired workflow took its own cancelled order for an open one, and committed
 
-This bug is open.
+This bug is open for a tool that does not declare its trace. For such a tool no fix is possible, as the table below shows.
 
 ## How it showed
 
@@ -31,16 +31,32 @@ No rule that goes by the answers can do both, because these two executions look 
 
 The second is every repair that loses its seat, or finds that its new quantity is sold out. A guard within one attempt would also be incomplete, since an abort leaves the same trace for the next attempt and for every other workflow.
 
-Two things are left to try. A tool could declare that its undo leaves a trace, so that its workflow fails for good where a call would be undone. And a repair could keep a read from beneath a replaced call, if only its own undo has changed that resource.
-That would mend the function that looks first, on a service that takes the number again, but needs the log to tell an attempt's own undos from all other changes.
+**A tool may now declare `undo_leaves_trace`,** which supplies what the answers lack. That was built and kept (`txn/trace.go`). When the log compensates such a call, for any reason, it notes the workflow's id, and admits no later seal of that id.
+The workflow ends with a final `SERVICE_FAILED`, which names the tool and says what to do. The rule looks at no answer, since even an accepted call may be the cancelled order given back. It goes by the id, so it covers a repair, a call that has yielded, a retry and a branch alike.
+A decline with no opaque answers still passes, so that a workflow ends with its own reason although the check of that reason has undone the call.
+
+The declaration does not protect a workflow with another id, which sees what the service really holds. To refuse those too, the log would have to keep every such resource for ever, and nobody could read a customer who once had an order cancelled.
+The key is only for the configuration file. A hosted function can leave cancelled entries out itself.
+
+**Keeping a read from beneath a replaced call** was considered and not built. In the table it only moves the function that looks first to the third row, where it gets "duplicate" and commits as wrongly as before. It would do nothing for a later attempt.
+
+So nothing is left that Sluice could do by itself. It could only make every reversible tool state whether it leaves a trace, which would change no execution of a tool that is described wrongly.
+
+## What the declaration costs
+
+A tool without it pays nothing. With it, whatever undoes the call ends the workflow for good, even the death of its worker or a deadlock, and even if the next run would have been right.
+The replicas keep a row for each such id for `outcome_memory`, or until the workflow ends, which counts towards `max_kept_mib`. That table and the mark on a pending call are new at level 3.
 
 ## The safe way
 
 - Have the read leave cancelled orders out, or have the function look at the order's state.
 - Do not take a refusal for "done already". Use `{@key}` as the order's number, which is new for each call that is made again.
 - Or make the tool `irreversible`, with `decides = true` if it can be refused. It is then never undone.
+- If none of those is possible, declare `undo_leaves_trace`. After its error, start a workflow with another id and another order number.
 
 ## Tests
 
 In `internal/gateway`, `TestNoRunCommitsOnTheTraceOfACallThatARepairHasUndone` is expected to fail. `TestARepairCommitsOnAnotherProgramsOrderThatLooksLikeATrace` checks that the two executions have the same requests and answers, and that the second commits.
 `TestARepairCommitsWithItsOrderIfTheUndoLeavesNoTrace` shows the function on a service whose answers leave cancelled orders out.
+
+For the declaration, `TestNoRepairCommitsOnADeclaredTrace`, `TestNoLaterAttemptCommitsOnADeclaredTrace` and `TestNoWorkflowCommitsOnADeclaredTraceThatWasLeftWhileItWaited` fail without the rule.

@@ -1182,6 +1182,67 @@ func (x *WorkflowNameRow) GetName() string {
 	return ""
 }
 
+// TraceRow is a workflow id that has had a call undone whose undo leaves a trace: see txn/trace.go.
+type TraceRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Workflow      string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	Tool          string                 `protobuf:"bytes,2,opt,name=tool,proto3" json:"tool,omitempty"`                          // of the first such call
+	UndoneUs      int64                  `protobuf:"varint,3,opt,name=undone_us,json=undoneUs,proto3" json:"undone_us,omitempty"` // when the last was undone, or the workflow was last found not to have ended
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TraceRow) Reset() {
+	*x = TraceRow{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TraceRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TraceRow) ProtoMessage() {}
+
+func (x *TraceRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TraceRow.ProtoReflect.Descriptor instead.
+func (*TraceRow) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *TraceRow) GetWorkflow() string {
+	if x != nil {
+		return x.Workflow
+	}
+	return ""
+}
+
+func (x *TraceRow) GetTool() string {
+	if x != nil {
+		return x.Tool
+	}
+	return ""
+}
+
+func (x *TraceRow) GetUndoneUs() int64 {
+	if x != nil {
+		return x.UndoneUs
+	}
+	return 0
+}
+
 // UndoCountRow counts the compensations that one workflow has in the outbox for one service.
 type UndoCountRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1193,7 +1254,7 @@ type UndoCountRow struct {
 
 func (x *UndoCountRow) Reset() {
 	*x = UndoCountRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[10]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1266,7 @@ func (x *UndoCountRow) String() string {
 func (*UndoCountRow) ProtoMessage() {}
 
 func (x *UndoCountRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[10]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1279,7 @@ func (x *UndoCountRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoCountRow.ProtoReflect.Descriptor instead.
 func (*UndoCountRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UndoCountRow) GetCount() uint32 {
@@ -1245,7 +1306,7 @@ type BlobRow struct {
 
 func (x *BlobRow) Reset() {
 	*x = BlobRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[11]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1318,7 @@ func (x *BlobRow) String() string {
 func (*BlobRow) ProtoMessage() {}
 
 func (x *BlobRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[11]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1331,7 @@ func (x *BlobRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobRow.ProtoReflect.Descriptor instead.
 func (*BlobRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BlobRow) GetText() string {
@@ -1305,7 +1366,7 @@ type ClaimsRow struct {
 
 func (x *ClaimsRow) Reset() {
 	*x = ClaimsRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[12]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1378,7 @@ func (x *ClaimsRow) String() string {
 func (*ClaimsRow) ProtoMessage() {}
 
 func (x *ClaimsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[12]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1391,7 @@ func (x *ClaimsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimsRow.ProtoReflect.Descriptor instead.
 func (*ClaimsRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ClaimsRow) GetAttempt() uint64 {
@@ -1406,7 +1467,7 @@ type ReadQueueRow struct {
 
 func (x *ReadQueueRow) Reset() {
 	*x = ReadQueueRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[13]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1479,7 @@ func (x *ReadQueueRow) String() string {
 func (*ReadQueueRow) ProtoMessage() {}
 
 func (x *ReadQueueRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[13]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1492,7 @@ func (x *ReadQueueRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadQueueRow.ProtoReflect.Descriptor instead.
 func (*ReadQueueRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadQueueRow) GetReaders() uint32 {
@@ -1459,7 +1520,7 @@ type ApprovalRow struct {
 
 func (x *ApprovalRow) Reset() {
 	*x = ApprovalRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[14]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1532,7 @@ func (x *ApprovalRow) String() string {
 func (*ApprovalRow) ProtoMessage() {}
 
 func (x *ApprovalRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[14]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1545,7 @@ func (x *ApprovalRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalRow.ProtoReflect.Descriptor instead.
 func (*ApprovalRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ApprovalRow) GetAttempt() uint64 {
@@ -1561,7 +1622,7 @@ type DecisionsRow struct {
 
 func (x *DecisionsRow) Reset() {
 	*x = DecisionsRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[15]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1634,7 @@ func (x *DecisionsRow) String() string {
 func (*DecisionsRow) ProtoMessage() {}
 
 func (x *DecisionsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[15]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1647,7 @@ func (x *DecisionsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionsRow.ProtoReflect.Descriptor instead.
 func (*DecisionsRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DecisionsRow) GetDecisions() []*api.ApprovalDecision {
@@ -1615,7 +1676,7 @@ type BalanceUseRow struct {
 
 func (x *BalanceUseRow) Reset() {
 	*x = BalanceUseRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[16]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1688,7 @@ func (x *BalanceUseRow) String() string {
 func (*BalanceUseRow) ProtoMessage() {}
 
 func (x *BalanceUseRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[16]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1701,7 @@ func (x *BalanceUseRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceUseRow.ProtoReflect.Descriptor instead.
 func (*BalanceUseRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BalanceUseRow) GetReadings() []*Reading {
@@ -1675,7 +1736,7 @@ type ContradictionsRow struct {
 
 func (x *ContradictionsRow) Reset() {
 	*x = ContradictionsRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[17]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1687,7 +1748,7 @@ func (x *ContradictionsRow) String() string {
 func (*ContradictionsRow) ProtoMessage() {}
 
 func (x *ContradictionsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[17]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1700,7 +1761,7 @@ func (x *ContradictionsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContradictionsRow.ProtoReflect.Descriptor instead.
 func (*ContradictionsRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ContradictionsRow) GetOtherWriters() []string {
@@ -1733,7 +1794,7 @@ type PendingIntent struct {
 
 func (x *PendingIntent) Reset() {
 	*x = PendingIntent{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[18]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1806,7 @@ func (x *PendingIntent) String() string {
 func (*PendingIntent) ProtoMessage() {}
 
 func (x *PendingIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[18]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1819,7 @@ func (x *PendingIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingIntent.ProtoReflect.Descriptor instead.
 func (*PendingIntent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PendingIntent) GetAttempt() uint64 {
@@ -1831,7 +1892,7 @@ type LaneRow struct {
 
 func (x *LaneRow) Reset() {
 	*x = LaneRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[19]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +1904,7 @@ func (x *LaneRow) String() string {
 func (*LaneRow) ProtoMessage() {}
 
 func (x *LaneRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[19]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +1917,7 @@ func (x *LaneRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneRow.ProtoReflect.Descriptor instead.
 func (*LaneRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LaneRow) GetService() string {
@@ -1958,7 +2019,7 @@ type RetryState struct {
 
 func (x *RetryState) Reset() {
 	*x = RetryState{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[20]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2031,7 @@ func (x *RetryState) String() string {
 func (*RetryState) ProtoMessage() {}
 
 func (x *RetryState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[20]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2044,7 @@ func (x *RetryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryState.ProtoReflect.Descriptor instead.
 func (*RetryState) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RetryState) GetSince() uint64 {
@@ -2027,7 +2088,7 @@ type ApprovalRequest struct {
 
 func (x *ApprovalRequest) Reset() {
 	*x = ApprovalRequest{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[21]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2039,7 +2100,7 @@ func (x *ApprovalRequest) String() string {
 func (*ApprovalRequest) ProtoMessage() {}
 
 func (x *ApprovalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[21]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2052,7 +2113,7 @@ func (x *ApprovalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalRequest.ProtoReflect.Descriptor instead.
 func (*ApprovalRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ApprovalRequest) GetAsk() *Ask {
@@ -2094,7 +2155,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[22]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2167,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[22]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2180,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Claim) GetResource() string {
@@ -2167,7 +2228,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[23]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2179,7 +2240,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[23]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2192,7 +2253,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Wait) GetGateway() uint64 {
@@ -2325,7 +2386,7 @@ type ResourceRow struct {
 
 func (x *ResourceRow) Reset() {
 	*x = ResourceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[24]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2337,7 +2398,7 @@ func (x *ResourceRow) String() string {
 func (*ResourceRow) ProtoMessage() {}
 
 func (x *ResourceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[24]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2350,7 +2411,7 @@ func (x *ResourceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceRow.ProtoReflect.Descriptor instead.
 func (*ResourceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ResourceRow) GetName() string {
@@ -2485,7 +2546,7 @@ type ResourcesRow struct {
 
 func (x *ResourcesRow) Reset() {
 	*x = ResourcesRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[25]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2497,7 +2558,7 @@ func (x *ResourcesRow) String() string {
 func (*ResourcesRow) ProtoMessage() {}
 
 func (x *ResourcesRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[25]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2510,7 +2571,7 @@ func (x *ResourcesRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourcesRow.ProtoReflect.Descriptor instead.
 func (*ResourcesRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ResourcesRow) GetHorizon() uint64 {
@@ -2551,7 +2612,7 @@ type NarrowedRow struct {
 
 func (x *NarrowedRow) Reset() {
 	*x = NarrowedRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2563,7 +2624,7 @@ func (x *NarrowedRow) String() string {
 func (*NarrowedRow) ProtoMessage() {}
 
 func (x *NarrowedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2576,7 +2637,7 @@ func (x *NarrowedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NarrowedRow.ProtoReflect.Descriptor instead.
 func (*NarrowedRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NarrowedRow) GetResources() []string {
@@ -2599,7 +2660,7 @@ type IndexRow struct {
 
 func (x *IndexRow) Reset() {
 	*x = IndexRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2611,7 +2672,7 @@ func (x *IndexRow) String() string {
 func (*IndexRow) ProtoMessage() {}
 
 func (x *IndexRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2624,7 +2685,7 @@ func (x *IndexRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRow.ProtoReflect.Descriptor instead.
 func (*IndexRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *IndexRow) GetCollection() string {
@@ -2668,7 +2729,7 @@ type OrderingKeyRow struct {
 
 func (x *OrderingKeyRow) Reset() {
 	*x = OrderingKeyRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +2741,7 @@ func (x *OrderingKeyRow) String() string {
 func (*OrderingKeyRow) ProtoMessage() {}
 
 func (x *OrderingKeyRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2693,7 +2754,7 @@ func (x *OrderingKeyRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderingKeyRow.ProtoReflect.Descriptor instead.
 func (*OrderingKeyRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *OrderingKeyRow) GetKey() string {
@@ -2756,7 +2817,7 @@ type BalanceTracker struct {
 
 func (x *BalanceTracker) Reset() {
 	*x = BalanceTracker{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2768,7 +2829,7 @@ func (x *BalanceTracker) String() string {
 func (*BalanceTracker) ProtoMessage() {}
 
 func (x *BalanceTracker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2781,7 +2842,7 @@ func (x *BalanceTracker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceTracker.ProtoReflect.Descriptor instead.
 func (*BalanceTracker) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BalanceTracker) GetUncommitted() int64 {
@@ -2952,7 +3013,7 @@ type Reconciliation struct {
 
 func (x *Reconciliation) Reset() {
 	*x = Reconciliation{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2964,7 +3025,7 @@ func (x *Reconciliation) String() string {
 func (*Reconciliation) ProtoMessage() {}
 
 func (x *Reconciliation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2977,7 +3038,7 @@ func (x *Reconciliation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconciliation.ProtoReflect.Descriptor instead.
 func (*Reconciliation) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{30}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Reconciliation) GetStartedAt() uint64 {
@@ -3027,7 +3088,7 @@ type Unchanged struct {
 
 func (x *Unchanged) Reset() {
 	*x = Unchanged{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3039,7 +3100,7 @@ func (x *Unchanged) String() string {
 func (*Unchanged) ProtoMessage() {}
 
 func (x *Unchanged) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3052,7 +3113,7 @@ func (x *Unchanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unchanged.ProtoReflect.Descriptor instead.
 func (*Unchanged) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{31}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Unchanged) GetResource() string {
@@ -3087,7 +3148,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3099,7 +3160,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3112,7 +3173,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{32}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Reading) GetAccount() string {
@@ -3148,7 +3209,7 @@ type OutcomeRow struct {
 
 func (x *OutcomeRow) Reset() {
 	*x = OutcomeRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3160,7 +3221,7 @@ func (x *OutcomeRow) String() string {
 func (*OutcomeRow) ProtoMessage() {}
 
 func (x *OutcomeRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3173,7 +3234,7 @@ func (x *OutcomeRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRow.ProtoReflect.Descriptor instead.
 func (*OutcomeRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{33}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *OutcomeRow) GetOutcome() *api.Outcome {
@@ -3257,7 +3318,7 @@ type Pointer struct {
 
 func (x *Pointer) Reset() {
 	*x = Pointer{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3269,7 +3330,7 @@ func (x *Pointer) String() string {
 func (*Pointer) ProtoMessage() {}
 
 func (x *Pointer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3282,7 +3343,7 @@ func (x *Pointer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pointer.ProtoReflect.Descriptor instead.
 func (*Pointer) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{34}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Pointer) GetEffect() uint64 {
@@ -3318,7 +3379,7 @@ type ServiceRow struct {
 
 func (x *ServiceRow) Reset() {
 	*x = ServiceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3330,7 +3391,7 @@ func (x *ServiceRow) String() string {
 func (*ServiceRow) ProtoMessage() {}
 
 func (x *ServiceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3343,7 +3404,7 @@ func (x *ServiceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRow.ProtoReflect.Descriptor instead.
 func (*ServiceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{35}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ServiceRow) GetWithholding() bool {
@@ -3437,7 +3498,7 @@ type JobRow struct {
 
 func (x *JobRow) Reset() {
 	*x = JobRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3449,7 +3510,7 @@ func (x *JobRow) String() string {
 func (*JobRow) ProtoMessage() {}
 
 func (x *JobRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3462,7 +3523,7 @@ func (x *JobRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRow.ProtoReflect.Descriptor instead.
 func (*JobRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{36}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *JobRow) GetEffect() uint64 {
@@ -3518,7 +3579,7 @@ type PostponedRow struct {
 
 func (x *PostponedRow) Reset() {
 	*x = PostponedRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3530,7 +3591,7 @@ func (x *PostponedRow) String() string {
 func (*PostponedRow) ProtoMessage() {}
 
 func (x *PostponedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3543,7 +3604,7 @@ func (x *PostponedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostponedRow.ProtoReflect.Descriptor instead.
 func (*PostponedRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{37}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PostponedRow) GetEffect() uint64 {
@@ -3578,7 +3639,7 @@ type LingeringRow struct {
 
 func (x *LingeringRow) Reset() {
 	*x = LingeringRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3590,7 +3651,7 @@ func (x *LingeringRow) String() string {
 func (*LingeringRow) ProtoMessage() {}
 
 func (x *LingeringRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3603,7 +3664,7 @@ func (x *LingeringRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LingeringRow.ProtoReflect.Descriptor instead.
 func (*LingeringRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{38}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LingeringRow) GetPurchase() *Effect {
@@ -3632,7 +3693,7 @@ type SpanRow struct {
 
 func (x *SpanRow) Reset() {
 	*x = SpanRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3644,7 +3705,7 @@ func (x *SpanRow) String() string {
 func (*SpanRow) ProtoMessage() {}
 
 func (x *SpanRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3657,7 +3718,7 @@ func (x *SpanRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanRow.ProtoReflect.Descriptor instead.
 func (*SpanRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{39}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SpanRow) GetSpan() uint64 {
@@ -3694,7 +3755,7 @@ type RelayRow struct {
 
 func (x *RelayRow) Reset() {
 	*x = RelayRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3706,7 +3767,7 @@ func (x *RelayRow) String() string {
 func (*RelayRow) ProtoMessage() {}
 
 func (x *RelayRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3719,7 +3780,7 @@ func (x *RelayRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRow.ProtoReflect.Descriptor instead.
 func (*RelayRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{40}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RelayRow) GetGateway() uint64 {
@@ -3768,7 +3829,7 @@ type Detour struct {
 
 func (x *Detour) Reset() {
 	*x = Detour{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3780,7 +3841,7 @@ func (x *Detour) String() string {
 func (*Detour) ProtoMessage() {}
 
 func (x *Detour) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3793,7 +3854,7 @@ func (x *Detour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detour.ProtoReflect.Descriptor instead.
 func (*Detour) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{41}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Detour) GetService() string {
@@ -3943,7 +4004,11 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"timeout_us\x18\a \x01(\x03R\ttimeoutUs\"%\n" +
 	"\x0fWorkflowNameRow\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"<\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"W\n" +
+	"\bTraceRow\x12\x1a\n" +
+	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x12\n" +
+	"\x04tool\x18\x02 \x01(\tR\x04tool\x12\x1b\n" +
+	"\tundone_us\x18\x03 \x01(\x03R\bundoneUs\"<\n" +
 	"\fUndoCountRow\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x16\n" +
 	"\x06parked\x18\x02 \x03(\x04R\x06parked\"Z\n" +
@@ -4210,7 +4275,7 @@ func file_internal_transport_wire_state_proto_rawDescGZIP() []byte {
 	return file_internal_transport_wire_state_proto_rawDescData
 }
 
-var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_internal_transport_wire_state_proto_goTypes = []any{
 	(*ClusterRow)(nil),           // 0: sluice.wire.ClusterRow
 	(*WaitingListsRow)(nil),      // 1: sluice.wire.WaitingListsRow
@@ -4222,96 +4287,97 @@ var file_internal_transport_wire_state_proto_goTypes = []any{
 	(*Waiter)(nil),               // 7: sluice.wire.Waiter
 	(*TakerRow)(nil),             // 8: sluice.wire.TakerRow
 	(*WorkflowNameRow)(nil),      // 9: sluice.wire.WorkflowNameRow
-	(*UndoCountRow)(nil),         // 10: sluice.wire.UndoCountRow
-	(*BlobRow)(nil),              // 11: sluice.wire.BlobRow
-	(*ClaimsRow)(nil),            // 12: sluice.wire.ClaimsRow
-	(*ReadQueueRow)(nil),         // 13: sluice.wire.ReadQueueRow
-	(*ApprovalRow)(nil),          // 14: sluice.wire.ApprovalRow
-	(*DecisionsRow)(nil),         // 15: sluice.wire.DecisionsRow
-	(*BalanceUseRow)(nil),        // 16: sluice.wire.BalanceUseRow
-	(*ContradictionsRow)(nil),    // 17: sluice.wire.ContradictionsRow
-	(*PendingIntent)(nil),        // 18: sluice.wire.PendingIntent
-	(*LaneRow)(nil),              // 19: sluice.wire.LaneRow
-	(*RetryState)(nil),           // 20: sluice.wire.RetryState
-	(*ApprovalRequest)(nil),      // 21: sluice.wire.ApprovalRequest
-	(*Claim)(nil),                // 22: sluice.wire.Claim
-	(*Wait)(nil),                 // 23: sluice.wire.Wait
-	(*ResourceRow)(nil),          // 24: sluice.wire.ResourceRow
-	(*ResourcesRow)(nil),         // 25: sluice.wire.ResourcesRow
-	(*NarrowedRow)(nil),          // 26: sluice.wire.NarrowedRow
-	(*IndexRow)(nil),             // 27: sluice.wire.IndexRow
-	(*OrderingKeyRow)(nil),       // 28: sluice.wire.OrderingKeyRow
-	(*BalanceTracker)(nil),       // 29: sluice.wire.BalanceTracker
-	(*Reconciliation)(nil),       // 30: sluice.wire.Reconciliation
-	(*Unchanged)(nil),            // 31: sluice.wire.Unchanged
-	(*Reading)(nil),              // 32: sluice.wire.Reading
-	(*OutcomeRow)(nil),           // 33: sluice.wire.OutcomeRow
-	(*Pointer)(nil),              // 34: sluice.wire.Pointer
-	(*ServiceRow)(nil),           // 35: sluice.wire.ServiceRow
-	(*JobRow)(nil),               // 36: sluice.wire.JobRow
-	(*PostponedRow)(nil),         // 37: sluice.wire.PostponedRow
-	(*LingeringRow)(nil),         // 38: sluice.wire.LingeringRow
-	(*SpanRow)(nil),              // 39: sluice.wire.SpanRow
-	(*RelayRow)(nil),             // 40: sluice.wire.RelayRow
-	(*Detour)(nil),               // 41: sluice.wire.Detour
-	(*Identity)(nil),             // 42: sluice.wire.Identity
-	(*Settings)(nil),             // 43: sluice.wire.Settings
-	(*Mark)(nil),                 // 44: sluice.wire.Mark
-	(*api.Resolution)(nil),       // 45: sluice.v1.Resolution
-	(*Digest)(nil),               // 46: sluice.wire.Digest
-	(*Attempt)(nil),              // 47: sluice.wire.Attempt
-	(*Standing)(nil),             // 48: sluice.wire.Standing
-	(api.Submission_State)(0),    // 49: sluice.v1.Submission.State
-	(*api.Question)(nil),         // 50: sluice.v1.Question
-	(*BuriedRead)(nil),           // 51: sluice.wire.BuriedRead
-	(*api.ApprovalDecision)(nil), // 52: sluice.v1.ApprovalDecision
-	(*Base)(nil),                 // 53: sluice.wire.Base
-	(*api.Error)(nil),            // 54: sluice.v1.Error
-	(*Ask)(nil),                  // 55: sluice.wire.Ask
-	(*Op)(nil),                   // 56: sluice.wire.Op
-	(*Command)(nil),              // 57: sluice.wire.Command
-	(*api.Outcome)(nil),          // 58: sluice.v1.Outcome
-	(*Effect)(nil),               // 59: sluice.wire.Effect
-	(Result_Kind)(0),             // 60: sluice.wire.Result.Kind
-	(*Offers)(nil),               // 61: sluice.wire.Offers
+	(*TraceRow)(nil),             // 10: sluice.wire.TraceRow
+	(*UndoCountRow)(nil),         // 11: sluice.wire.UndoCountRow
+	(*BlobRow)(nil),              // 12: sluice.wire.BlobRow
+	(*ClaimsRow)(nil),            // 13: sluice.wire.ClaimsRow
+	(*ReadQueueRow)(nil),         // 14: sluice.wire.ReadQueueRow
+	(*ApprovalRow)(nil),          // 15: sluice.wire.ApprovalRow
+	(*DecisionsRow)(nil),         // 16: sluice.wire.DecisionsRow
+	(*BalanceUseRow)(nil),        // 17: sluice.wire.BalanceUseRow
+	(*ContradictionsRow)(nil),    // 18: sluice.wire.ContradictionsRow
+	(*PendingIntent)(nil),        // 19: sluice.wire.PendingIntent
+	(*LaneRow)(nil),              // 20: sluice.wire.LaneRow
+	(*RetryState)(nil),           // 21: sluice.wire.RetryState
+	(*ApprovalRequest)(nil),      // 22: sluice.wire.ApprovalRequest
+	(*Claim)(nil),                // 23: sluice.wire.Claim
+	(*Wait)(nil),                 // 24: sluice.wire.Wait
+	(*ResourceRow)(nil),          // 25: sluice.wire.ResourceRow
+	(*ResourcesRow)(nil),         // 26: sluice.wire.ResourcesRow
+	(*NarrowedRow)(nil),          // 27: sluice.wire.NarrowedRow
+	(*IndexRow)(nil),             // 28: sluice.wire.IndexRow
+	(*OrderingKeyRow)(nil),       // 29: sluice.wire.OrderingKeyRow
+	(*BalanceTracker)(nil),       // 30: sluice.wire.BalanceTracker
+	(*Reconciliation)(nil),       // 31: sluice.wire.Reconciliation
+	(*Unchanged)(nil),            // 32: sluice.wire.Unchanged
+	(*Reading)(nil),              // 33: sluice.wire.Reading
+	(*OutcomeRow)(nil),           // 34: sluice.wire.OutcomeRow
+	(*Pointer)(nil),              // 35: sluice.wire.Pointer
+	(*ServiceRow)(nil),           // 36: sluice.wire.ServiceRow
+	(*JobRow)(nil),               // 37: sluice.wire.JobRow
+	(*PostponedRow)(nil),         // 38: sluice.wire.PostponedRow
+	(*LingeringRow)(nil),         // 39: sluice.wire.LingeringRow
+	(*SpanRow)(nil),              // 40: sluice.wire.SpanRow
+	(*RelayRow)(nil),             // 41: sluice.wire.RelayRow
+	(*Detour)(nil),               // 42: sluice.wire.Detour
+	(*Identity)(nil),             // 43: sluice.wire.Identity
+	(*Settings)(nil),             // 44: sluice.wire.Settings
+	(*Mark)(nil),                 // 45: sluice.wire.Mark
+	(*api.Resolution)(nil),       // 46: sluice.v1.Resolution
+	(*Digest)(nil),               // 47: sluice.wire.Digest
+	(*Attempt)(nil),              // 48: sluice.wire.Attempt
+	(*Standing)(nil),             // 49: sluice.wire.Standing
+	(api.Submission_State)(0),    // 50: sluice.v1.Submission.State
+	(*api.Question)(nil),         // 51: sluice.v1.Question
+	(*BuriedRead)(nil),           // 52: sluice.wire.BuriedRead
+	(*api.ApprovalDecision)(nil), // 53: sluice.v1.ApprovalDecision
+	(*Base)(nil),                 // 54: sluice.wire.Base
+	(*api.Error)(nil),            // 55: sluice.v1.Error
+	(*Ask)(nil),                  // 56: sluice.wire.Ask
+	(*Op)(nil),                   // 57: sluice.wire.Op
+	(*Command)(nil),              // 58: sluice.wire.Command
+	(*api.Outcome)(nil),          // 59: sluice.v1.Outcome
+	(*Effect)(nil),               // 60: sluice.wire.Effect
+	(Result_Kind)(0),             // 61: sluice.wire.Result.Kind
+	(*Offers)(nil),               // 62: sluice.wire.Offers
 }
 var file_internal_transport_wire_state_proto_depIdxs = []int32{
-	42, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
-	43, // 1: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
-	44, // 2: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
-	45, // 3: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
-	46, // 4: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
+	43, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
+	44, // 1: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
+	45, // 2: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
+	46, // 3: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
+	47, // 4: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
 	2,  // 5: sluice.wire.WaitingListsRow.lists:type_name -> sluice.wire.WaitingList
 	3,  // 6: sluice.wire.WaitingList.places:type_name -> sluice.wire.Place
-	47, // 7: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
-	23, // 8: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
-	48, // 9: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
-	49, // 10: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
-	50, // 11: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
+	48, // 7: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
+	24, // 8: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
+	49, // 9: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
+	50, // 10: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
+	51, // 11: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
 	7,  // 12: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
 	7,  // 13: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
-	51, // 14: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
-	22, // 15: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
-	22, // 16: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
-	31, // 17: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
-	21, // 18: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
-	52, // 19: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
-	31, // 20: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
-	52, // 21: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
-	32, // 22: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
-	53, // 23: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
-	54, // 24: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
-	23, // 25: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
-	55, // 26: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
-	56, // 27: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	57, // 28: sluice.wire.Wait.command:type_name -> sluice.wire.Command
-	30, // 29: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
-	58, // 30: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
-	20, // 31: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
-	59, // 32: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
-	60, // 33: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
-	61, // 34: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
-	41, // 35: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
+	52, // 14: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
+	23, // 15: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
+	23, // 16: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
+	32, // 17: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
+	22, // 18: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
+	53, // 19: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
+	32, // 20: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
+	53, // 21: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
+	33, // 22: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
+	54, // 23: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
+	55, // 24: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
+	24, // 25: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
+	56, // 26: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
+	57, // 27: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	58, // 28: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	31, // 29: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
+	59, // 30: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	21, // 31: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
+	60, // 32: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
+	61, // 33: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
+	62, // 34: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	42, // 35: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
 	36, // [36:36] is the sub-list for method output_type
 	36, // [36:36] is the sub-list for method input_type
 	36, // [36:36] is the sub-list for extension type_name
@@ -4325,15 +4391,15 @@ func file_internal_transport_wire_state_proto_init() {
 		return
 	}
 	file_internal_transport_wire_log_proto_init()
-	file_internal_transport_wire_state_proto_msgTypes[23].OneofWrappers = []any{}
-	file_internal_transport_wire_state_proto_msgTypes[29].OneofWrappers = []any{}
+	file_internal_transport_wire_state_proto_msgTypes[24].OneofWrappers = []any{}
+	file_internal_transport_wire_state_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_state_proto_rawDesc), len(file_internal_transport_wire_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
