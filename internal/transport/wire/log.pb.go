@@ -3095,6 +3095,7 @@ type PendingCall struct {
 	FreshForMs           int64                  `protobuf:"varint,90,opt,name=fresh_for_ms,json=freshForMs,proto3" json:"fresh_for_ms,omitempty"` // unless 0, a commit may rest on it for only so long after
 	MadeWallMs           int64                  `protobuf:"varint,91,opt,name=made_wall_ms,json=madeWallMs,proto3" json:"made_wall_ms,omitempty"`
 	OverByUs             int64                  `protobuf:"varint,6400,opt,name=over_by_us,json=overByUs,proto3" json:"over_by_us,omitempty"`                                 // from level 3, with fresh_for_ms and a result: when it has surely run out, by the log's clock
+	LeavesTrace          bool                   `protobuf:"varint,5400,opt,name=leaves_trace,json=leavesTrace,proto3" json:"leaves_trace,omitempty"`                          // from level 3: its service still shows it after its undo
 	StandIn              uint64                 `protobuf:"varint,3400,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`                                      // unless 0, the effect that has had this hold since it grew old in an intent
 	Result               *Result                `protobuf:"bytes,10,opt,name=result,proto3" json:"result,omitempty"`                                                          // once known, and
 	AnsweredAt           uint64                 `protobuf:"varint,60,opt,name=answered_at,json=answeredAt,proto3" json:"answered_at,omitempty"`                               // the position at which it was logged
@@ -3240,6 +3241,13 @@ func (x *PendingCall) GetOverByUs() int64 {
 		return x.OverByUs
 	}
 	return 0
+}
+
+func (x *PendingCall) GetLeavesTrace() bool {
+	if x != nil {
+		return x.LeavesTrace
+	}
+	return false
 }
 
 func (x *PendingCall) GetStandIn() uint64 {
@@ -9044,7 +9052,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\trechecked\x18\x82\x01 \x01(\bR\trechecked\"b\n" +
 	"\aLogCall\x12;\n" +
 	"\fpending_call\x18\x01 \x01(\v2\x18.sluice.wire.PendingCallR\vpendingCall\x12\x1a\n" +
-	"\binformed\x18x \x01(\bR\binformed\"\xf7\x05\n" +
+	"\binformed\x18x \x01(\bR\binformed\"\x9b\x06\n" +
 	"\vPendingCall\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12#\n" +
 	"\rmade_clock_us\x18\xc8\x06 \x01(\x03R\vmadeClockUs\x12\x17\n" +
@@ -9063,7 +9071,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\fmade_wall_ms\x18[ \x01(\x03R\n" +
 	"madeWallMs\x12\x1d\n" +
 	"\n" +
-	"over_by_us\x18\x802 \x01(\x03R\boverByUs\x12\x1a\n" +
+	"over_by_us\x18\x802 \x01(\x03R\boverByUs\x12\"\n" +
+	"\fleaves_trace\x18\x98* \x01(\bR\vleavesTrace\x12\x1a\n" +
 	"\bstand_in\x18\xc8\x1a \x01(\x04R\astandIn\x12+\n" +
 	"\x06result\x18\n" +
 	" \x01(\v2\x13.sluice.wire.ResultR\x06result\x12\x1f\n" +

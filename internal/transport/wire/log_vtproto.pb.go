@@ -3386,6 +3386,20 @@ func (m *PendingCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.LeavesTrace {
+		i--
+		if m.LeavesTrace {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd1
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.StandIn != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StandIn))
 		i--
@@ -10958,6 +10972,9 @@ func (m *PendingCall) SizeVT() (n int) {
 	}
 	if m.StandIn != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.StandIn))
+	}
+	if m.LeavesTrace {
+		n += 4
 	}
 	if m.OverByUs != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.OverByUs))
@@ -20932,6 +20949,26 @@ func (m *PendingCall) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeavesTrace", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LeavesTrace = bool(v != 0)
 		case 6400:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OverByUs", wireType)
