@@ -21,7 +21,7 @@ A relay sends it from then on only if [its tool says that this is safe](spare-ho
 
 ## Tests
 
-`TestTheUndoOfAPurchasesOnlyHoldDoesNotReleaseANeighboursSeat` and `TestNoUndoOfAHoldIsSentLateUnlessItsToolSaysSo` in `internal/txn`.
+`TestTheUndoOfAPurchasesOnlyHoldDoesNotReleaseANeighboursSeat` and `TestNoUndoOfAHoldIsSentLateUnlessItsToolSaysSo` in `internal/txn`. `TestARepairGoesOnWithoutTheLateUndoThatItsToolSkips` in `internal/lab/stub` has a slow approval.
 
 ## Cost
 

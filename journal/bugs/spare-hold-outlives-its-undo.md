@@ -25,6 +25,7 @@ It is then an ordinary effect with the renewal's key, and is owed on no resource
 
 `TestAHoldThatIsReplacedJustBeforeItsEndIsUndone` in `internal/txn` has the course of the outside check's five holds, and fails without the fix. `TestASpareHoldThatOutlastsItsLifetimeIsUndone` has the failing releases.
 The other tests in `internal/txn/late_undo_test.go`, and `TestALateUndoIsSentLeftOrParkedAsItsToolSays` in `internal/gateway/relay`, cover the three statements, refusals and the key.
+After the fix, the outside check's trial `holds` was run once with seed 879312336 and once with the fresh seed 2990826398. Neither run had a violation.
 
 ## Cost
 

@@ -108,3 +108,24 @@ func TestAPurchaseWhoseHoldHasExpiredWaitsForAnOperator(t *testing.T) {
 	c.Drain(t)
 	c.want(history.Booking, 1)
 }
+
+func TestARepairGoesOnWithoutTheLateUndoThatItsToolSkips(t *testing.T) {
+	c := startCluster(t, "", withHold+"tools.book.approval = '1h'\ntools.hold.lifetime = '6s'\ntools.hold.late_undo = 'skip'")
+	ended := make(chan error, 1)
+	go func() { ended <- c.run(func(a *agent) { a.book("a") }) }()
+	var question *api.Approval
+	c.await("the hold's lifetime has passed", func() bool {
+		list, err := c.admin.ListApprovals(t.Context(), &api.ListApprovalsRequest{})
+		c.must(err)
+		if len(list.Pending) > 0 {
+			question = list.Pending[0]
+		}
+		return question.GetAgeMs() > 6000
+	})
+	_, err := c.admin.Judge(t.Context(), &api.ApprovalDecision{Workflow: question.Workflow, Digest: question.Digest, Kind: api.ApprovalDecision_APPROVE})
+	c.must(err)
+	c.must(<-ended)
+	c.Drain(t)
+	c.want(history.Booking, 1)
+	c.want(history.Cancellation, 0)
+}
