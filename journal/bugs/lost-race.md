@@ -24,7 +24,7 @@ These forms remain:
 
 - in Go, every `select`;
 - in TypeScript, a call behind an `async` function or a `then`, and a time-out that is written with `new Promise`;
-- in Python, a thread's future, a race over a `gather` or an event, a task that has a `context` or a done callback of its own, a task that ends in the very turn in which its `shield` is cancelled, a loop that has another task factory, and a loop that a plain workflow starts, unless that [cancels its wait for a thread](timeout-around-another-pool.md) and that [very thread](timeout-around-a-nested-job.md) makes the change;
+- in Python, a thread's future, a race over a `gather` or an event, a task that has a `context` or a done callback of its own, a task that ends in the very turn in which its `shield` is cancelled, a loop that has another task factory, and a loop that a plain workflow starts, unless that [cancels its wait for a thread](timeout-around-another-pool.md) and that thread makes the change, or [is seen to pass it on](timeout-around-a-nested-job.md);
 - everywhere, a workflow that awaits the loser only to tidy up. That is execution 2 to the letter.
 
 ## Tests

@@ -159,10 +159,14 @@ func TestTimeoutAroundThread(t *testing.T) {
 }
 
 func TestTimeoutAroundANestedJob(t *testing.T) {
+	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py timeout_around_a_nested_job")
+}
+
+func TestTimeoutAroundAQueuedJob(t *testing.T) {
 	if knownbug.Open(t, "timeout-around-a-nested-job") {
 		return
 	}
-	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py timeout_around_a_nested_job")
+	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py timeout_around_a_queued_job")
 }
 
 func TestAnotherWorkerDoesNotAskAgain(t *testing.T) {

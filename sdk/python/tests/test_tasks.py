@@ -131,6 +131,44 @@ def test_a_thread_that_a_plain_workflows_loop_gives_up_on_does_not_commit_in_any
         app.run(lambda: asyncio.run(workflow()))
 
 
+@pytest.mark.parametrize("how", ["bound there", "bound elsewhere", "a copied context", "a thread"])
+@pytest.mark.parametrize("depth", [1, 2])
+@pytest.mark.parametrize("times_out", [None, "a read", "the change"])
+def test_a_change_does_not_commit_if_a_loop_gives_up_on_the_thread_that_passed_it_on(app, add, times_out, depth, how):
+    begun, go_on, bound = threading.Event(), threading.Event(), []
+
+    def pass_on(job, times):
+        if not times:
+            return job()
+        if how == "a thread":
+            thread = threading.Thread(target=sluice.bind(pass_on), args=(job, times - 1))
+            thread.start()
+            return thread.join()
+        if how == "a copied context":
+            return pool.submit(contextvars.copy_context().run, pass_on, job, times - 1).result()
+        return pool.submit(bound[0] if how == "bound elsewhere" else sluice.bind(pass_on), job, times - 1).result()
+
+    def charge():
+        add(1)
+        begun.set()
+        go_on.wait(MAX_WAIT_SECONDS)
+
+    async def workflow():
+        bound.append(sluice.bind(pass_on))
+        read = asyncio.ensure_future(asyncio.to_thread(pass_on, lambda: go_on.wait(MAX_WAIT_SECONDS), depth))
+        change = asyncio.ensure_future(asyncio.to_thread(pass_on, charge, depth))
+        await asyncio.to_thread(begun.wait, MAX_WAIT_SECONDS)
+        if times_out:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(read if times_out == "a read" else change, 0)
+        go_on.set()
+        await asyncio.gather(read, change, return_exceptions=True)
+
+    refusal = pytest.raises(sluice.AbortedError, match="had been cancelled")
+    with ThreadPoolExecutor(4) as pool, refusal if times_out == "the change" else contextlib.nullcontext():
+        app.run(lambda: asyncio.run(workflow()))
+
+
 async def run_async_agent(framework, tool):
     model = MODELS[framework](ADDING)
     if framework == "pydantic_ai":

@@ -1,6 +1,7 @@
 """The calls of one run, and how a repair answers them from the last run's."""
 
 import asyncio
+import weakref
 from collections import Counter
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -117,6 +118,7 @@ class Run:
         self.changing_tasks: set[asyncio.Task[Any]] = set()  # those that have changed something through an app
         self.losers: dict[asyncio.Task[Any], Callable[[], bool]] = {}  # and whether each has changed anything
         self.pool_jobs: dict[object, tuple[str, Callable[[], bool]]] = {}  # each one's change: see _pool_jobs.py
+        self.submitters: weakref.WeakKeyDictionary[Any, Any] = weakref.WeakKeyDictionary()  # of jobs that jobs submit
         self.starting_thread = 0  # which called its function, as did this task, if any:
         self.starting_task: asyncio.Task[Any] | None = None
         self.documents: dict[str, Seen] = {}  # by resource, each record that its functions have seen

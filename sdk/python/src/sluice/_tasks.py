@@ -6,7 +6,7 @@ import functools
 import inspect
 import threading
 from collections.abc import Callable, Coroutine
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, ParamSpec, TypeVar, cast
 
 from ._activation import current_task, note_bound, running_job
@@ -14,8 +14,9 @@ from ._agent import async_tool, running
 from ._current import current_tx
 from ._errors import Code, SluiceError
 from ._joining import must_be_awaited
-from ._pool_jobs import current_job, was_given_up
+from ._pool_jobs import current_job, observe_submissions, was_given_up
 from ._races import copy_for_this_task
+from ._run import Run
 from ._tx import AsyncTx, BaseTx
 
 P = ParamSpec("P")
@@ -23,6 +24,10 @@ T = TypeVar("T")
 F = TypeVar("F", bound=Callable[..., Any])
 
 _awaited_thread: contextvars.ContextVar[int] = contextvars.ContextVar("sluice.awaited_thread", default=0)
+# The pools' jobs that have passed this code on through `bind`, each with its run. One of them may be waiting for it.
+_binding_jobs: contextvars.ContextVar[tuple[tuple[Run, "Future[Any]"], ...]] = contextvars.ContextVar(
+    "sluice.binding_jobs", default=()
+)
 
 
 def bind(function: F) -> F:
@@ -33,6 +38,8 @@ def bind(function: F) -> F:
     """
     context = contextvars.copy_context()
     note_bound(context)
+    if (tx := current_tx()) and (binder := _job_of(tx)):
+        context.run(_binding_jobs.set, tuple((tx._run, job) for job in {*binder, *_binders(tx)}))
 
     async def in_a_task(job: Coroutine[Any, Any, Any]) -> Any:
         with running_job(context):
@@ -103,9 +110,27 @@ def note_change(tx: BaseTx, name: str) -> None:
     if may_be_awaited and thread.ident not in (tool.thread if tool else tx._run.starting_thread, _awaited_thread.get()):
         message = f"{name} changes something from a thread, which a time-out of its caller would not stop"
         tx.abort(SluiceError(f"{message}: use sluice.to_thread in place of asyncio.to_thread", Code.INVALID))
-    if not may_be_awaited and thread.ident != tx._run.starting_thread and (job := current_job()):
-        tx._run.pool_jobs[job] = name, functools.partial(was_given_up, job)
+    for job in _binders(tx) + ([] if may_be_awaited else _job_of(tx)):
+        tx._run.pool_jobs[job] = name, functools.partial(was_given_up, job, tx._run.submitters)
     _note_changing_task(tx)
+
+
+def _job_of(tx: BaseTx) -> list["Future[Any]"]:
+    """Returns the pool's job that is running here, if any. One that runs the whole workflow is no part of it."""
+    job = current_job() if threading.get_ident() != tx._run.starting_thread else None
+    return [job] if job else []
+
+
+def _note_submission(submitted: "Future[Any]") -> None:
+    if (tx := current_tx()) and (submitter := _job_of(tx)):
+        tx._run.submitters[submitted] = submitter[0]
+
+
+observe_submissions(_note_submission)
+
+
+def _binders(tx: BaseTx) -> list["Future[Any]"]:
+    return [job for run, job in _binding_jobs.get() if run is tx._run]
 
 
 def _note_changing_task(tx: BaseTx) -> None:
