@@ -21,7 +21,7 @@ This fix also had the earlier one's TypeScript test expect a bare day to be resp
 
 ## Cost
 
-In TypeScript a set of a whole record drops what its type cannot hold of an indexed time, as it did before the earlier fix. Change the record in place to keep that. To assign an equal time in place is no change, so that text stays, which is [equal-assignment-is-unseen](equal-assignment-is-unseen.md).
+In TypeScript a set of a whole record drops what its type cannot hold of an indexed time, as it did before the earlier fix. Change the record in place to keep that. To assign an equal time in place was no change, so that text stayed, which was [equal-assignment-is-unseen](equal-assignment-is-unseen.md).
 
 ## The attempt to break it
 

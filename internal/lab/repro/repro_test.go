@@ -267,7 +267,8 @@ func TestEqualAssignmentIsUnseen(t *testing.T) {
 	for _, script := range []string{"py_records.py", "ts_cases.mjs"} {
 		for _, name := range []string{"old_value_is_assigned_after_a_tool", "equal_time_is_assigned"} {
 			t.Run(script+" "+name, func(t *testing.T) {
-				if knownbug.Open(t, "equal-assignment-is-unseen") {
+				isADict := script == "py_records.py" && name == "old_value_is_assigned_after_a_tool"
+				if isADict && knownbug.Open(t, "equal-assignment-is-unseen") {
 					return
 				}
 				play(t, "$SCRIPTS/run.sh $SLUICE "+script+" "+name)

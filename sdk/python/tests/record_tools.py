@@ -2,11 +2,15 @@
 
 import asyncio
 import contextlib
+import contextvars
+import copy
 import dataclasses
 import os
+import pickle
 import threading
 import uuid
 
+import pydantic
 import pytest
 from conftest import MAX_WAIT_SECONDS
 
@@ -314,3 +318,95 @@ def test_a_read_in_sql_does_not_miss_its_functions_write():
         in_function(lambda: add(count_first=False))
     in_function(lambda: add(count_first=True))
     assert stored(key) == Product(2)
+
+
+class Model(pydantic.BaseModel):
+    stock: int
+    buyer: str = ""
+
+
+@dataclasses.dataclass(slots=True)
+class Slotted:
+    stock: int
+    buyer: str = ""
+
+
+def collection_of(kind):
+    return sluice.App().records("products", kind)
+
+
+@pytest.mark.parametrize("kind", [Product, Slotted, Model])
+@pytest.mark.parametrize("how", ["at once", "read again", "call again", "another write"])
+def test_an_assignment_of_the_old_value_is_refused(sku, kind, how):
+    records = collection_of(kind)
+
+    def restock():
+        product = records[sku]
+        reserve(sku, 6)
+        if how == "read again":
+            records[sku]
+        product.stock = 10
+        if how == "call again":
+            reserve(sku, 1)
+        if how == "another write":
+            orders[sku] = 1
+
+    with pytest.raises(sluice.SluiceError, match="read the record again after the call"):
+        in_function(restock)
+    assert stored(sku) == Product(10)
+    assert "__setattr__" not in vars(kind)
+
+
+@pytest.mark.parametrize("kind", [Product, Slotted, Model])
+def test_an_equal_assignment_that_undoes_nothing_commits(sku, kind):
+    records, other = collection_of(kind), uuid.uuid4().hex
+    app.run(lambda: products.update({other: Product(10)}))
+
+    def sell():
+        product = records[sku]
+        product.stock = 10
+        reserve(other, 1)
+        product.stock = 10
+        reserve(sku, 6)
+        product.buyer = ""
+        assert type(product) is kind and product == kind(stock=10) == pickle.loads(pickle.dumps(product))
+        copy.copy(product).stock = 10
+        records[sku].buyer = "ada"
+
+    in_function(sell)
+    assert stored(sku) == Product(4, "ada")
+
+
+@pytest.mark.parametrize("assigned", ["stock", "buyer"])
+def test_an_equal_value_that_is_assigned_in_a_dict_is_refused_if_the_tool_has_changed_it(sku, assigned):
+    records, old = collection_of(dict), {"stock": 1000, "buyer": "ada"}
+    app.run(lambda: products.update({sku: Product(**old)}))
+
+    def restock():
+        product = records[sku]
+        reserve(sku, 6)
+        product[assigned] = old[assigned]
+
+    refusal = pytest.raises(sluice.SluiceError, match="read the record again after the call")
+    with refusal if assigned == "stock" else contextlib.nullcontext():
+        in_function(restock)
+
+
+def test_a_function_may_raise_after_an_equal_assignment(sku):
+    @app.transactional
+    def sell():
+        product = products[sku]
+        outside.run(reserve, sku, 6)
+        product.buyer = ""
+        outside.run(reserve, sku, 1)
+        raise LookupError
+
+    def workflow():
+        nonlocal outside
+        outside = contextvars.copy_context()
+        with contextlib.suppress(LookupError):
+            sell()
+
+    outside = None
+    app.run(workflow)
+    assert stored(sku) == Product(3)

@@ -358,6 +358,27 @@ def test_a_workflow_that_a_function_runs_has_its_own_writes(app, counts):
     assert app.run(app.transactional(lambda: dict(counts))).value == {"denied": 1}
 
 
+def test_only_an_indexed_time_that_is_assigned_is_respelled(app):
+    @dataclasses.dataclass
+    class Visit:
+        day: date
+        booked: date
+
+    visits, day = app.records(f"visits-{uuid.uuid4().hex}", Visit, index=["day"]), date(2027, 1, 6)
+    stored = dict.fromkeys(["day", "booked"], "2027-01-06T00:00:00.000Z")
+
+    @app.transactional
+    def assign(field):
+        setattr(visits["1"], field, day)
+        return list(visits.find(day=day))
+
+    app.run(lambda: visits.discard("1"))  # which declares the collection
+    app.client.run(lambda tx: tx.call(f"{visits.name}.put", {"key": "1", "value": stored}), id=uuid.uuid4().hex)
+    assert app.run(lambda: assign("booked")).value == []
+    assert app.run(lambda: assign("day")).value == ["1"]
+    assert app.run(lambda: assign("booked")).value == ["1"]
+
+
 def test_a_time_that_is_set_is_found_by_a_search(app):
     @dataclasses.dataclass
     class Visit:

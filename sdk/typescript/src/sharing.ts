@@ -2,6 +2,7 @@
 // So a nested function gets the record in the place of an equal copy. Any other copy becomes an object of a record only if it is set as the one from which it was made.
 import { isDeepStrictEqual } from "node:util";
 import { snapshot } from "./json.js";
+import { ownValue } from "./setters.js";
 import type { Unit } from "./unit.js";
 import { isObject } from "./values.js";
 
@@ -135,5 +136,5 @@ function isSameList(a: unknown[], b: unknown[]): boolean {
 /** Calls no getter, since z.any() lets anything through. */
 export function partsOf(value: object): [unknown, unknown][] {
   if (value instanceof Map || value instanceof Set) return [...value.entries()];
-  return ArrayBuffer.isView(value) ? [] : Object.keys(value).map((key) => [key, Object.getOwnPropertyDescriptor(value, key)?.value]);
+  return ArrayBuffer.isView(value) ? [] : Object.keys(value).map((key) => [key, ownValue(value, key)]);
 }

@@ -14,6 +14,7 @@ import { mayKnow } from "./defaults.js";
 import { describe, howToWait, leftBehindError, SluiceError } from "./errors.js";
 import { copy, decode, encode, sameValue } from "./json.js";
 import { parse, type Schema } from "./schema.js";
+import { watchMembers } from "./setters.js";
 import { Copies } from "./sharing.js";
 import { keepTimes } from "./times.js";
 import type { Call, Run, Seen } from "./tx.js";
@@ -39,6 +40,8 @@ interface Slot {
   users?: readonly Activation[]; // the functions within which all its uses have been, once it has had one
   orphaned?: { by: Activation; state: string }; // while only a function that has thrown has had it
   blind?: boolean; // the function has set it without having read it
+  times?: [field: string, loaded: Date][]; // the indexed times that are stored in a spelling which a search misses
+  assigned?: Map<string, string[]>; // the paths of the members that have been assigned since a tool may have changed the record
 }
 
 /** A record as it was at some moment. Its function may go on changing the object while a write is prepared. */
@@ -47,6 +50,7 @@ interface Write {
   value: unknown;
   json: string;
   state: string;
+  assignedTimes: string[];
 }
 
 export interface Search {
@@ -75,6 +79,9 @@ export class Unit {
   readonly #replaced = new Map<string, Member[]>(); // by resource, what its functions have seen and a tool has then changed
   #sending?: Promise<void>; // while writes are being sent ahead of a call
   readonly #objections: (() => void)[] = []; // each throws if the writes must not be sent
+  readonly #exposed = new Set<Slot>(); // the records that its functions held during a call that may have changed them
+  readonly #unwatch: (() => void)[] = [];
+  readonly #assignmentGuards: Promise<PromiseSettledResult<unknown>[]>[] = [];
 
   constructor(
     readonly run: Run,
@@ -276,6 +283,7 @@ export class Unit {
     const earlier = this.#slots.get(resource(kind, key));
     if (earlier) this.#reclaim(earlier);
     if (earlier) this.#refuseIfItUndoes(earlier, given);
+    if (earlier) this.#exposed.delete(earlier);
     const otherRecords = () => [...this.#slots.values()].filter((slot) => slot !== earlier).map((slot) => slot.value);
     const value = this.copies.toStore(given, earlier?.value, resource(kind, key), otherRecords);
     const original = earlier ? earlier.original : this.run.documents.get(resource(kind, key))?.document; // an earlier function may have read it
@@ -334,6 +342,7 @@ export class Unit {
    * The writes cannot go first, since that call may be a sibling's, and the function may yet throw and drop them.
    */
   beforeAnyCall(call: Call): void {
+    if (!this.ending && this.run.mayHaveChanged(call)) this.#watchAssignments(this.run.collectionOf(call) ?? "*");
     if ((currentUnit() === this && !this.ending) || !this.run.mayHaveChanged(call)) return;
     for (const [name, { kind, key, blind }] of this.#slots) {
       if (!blind || this.#overtaken.has(name) || !covers(this.run.collectionOf(call) ?? "*", kind)) continue;
@@ -341,10 +350,39 @@ export class Unit {
     }
   }
 
+  /** Comes before a call that may change a collection. If that takes 6 of a stock of 10, to assign 10 to the old object changes nothing that stateOf could see. */
+  #watchAssignments(collection: string): void {
+    this.#guardAssignments(collection);
+    for (const slot of this.#slots.values()) if (covers(collection, slot.kind)) this.#exposed.add(slot);
+    for (const slot of this.#exposed) {
+      const report = (path: string[]) => {
+        this.#uses++;
+        (slot.assigned ??= new Map()).set(JSON.stringify(path), path);
+      };
+      if (covers(collection, slot.kind)) watchMembers(slot.value, report, this.#unwatch);
+    }
+  }
+
+  /** An assignment that has changed nothing is not written, so the record must have that value already. It is read before anything else can change it. */
+  #guardAssignments(collection: string): void {
+    for (const slot of this.#exposed) {
+      if (!slot.assigned || !covers(collection, slot.kind) || !isAsStored(slot)) continue;
+      const [{ kind, key, original }, paths, held] = [slot, [...slot.assigned.values()], decode(jsonOf(slot))];
+      slot.assigned = undefined;
+      const guard = async (document: unknown) => {
+        if (isSame(document, original)) return;
+        const now = decode(jsonOf(await readSlot(kind, key, document)));
+        if (paths.some((path) => !isSame(memberAt(now, path), memberAt(held, path)))) throw overwrites(resource(kind, key));
+      };
+      this.#assignmentGuards.push(Promise.allSettled([this.#peek(kind, key).then(guard)]));
+    }
+  }
+
   /** Follows its function's end. A run cannot commit with an unawaited read, even one that an error has made needless. */
   async end(): Promise<void> {
     this.run.beforeAnyCall = undefined;
-    await Promise.allSettled(this.#overtaken.values());
+    for (const unwatch of this.#unwatch) unwatch();
+    await Promise.allSettled([...this.#overtaken.values(), ...this.#assignmentGuards]);
   }
 
   async #send(changed: Write[]): Promise<void> {
@@ -356,6 +394,7 @@ export class Unit {
     };
     const writes = await Promise.all(changed.map(prepare));
     this.run.refuseIfLeftBehind();
+    this.#guardAssignments("*");
     const calls: Promise<unknown>[] = [];
     for (const { slot, state, document, needsGuard } of writes) {
       const { kind, key } = slot;
@@ -366,7 +405,7 @@ export class Unit {
       countWrite(this.#written, slot, state);
       calls.push(value);
       this.run.documents.set(resource(kind, key), { document, index });
-      Object.assign(slot, { stored: state, original: document, blind: false });
+      Object.assign(slot, { stored: state, original: document, blind: false, assigned: undefined });
       Object.assign(latest(slot), { original: latest(slot).original && document, blind: false });
     }
     this.#sent.push(Promise.allSettled(calls));
@@ -398,7 +437,8 @@ export class Unit {
       if (await dependsOnOriginal(write, await documentOf(write))) await this.#load(slot.kind, slot.key); // for the members that its schema does not know
     }
     await this.#send(this.#changed().map(writeOf));
-    for (const sent of (await Promise.all(this.#sent)).flat()) {
+    this.#guardAssignments("*");
+    for (const sent of (await Promise.all([...this.#assignmentGuards, ...this.#sent])).flat()) {
       if (sent.status === "rejected") throw sent.reason;
     }
   }
@@ -428,7 +468,7 @@ function changedMembers(old: unknown, now: unknown, path: string[] = []): Member
 }
 
 function memberAt(document: unknown, path: string[]): unknown {
-  return path.reduce((part, name) => (isObject(part) && Object.hasOwn(part, name) ? part[name] : undefined), document);
+  return path.reduce((part, name) => ((isObject(part) || Array.isArray(part)) && Object.hasOwn(part, name) ? Reflect.get(part, name) : undefined), document);
 }
 
 function isAsStored(slot: Slot): boolean {
@@ -461,13 +501,20 @@ function resource(kind: Kind, key: string): string {
 
 async function readSlot(kind: Kind, key: string, document: unknown): Promise<Slot> {
   const value = document === null ? undefined : await checked(kind, `the record ${resource(kind, key)}`, copy(document, key));
-  const slot: Slot = { kind, key, value, original: document };
+  const loaded = kind.index.map((field) => [field, memberAt(value, [field]), memberAt(document, [field])] as const);
+  const times = loaded.flatMap<[string, Date]>(([field, time, text]) => (time instanceof Date && time.toJSON() !== text ? [[field, time]] : []));
+  const slot: Slot = { kind, key, value, original: document, times };
   return { ...slot, stored: stateOf(slot) };
 }
 
 /** Returns a text that is equal to an earlier one only if the value has not changed. Two classes may have the same JSON. */
 function stateOf(slot: Slot): string {
-  return `${jsonOf(slot)} ${classesIn(slot.value, "")}`;
+  return `${jsonOf(slot)} ${classesIn(slot.value, "")}${assignedTimes(slot)}`;
+}
+
+/** A search must find a time that has been assigned, even if it equals the one that was read. */
+function assignedTimes({ value, times = [] }: Slot): string[] {
+  return times.filter(([field, loaded]) => memberAt(value, [field]) !== loaded).map(([field]) => field);
 }
 
 function classesIn(value: unknown, path: string): string[] {
@@ -480,7 +527,7 @@ function jsonOf({ kind, key, value }: Slot): string {
 }
 
 function writeOf(slot: Slot): Write {
-  return { slot, json: jsonOf(slot), state: stateOf(slot), value: detach(slot.value) };
+  return { slot, json: jsonOf(slot), state: stateOf(slot), value: detach(slot.value), assignedTimes: assignedTimes(slot) };
 }
 
 /** Copies a value's plain objects, lists and dates. An instance of any other class must stay one. */
@@ -491,7 +538,7 @@ function detach(value: unknown): unknown {
 }
 
 /** Returns what to store. A value that no later read could load, or would load as another, is refused now. */
-async function documentOf({ slot, value, json }: Write): Promise<unknown> {
+async function documentOf({ slot, value, json, assignedTimes }: Write): Promise<unknown> {
   const { kind, key, original } = slot;
   const [path, sent] = [resource(kind, key), decode(json)];
   if (sent === null) return null;
@@ -508,7 +555,7 @@ async function documentOf({ slot, value, json }: Write): Promise<unknown> {
   const readsBack = (candidate: unknown) => parse(kind.schema, decode(encode(candidate, path))).then((read) => sameValue(encode(read, path), encode(loaded, path)), () => false);
   const withItsTimes = async (candidate: unknown) => {
     const kept = keepTimes(original, known, candidate);
-    const searched = slot.stored === undefined ? kind.index : []; // a search must find the value that has been set
+    const searched = slot.stored === undefined ? kind.index : assignedTimes; // a search must find the value that has been set
     if (isObject(kept) && isObject(candidate)) for (const field of searched) if (Object.hasOwn(candidate, field)) kept[field] = candidate[field];
     return encode(kept, path) !== encode(candidate, path) && (await readsBack(kept)) ? kept : candidate;
   };

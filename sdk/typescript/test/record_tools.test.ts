@@ -4,7 +4,7 @@ import { randomUUID } from "node:crypto";
 import { after, test } from "node:test";
 import { z } from "zod";
 import { currentTx } from "../src/current.js";
-import { App } from "../src/index.js";
+import { App, step } from "../src/index.js";
 
 process.env.SLUICE_GATEWAY = process.env.RECORD_TOOLS_GATEWAYS;
 const app = new App({ signal: AbortSignal.timeout(120_000) });
@@ -240,4 +240,39 @@ test("a read in SQL does not miss its function's write", { skip: "RECORD_TOOLS_R
   await assert.rejects(inFunction(add(false)), /call it first/);
   await inFunction(add(true));
   assert.deepEqual(await stored(sku), { stock: 2, buyer: "" });
+});
+
+for (const how of ["at once", "read again", "call again"]) {
+  test(`an assignment of the old value is refused: ${how}`, async () => {
+    const sku = await stocked();
+    const restock = async () => {
+      const product = (await products.get(sku))!;
+      await reserve(sku, 6);
+      if (how === "read again") await products.get(sku);
+      product.stock = 10;
+      if (how === "call again") await reserve(sku, 1);
+    };
+    await assert.rejects(inFunction(restock), readAgain);
+    assert.deepEqual(await stored(sku), { stock: 10, buyer: "" });
+  });
+}
+
+test("an equal assignment that undoes nothing commits, and a watched record is an ordinary object", async () => {
+  const [sku, other, asRead] = [await stocked(), await stocked(), { stock: 10, buyer: "" }];
+  let product = asRead;
+  await inFunction(async () => {
+    product = (await products.get(sku))!;
+    product.stock = 10;
+    await reserve(other, 1);
+    product.stock = 10;
+    await reserve(sku, 6);
+    for (const seen of [product, structuredClone(product), await step("look", product, () => ({ held: product })).then(({ held }) => held)]) assert.deepEqual(seen, asRead);
+    assert.deepEqual(Reflect.ownKeys(product), ["stock", "buyer"]);
+    Object.create(product).stock = 10;
+    Object.defineProperties({ stock: 0 }, Object.getOwnPropertyDescriptors(product)).stock = 7;
+    product.buyer = "";
+    (await products.get(sku))!.buyer = "ada";
+  });
+  assert.deepEqual(Object.getOwnPropertyDescriptors(product), Object.getOwnPropertyDescriptors(asRead));
+  assert.deepEqual(await stored(sku), { stock: 4, buyer: "ada" });
 });

@@ -17,10 +17,10 @@ from ._joining import must_be_awaited, outside_a_workflow, require_adapter
 from ._json import encode
 from ._parts import parts
 from ._search import as_stored
-from ._signature import Codec, plain
+from ._signature import plain
 from ._style import Awaiting, Blocking, Job, finish
 from ._tx import BaseTx
-from ._unit import ABSENT, Search, Unit, run_as_unit, running_loop, unit_of
+from ._unit import ABSENT, RecordCodec, Search, Unit, run_as_unit, running_loop, unit_of
 
 T = TypeVar("T")
 D = TypeVar("D")
@@ -38,7 +38,7 @@ class Records(MutableMapping[str, T], Generic[T]):
 
     def __init__(self, app: "Collections", name: str, kind: Any, index: Sequence[str], queues: bool):
         self.name, self._app, self._index, self._queues = name, app, index, queues
-        self._codec = Codec(kind, f"a record of {name}", ordered=True)
+        self._codec = RecordCodec(kind, f"a record of {name}", index)
 
     def __getitem__(self, key: str) -> T:
         value = finish(self._blocking_unit().get(self.name, self._codec, self._checked(key), Blocking()))

@@ -12,18 +12,21 @@ is read again after one. A write that was based on a value which the call has re
 import asyncio
 import contextlib
 import dataclasses
+import functools
 import weakref
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, MutableSet, Sequence
 from contextvars import ContextVar
+from datetime import date, time
 from typing import Any, TypeVar
 
 from ._activation import WAIT, Activation, current_activation, current_task, enclosing, note_use, refuse_if_left_behind
 from ._errors import CallError, Code, SluiceError
 from ._event import Event
 from ._json import Verbatim, decode, encode, same_value
-from ._parts import contents
+from ._parts import Path, contents, has_fields, members, parts
 from ._races import sees_each_task
 from ._run import Entry, Run, Seen, collection_of
+from ._setters import items_in, watching
 from ._signature import HOW_TO_KEEP, Codec, DoesNotFit, plain
 from ._step_record import record_activity, records_in_use
 from ._style import Awaiting, Style
@@ -40,24 +43,37 @@ PAGE = 1000  # the most records that one call finds
 current_unit: ContextVar["Unit | None"] = ContextVar("sluice.unit", default=None)
 
 
-@dataclasses.dataclass
+class RecordCodec(Codec):
+    def __init__(self, kind: Any, what: str, index: Sequence[str]):
+        super().__init__(kind, what, ordered=True)
+        self.index = index
+
+
+@dataclasses.dataclass(eq=False)
 class Slot:
     """A record as the function has it. Every read of its key returns this same object."""
 
-    codec: Codec
+    codec: RecordCodec
     value: Any
     stored: object = None  # the value's state when it was read; None if it has been set since, or was not read
     original: Any = None  # the record's JSON as the run last saw it, with any members that the type does not know
     users: set[Activation | None] = dataclasses.field(default_factory=set)  # the functions that have had its value
     orphaned: tuple[object, Activation] | None = None  # its state, while only this failed function has had it
     blind: bool = False  # the function has set it without having read it
+    # The indexed times that are stored in a spelling which a search misses, as they were loaded.
+    times: dict[str | int, Any] = dataclasses.field(default_factory=dict)
+    items: dict[Path, Any] = dataclasses.field(default_factory=dict)  # of its dicts and lists, at a tool's last call
 
     @classmethod
-    def read(cls, codec: Codec, resource: str, document: Any) -> "Slot":
+    def read(cls, codec: RecordCodec, resource: str, document: Any) -> "Slot":
         if document is None:
             return cls(codec, ABSENT, cls(codec, ABSENT).state())
         try:
             slot = cls(codec, codec.load(encode(document, ordered=True)), original=document)
+            for name, part in members(slot.value):
+                is_indexed_time = name in codec.index and isinstance(part, date | time)
+                if is_indexed_time and plain(part) != _member_at(document, [name]):
+                    slot.times[name] = part
             slot.stored = slot.state()
         except (ValueError, KeyError) as error:  # a validator's KeyError would say that there is no such record
             raise ValueError(f"the record {resource} does not fit its collection's type: {_reason(error)}") from error
@@ -75,8 +91,15 @@ class Slot:
         """Returns something that is equal to an earlier result only if the value has not changed.
 
         Its JSON is not enough: `Paid("ada")` may have that of `Requested("ada")`, and `document` must refuse it.
+        And a search must find a time that has been assigned, even if it equals the one that was read.
         """
-        return self.json(), contents(self.value)
+        fields = members(self.value) if self.times else ()
+        assigned = [name for name, part in fields if self.times.get(name, part) is not part]
+        return self.json(), contents(self.value), assigned
+
+    def twin(self) -> "Slot":
+        """Returns a slot that keeps the present object, whatever the record is set to."""
+        return Slot(self.codec, self.value, times=self.times)
 
     def state_if_whole(self) -> object:
         try:
@@ -144,9 +167,12 @@ def _changed_members(old: Any, now: Any, path: list[str]) -> list[tuple[list[str
     return [member for name in old | now for member in _changed_members(old.get(name), now.get(name), [*path, name])]
 
 
-def _member_at(document: Any, path: list[str]) -> Any:
-    for name in path:
-        document = document.get(name) if isinstance(document, dict) else None
+def _member_at(document: Any, path: Sequence[str | int]) -> Any:
+    for step in path:
+        if isinstance(document, list) and isinstance(step, int):
+            document = document[step] if step < len(document) else None
+        else:
+            document = document.get(step) if isinstance(document, dict) else None
     return document
 
 
@@ -205,6 +231,11 @@ class Unit:
         self._watched: list[tuple[Slot, object, Exception]] = []
         # The same for the values that its caller may hold too, which matter only if such code runs.
         self._shared: list[tuple[Activation, list[tuple[Slot, object, Exception]]]] = []
+        # The records that its functions held during a call that may have changed them, with the members assigned since.
+        self._exposed: dict[Slot, tuple[str, str, set[Path]]] = {}
+        self._reporting: set[tuple[int, Path, int]] = set()  # each such set and watched object, by their ids
+        self._unwatch = contextlib.ExitStack()
+        self._assignment_guards: list[tuple[Entry, str, Slot, dict[Path, Any]]] = []  # reads, and what each must find
 
     def use(self) -> None:
         """Comes before each use. Code that its function has left behind would get only a part of its work written."""
@@ -230,7 +261,7 @@ class Unit:
             raised.find_tasks()
         raised.note_unfinished()
         slots = list(self._slots.items())
-        watches = [(Slot(slot.codec, slot.value), slot.state_if_whole(), error) for _, slot in slots]
+        watches = [(slot.twin(), slot.state_if_whole(), error) for _, slot in slots]
         if self.writes() != writes_before:
             self.failure = self.failure or error
             return
@@ -254,7 +285,7 @@ class Unit:
         self.failure = raised.error if raised.outlived and raised.error else refusal
 
     def _watch(self, slot: Slot, error: Exception) -> None:
-        self._watched.append((Slot(slot.codec, slot.value), slot.state_if_whole(), error))
+        self._watched.append((slot.twin(), slot.state_if_whole(), error))
 
     def _hand_out(self, collection: str, key: str) -> Any:
         slot = self._slots[collection, key]
@@ -345,7 +376,7 @@ class Unit:
     def _is_statement(self, entry: Entry) -> bool:
         return entry.may_change(self.tx._listed(entry.made.tool)) and self._touches(entry, "*")
 
-    async def get(self, collection: str, codec: Codec, key: str, style: Style) -> Any:
+    async def get(self, collection: str, codec: RecordCodec, key: str, style: Style) -> Any:
         self._uses += 1
         if (collection, key) not in self._slots or self._may_be_outdated(collection, key):
             arguments: dict[str, Any] = {"key": key}
@@ -354,7 +385,7 @@ class Unit:
             self._adopt(collection, codec, key, await self._call(f"{collection}.get", arguments, style))
         return self._hand_out(collection, key)
 
-    def _adopt(self, collection: str, codec: Codec, key: str, seen: Seen) -> None:
+    def _adopt(self, collection: str, codec: RecordCodec, key: str, seen: Seen) -> None:
         resource, slot = f"{collection}/{key}", self._slots.get((collection, key))
         earlier = self.tx._run.documents.get(resource)
         if slot is None:
@@ -393,19 +424,20 @@ class Unit:
             advice = ". To put an old value back on purpose, assign it in place, or delete the record before you set it"
             raise _overwrites(f"{collection}/{key}", advice)
 
-    def set(self, collection: str, codec: Codec, key: str, value: Any) -> None:
+    def set(self, collection: str, codec: RecordCodec, key: str, value: Any) -> None:
         self._uses += 1
         seen = self.tx._run.documents.get(f"{collection}/{key}")  # an earlier function may have read it
         new = Slot(codec, value, original=seen.document if seen else None, blind=True)
         self._refuse_if_it_undoes(collection, key, new)
         slot = self._slots.setdefault((collection, key), new)
         self._reclaim(f"{collection}/{key}", slot)
+        self._exposed.pop(slot, None)
         slot.value, slot.stored = value, None  # even an equal value may add members that were read as defaults
         slot.users.add(current_activation.get())
         if value is ABSENT:
             slot.original = None
 
-    async def find(self, collection: str, codec: Codec, search: Search, style: Style) -> dict[str, Any]:
+    async def find(self, collection: str, codec: RecordCodec, search: Search, style: Style) -> dict[str, Any]:
         """Lays the function's own writes over what the gateway finds, which has those of earlier functions."""
         own = {key: slot.document(f"{name}/{key}") for (name, key), slot in self._changed() if name == collection}
         keys = {key for key, document in own.items() if search.matches(key, document)}
@@ -447,21 +479,64 @@ class Unit:
         """
         declared = self.tx._listed(tool)
         only_reads = declared.tier == "read" if declared else tool.endswith((".get", ".find"))
+        touched = "*" if declared is None and "." not in tool else collection_of(tool, declared)
+        if touched and not only_reads and not self.over:
+            self._watch_assignments(touched)
         if only_reads or (current_unit.get() is self and not self.over):
             return
-        touched = "*" if declared is None and "." not in tool else collection_of(tool, declared)
         for (name, key), slot in list(self._slots.items()):
             if slot.blind and f"{name}/{key}" not in self._overtaken and touched in (name, "*"):
                 self._overtaken[f"{name}/{key}"] = self._peek(name, key)
+
+    def _watch_assignments(self, collection: str) -> None:
+        """If a call takes 6 of a stock of 10, to assign 10 to the old object changes nothing that `state` could see."""
+        self._guard_assignments(collection)
+        for (name, key), slot in list(self._slots.items()):
+            if collection not in (name, "*"):
+                continue
+            *_, assigned = self._exposed.setdefault(slot, (name, key, set()))
+            with contextlib.suppress(RuntimeError):  # the function's own thread is changing a dict
+                slot.items = items_in(slot.value)
+                for path, part in parts(slot.value):
+                    if has_fields(part) and (id(assigned), path, id(part)) not in self._reporting:
+                        self._reporting.add((id(assigned), path, id(part)))
+                        self._unwatch.enter_context(watching(part, functools.partial(self._assigned, assigned, path)))
+
+    def _assigned(self, assigned: MutableSet[Path], path: Path, name: str) -> None:
+        self._uses += 1
+        assigned.add((*path, name))
+
+    def _guard_assignments(self, collection: str = "*") -> None:
+        """An assignment that has changed nothing is not written, so the record must have that value already.
+
+        The record is read before anything else can change it.
+        """
+        with self.tx._state.link.lock:
+            for slot, (name, key, assigned) in list(self._exposed.items()):
+                if collection not in (name, "*"):
+                    continue
+                with contextlib.suppress(RuntimeError):  # as above
+                    before, slot.items = slot.items, slot.items and items_in(slot.value)
+                    assigned.update(path for path, item in slot.items.items() if before.get(path, item) is not item)
+                if assigned and slot.state_if_whole() == slot.stored:
+                    held = decode(slot.json())
+                    expected = {path: _member_at(held, path) for path in list(assigned)}
+                    assigned.clear()
+                    read = self._peek(name, key)
+                    self._assignment_guards.append((read, f"{name}/{key}", dataclasses.replace(slot), expected))
+
+    def end(self) -> None:
+        with self.tx._state.link.lock:
+            self.over, self.tx._run.before_any_call = True, None
+            self._unwatch.close()
 
     def _peek(self, collection: str, key: str) -> Entry:
         return self._start(f"{collection}.get", {"key": key, "queue": False})
 
     async def drop(self, style: Style) -> None:
         """Follows its function's error. A run cannot commit with an unread answer, even one that it no longer needs."""
-        with self.tx._state.link.lock:
-            self.over, self.tx._run.before_any_call = True, None
-        for entry in self._overtaken.values():
+        self.end()
+        for entry in [*self._overtaken.values(), *(entry for entry, *_ in self._assignment_guards)]:
             with contextlib.suppress(SluiceError):
                 await BaseCall(self.tx._state, entry)._result(style)
 
@@ -472,6 +547,7 @@ class Unit:
         self.check()  # again, since a thread that was left behind may have run meanwhile
         refuse_if_left_behind(self.tx._run)
         note_change(self.tx, self.name)
+        self._guard_assignments()
         documents = self.tx._run.documents
         for name, key, slot, state, document in writes:
             resource = f"{name}/{key}"
@@ -485,7 +561,9 @@ class Unit:
             self._sent.append(entry)
             self._written[name, key] = self._next_write((name, key), state)
             documents[resource] = Seen(document, entry.made.index)
-            slot.stored, slot.original = state, document
+            slot.stored, slot.original, slot.items = state, document, {}
+            if slot in self._exposed:
+                self._exposed[slot][2].clear()
 
     async def flush(self, style: Style) -> None:
         """Sends the writes. If only some of them are taken, `_Effects` keeps the run from committing."""
@@ -495,7 +573,13 @@ class Unit:
                     await self.get(name, slot.codec, key, style)  # for the members that its type does not know
         self.check()
         self._send(self._changed())
+        self._guard_assignments()
         failures: list[Exception] = []
+        for entry, resource, slot, expected in self._assignment_guards:
+            if not _same(document := await BaseCall(self.tx._state, entry)._result(style), slot.original):
+                now = decode(Slot.read(slot.codec, resource, document).json())
+                if not all(_same(_member_at(now, path), member) for path, member in expected.items()):
+                    failures.append(_overwrites(resource))
         for entry, resource, document in self._guards:
             if not _same(await BaseCall(self.tx._state, entry)._result(style), document):
                 failures.append(_overwrites(resource))
@@ -590,8 +674,7 @@ async def _run_alone(unit: Unit, activation: Activation, body: Callable[[], Awai
         await unit.drop(style)
         raise
     finally:
-        unit.over = True
-        unit.tx._run.before_any_call = None
+        unit.end()
         current_unit.reset(token)
         record_activity.reset(activity_token)
         records_in_use.reset(records_token)

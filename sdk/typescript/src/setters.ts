@@ -1,0 +1,35 @@
+// Reports assignments to the members of a record, even those that leave it as it was.
+// The function already holds the object, so a proxy would come too late. Each member is an accessor instead, until it is first assigned.
+import { isObject } from "./values.js";
+
+const getters = new WeakSet<Function>();
+
+/** Returns a member's value without calling any getter of the program's. */
+export function ownValue(holder: object, key: string): unknown {
+  const { get, value } = Object.getOwnPropertyDescriptor(holder, key) ?? {};
+  return get && getters.has(get) ? get() : value;
+}
+
+/** Watches each member of a value's plain objects that is not watched already. It adds to undo what makes them ordinary again. */
+export function watchMembers(value: unknown, report: (path: string[]) => void, undo: (() => void)[], path: string[] = [], seen = new Set<unknown>()): void {
+  if (!(isObject(value) || Array.isArray(value)) || seen.has(value)) return;
+  seen.add(value);
+  for (const key of Object.keys(value)) {
+    watchMembers(ownValue(value, key), report, undo, [...path, key], seen);
+    if (isObject(value)) watchMember(value, key, () => report([...path, key]), undo);
+  }
+}
+
+function watchMember(holder: object, key: string, report: () => void, undo: (() => void)[]): void {
+  let { value, writable, configurable } = Object.getOwnPropertyDescriptor(holder, key)!;
+  if (!writable || !configurable) return;
+  const store = (target: object, member: unknown) => Reflect.defineProperty(target, key, { value: member, writable: true, enumerable: true, configurable: true });
+  const get = () => value;
+  function set(this: object, member: unknown): void {
+    if (!store(this, member)) value = member; // the object has been sealed since
+    if (this === holder) report(); // and not an object that inherits from it, or has copied its accessors
+  }
+  getters.add(get);
+  Object.defineProperty(holder, key, { get, set });
+  undo.push(() => Object.getOwnPropertyDescriptor(holder, key)?.get === get && store(holder, value));
+}
