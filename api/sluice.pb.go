@@ -5125,6 +5125,7 @@ type Tool struct {
 	// The collection of documents whose records a call reads or changes, in its order among the run's calls. It is "*" for a statement
 	// that commits with those records, and may touch any. A client that keeps records or delays their writes must allow for such a call.
 	Collection    string `protobuf:"bytes,8,opt,name=collection,proto3" json:"collection,omitempty"`
+	Hosted        bool   `protobuf:"varint,4250,opt,name=hosted,proto3" json:"hosted,omitempty"` // it is a worker's function, so its arguments may have a member "$unset": see Lease.carries_unset
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5213,6 +5214,13 @@ func (x *Tool) GetCollection() string {
 		return x.Collection
 	}
 	return ""
+}
+
+func (x *Tool) GetHosted() bool {
+	if x != nil {
+		return x.Hosted
+	}
+	return false
 }
 
 type GetStatusRequest struct {
@@ -9311,7 +9319,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\a_raised\"\x12\n" +
 	"\x10ListToolsRequest\":\n" +
 	"\x11ListToolsResponse\x12%\n" +
-	"\x05tools\x18\x01 \x03(\v2\x0f.sluice.v1.ToolR\x05tools\"\xe2\x01\n" +
+	"\x05tools\x18\x01 \x03(\v2\x0f.sluice.v1.ToolR\x05tools\"\xfb\x01\n" +
 	"\x04Tool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\x12\x12\n" +
@@ -9323,7 +9331,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x0eneeds_approval\x18\a \x01(\bR\rneedsApproval\x12\x1e\n" +
 	"\n" +
 	"collection\x18\b \x01(\tR\n" +
-	"collection\"M\n" +
+	"collection\x12\x17\n" +
+	"\x06hosted\x18\x9a! \x01(\bR\x06hosted\"M\n" +
 	"\x10GetStatusRequest\x12\x18\n" +
 	"\amembers\x18\x01 \x01(\bR\amembers\x12\x1f\n" +
 	"\vmay_be_owed\x18\x8e\a \x01(\bR\tmayBeOwed\"\x93\x06\n" +

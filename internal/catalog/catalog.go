@@ -320,6 +320,7 @@ func (t *Tool) Describe() *api.Tool {
 		Held:          t.Held(),
 		NeedsApproval: t.Approval > 0,
 		Collection:    t.Collection(),
+		Hosted:        t.Request != nil && t.Request.Hosted,
 	}
 }
 

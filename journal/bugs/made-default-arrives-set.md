@@ -8,10 +8,9 @@ It is fixed for the arguments of functions and workflows. **It is still open** i
 
 - The model is a record.
 - It is a result, and the field's default is not `None`, or only its unset fields tell it from another class of its union, or it is an irreversible function's.
-- It is given to the client's own methods, such as `tx.call`, which know no type.
-- It is an item of a list that only the worker's release sorts or filters. There a field that was given its default [can also arrive as unset](unset-marks-the-wrong-item.md).
-- Its default comes from a factory, and it is an item of a list whose validator changes its own result again, as by reversing it or dropping its first item. A tester of the adapters found that. The worker compares the field with the JSON at the same place, which is another item's, and takes it for given.
-- It is an item of a set, and JSON changes its `repr`, as that of a time's zone.
+- It is given to `tx.call` for a function that was declared after the client had connected.
+- It is an item of a set that is given to the client's own methods, and JSON changes its `repr`, as that of a time's zone.
+- Only the worker's type rearranges its list, and either that type cannot load the item without the field, or the caller's type rearranges the argument in another way. There a field that was given its default [can also arrive as unset](unset-marks-the-wrong-item.md).
 
 ## Cause
 
@@ -21,6 +20,15 @@ The value must be in the JSON, since its reader [may have another default](defau
 
 The caller adds the member `$unset` beside its arguments or its input, as a worker already did for a reversible call (F7). It names each unset field, and has the value of each that the JSON omits. The rest of the JSON is as before.
 The gateway checks the schema without that member, logs it, and gives it only to a worker that has asked for it. So workers in Go and TypeScript, and those of the last release, are given what they were before.
+
+Four more forms were fixed later, with no second value.
+
+- **`tx.call`, `tx.submit` and `client.submit`** add the list for the models that they are given. Only a function may be given the list, so `Tool.hosted` now says which tools are functions.
+- **A type that reverses or shortens a list each time.** The list says that its places are those of the loaded value, and has the value of each unset field that the JSON has at another place.
+- **A list that only the worker rearranges.** If what the worker has loaded differs from the JSON, it loads the argument once more without the unset fields, so that Pydantic itself keeps track of them. If that gives another order, as when a validator sorts by a made default, it finds each item by its values.
+- **An item of a set** is listed by its `repr` after a trip through JSON, if the caller has a type.
+
+3,780 random combinations of a value, a validator, a kind of caller and a filling of defaults were loaded before and after that change. Afterwards each had exactly the fields that its caller had set.
 
 ## What remains, and why
 
@@ -41,11 +49,12 @@ The reader cannot refuse either, since Pydantic reads a model's set of fields wi
 ## Tests
 
 `TestMadeDefaultArrivesSet` and `TestFixedDefaultArrivesSet` in internal/lab/repro, `test_an_unset_field_arrives_unset_and_with_the_senders_value` and the four tests after it in sdk/python/tests/test_value_meaning.py, and `TestOnlyAWorkerThatReadsUnsetFieldsIsGivenTheirList` in internal/gateway.
-`TestDefaultOfAResultOrARecordArrivesSet` in internal/lab/repro is expected to fail, and so are `test_a_validator_that_only_the_worker_has_sets_no_default` and `test_a_made_default_stays_unset_in_a_list_that_its_type_reverses`.
+`TestDefaultOfAResultOrARecordArrivesSet` in internal/lab/repro is expected to fail. The later forms have `test_a_validator_that_only_the_worker_has_sets_no_default` and the four tests after it.
 
 ## Cost
 
 The API has three more fields, and the list is sent only from level 3. It counts towards `max_arguments`, by about 12 bytes for each model in a list, and shows in approvals, and in a history that has no `redact`. With `redact`, any member named `$unset` is hidden, since the paths may have a redacted mapping's keys. A value with unset fields is dumped once more by its sender, and by its worker.
+The later forms add a fourth field to the API. A worker whose validators change an argument runs them once more. A model that is given to the client's own methods now has its list in the log too.
 The list at first counted as a part of a submitted input, which caused [unset-input-fails-in-other-languages](unset-input-fails-in-other-languages.md).
 A field that was changed in place, and a union's tag, now arrive as unset if they were so in the caller.
 

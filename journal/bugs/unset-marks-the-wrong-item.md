@@ -11,7 +11,7 @@ The caller listed the unset fields by their places in its own value. The worker 
 ## Fix
 
 If the type moves a model, the caller lists the fields by their places in the converted value. It also sends that value, unless converting it again would change it.
-The worker never marks a field that has neither its default nor the value that was sent at its place, since it may have a validator that the caller lacks. In that case a field that has its default can still be taken for set or unset wrongly, which is a form of made-default-arrives-set.
+The worker never marks a field that has neither its default nor the value that was sent at its place, since it may have a validator that the caller lacks. In that case a field that has its default could still be taken for set or unset wrongly. [made-default-arrives-set](made-default-arrives-set.md) has the fix of that, and what remains.
 
 ## Tests
 

@@ -3,6 +3,7 @@
 import contextvars
 import dataclasses
 import datetime
+import itertools
 import threading
 import uuid
 from collections import OrderedDict, deque
@@ -23,7 +24,7 @@ from sluice._assignment import Assignment, _key
 from sluice._json import decode, encode
 from sluice._signature import Codec, Signature
 from sluice._surroundings import Surroundings
-from sluice._unset import split_unset
+from sluice._unset import split_unset, with_own_unset
 
 # ruff: noqa: F811
 
@@ -191,12 +192,10 @@ def test_a_validator_that_only_the_worker_has_unsets_no_value():
     assert given(closing_in_a_worker_that_sorts()[0]) == {"id": 1, "active": False}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/made-default-arrives-set.md")
 def test_a_validator_that_only_the_worker_has_sets_no_default():
     assert list(map(given, closing_in_a_worker_that_sorts())) == list(map(given, by_id(ACCOUNTS)))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/made-default-arrives-set.md")
 def test_a_made_default_stays_unset_in_a_list_that_its_type_reverses():
     class Patch(pydantic.BaseModel):
         id: int
@@ -205,6 +204,73 @@ def test_a_made_default_stays_unset_in_a_list_that_its_type_reverses():
     signature = taking(Annotated[list[Patch], pydantic.AfterValidator(lambda patches: patches[::-1])])
     (loaded,) = signature.load(encode(signature.dump([[Patch(id=2), Patch(id=1)]], {})[0])).args
     assert list(map(given, loaded)) == [{"id": 1}, {"id": 2}]
+
+
+def test_an_item_of_a_set_keeps_its_unset_fields_if_json_changes_its_repr():
+    class Visit(pydantic.BaseModel, frozen=True):
+        at: datetime.datetime
+        paid: bool = False
+
+    first, second = (datetime.datetime(2027, 1, day, tzinfo=datetime.UTC) for day in (6, 7))
+    visits = [Visit(at=first), Visit(at=second, paid=False)]
+    signature = taking(frozenset[Visit])
+    sent = signature.dump([frozenset(visits)], {})[0]
+    for arguments in sent, signature.with_defaults(sent, whole=True):
+        (loaded,) = signature.load(encode(arguments)).args
+        assert list(map(given, sorted(loaded, key=lambda visit: visit.at))) == list(map(given, visits))
+
+
+def by_token(patches):
+    return sorted(patches, key=lambda patch: patch.token)
+
+
+@pytest.mark.parametrize("sender", ["has the validator", "has the plain type", "has no type"])
+@pytest.mark.parametrize("arrange", [list, by_id, by_token, lambda items: items[1:], lambda items: items[::-1]])
+def test_each_item_has_its_own_unset_fields_whoever_rearranges_the_list(sender, arrange):
+    class Address(pydantic.BaseModel):
+        country: str = "US"
+
+    class Patch(pydantic.BaseModel):
+        id: int
+        token: str = pydantic.Field(default_factory=unique)
+        active: bool = True
+        note: str | None = None
+        address: Address = pydantic.Field(default_factory=Address)
+
+    choices = [{}, {"token": "t"}, {"active": True}, {"note": None}, {"note": "n"}, {"address": {"country": "US"}}]
+    worker = taking(Annotated[list[Patch], pydantic.AfterValidator(arrange)])
+    typed = worker if sender == "has the validator" else taking(list[Patch])
+    for chosen in itertools.product(choices + [{"address": {}}], repeat=2):
+        patches = [Patch(id=2, **chosen[0]), Patch(id=3), Patch(id=1, **chosen[1])]
+        untyped = sender == "has no type"
+        sent = decode(encode(with_own_unset({"accounts": patches}, True) if untyped else typed.dump([patches], {})[0]))
+        for arguments in sent, worker.with_defaults(sent), worker.with_defaults(sent, whole=True):
+            (loaded,) = worker.load(encode(arguments)).args
+            assert (loaded, list(map(given, loaded))) == (arrange(patches), list(map(given, arrange(patches))))
+
+
+def test_a_model_that_is_given_to_the_clients_own_methods_keeps_its_unset_fields():
+    app, tool, workflow = new_app(), unique(), unique()
+
+    @app.read(name=tool)
+    def fields(account: Account) -> list[str]:
+        return sorted(given(account))
+
+    @app.workflow(name=workflow)
+    def apply(account: Account) -> list[str]:
+        return sorted(given(account))
+
+    class Input(pydantic.BaseModel):
+        account: Account
+
+    records, arguments = app.records(unique(), dict[str, Any]), {"account": Account(id=1, email=None)}
+    with app:
+        client = app.client
+        assert client.run(lambda tx: tx.call(tool, arguments), id=unique()).value == ["email", "id"]
+        child = client.run(lambda tx: tx.submit(workflow, arguments), id=unique()).value
+        for id in child, client.submit(workflow, arguments), client.submit(workflow, Input(**arguments)):
+            assert client.result(id, MAX_WAIT_SECONDS) == ["email", "id"]
+        client.run(lambda tx: tx.call(f"{records.name}.put", {"key": "1", "value": Account(id=1)}), id=unique())
 
 
 def test_the_list_of_an_earlier_build_is_read():

@@ -59,7 +59,7 @@ def encode(value: Any, *, class_names: bool = False, ordered: bool = False) -> s
         return "{" + ",".join(texts) + "}"
     if isinstance(value, Verbatim):
         return value.text
-    text = encode(_fields(value), class_names=class_names, ordered=ordered)
+    text = encode(fields_of(value), class_names=class_names, ordered=ordered)
     if class_names and isinstance(value, pydantic.BaseModel):  # whose dump has lost the classes within it
         return encode(types_in(value)) + text
     return type(value).__qualname__ + text if class_names else text
@@ -71,7 +71,7 @@ def encode_input(value: Any) -> str:
     return encode({"$types": types, "input": Verbatim(text)}) if types else text
 
 
-def _fields(value: Any) -> Any:
+def fields_of(value: Any) -> Any:
     if dataclasses.is_dataclass(value) and not isinstance(value, type):
         return {field.name: getattr(value, field.name) for field in dataclasses.fields(value)}
     if hasattr(value, "model_dump"):  # a Pydantic model

@@ -46,10 +46,23 @@ def unset_fields(value: Any) -> Unset:
 
 def mark_unset(value: Any, unset: Unset) -> None:
     """Has the fields that `unset_fields` listed count as not set again, in a value that was loaded with them."""
-    by_path = {tuple(path): names for path, names in unset}
+    by_path: dict[Path, list[str]] = {}
+    for place, names in unset:
+        by_path.setdefault(tuple(place), []).extend(names)
     for path, part in parts(value) if by_path else ():
         if path in by_path and isinstance(part, pydantic.BaseModel):
             part.__pydantic_fields_set__.difference_update(by_path[path])
+
+
+def copy_unset(value: Any, twin: Any) -> None:
+    """Has the fields that are not set in a value count as not set in an equal one."""
+    mark_unset(twin, unset_fields(value))
+    twins = dict(parts(twin))
+    for path, part in parts(value):
+        if isinstance(part, set | frozenset) and isinstance(twins.get(path), set | frozenset):
+            equals = {item: item for item in twins[path]}
+            for item in part:
+                copy_unset(item, equals.get(item))
 
 
 def types_in(value: Any) -> list[str]:

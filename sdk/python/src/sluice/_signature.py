@@ -18,8 +18,21 @@ import typing_extensions  # Pydantic needs its TypedDict before Python 3.12
 from ._aliases import Aliases
 from ._assignment import is_plain
 from ._json import Omit, decode, dump_by_name, encode
-from ._parts import mark_unset, parts, types_in, unset_fields
-from ._unset import UNSET, put_back, split_unset, with_unset, without_moved
+from ._parts import Unset, copy_unset, mark_unset, parts, types_in, unset_fields
+from ._unset import (
+    AS_LOADED,
+    UNSET,
+    Omitted,
+    agrees,
+    by_content,
+    followed,
+    only_given,
+    outside_the_json,
+    put_back,
+    split_unset,
+    with_unset,
+    without_moved,
+)
 from ._values import as_declared, difference, has_empty_default, is_none, rounded_number, with_defaults
 
 _PLACEHOLDER = "{{sluice:"  # a parameter that holds one cannot be checked, since its value is not known yet
@@ -118,9 +131,14 @@ class Codec:
 
         Those are listed by their places in what is loaded, and a type may sort or filter a list of models.
         """
-        if not unset_fields(value) or not difference(value, back, "", plain):
+        if not (unset := unset_fields(value)):
             return value, value
         loaded = dict(parts(back))
+        if not difference(value, back, "", plain):
+            if all(tuple(path) in loaded for path, _ in unset):
+                return value, value
+            copy_unset(value, back)  # the place of a set's item is its `repr`, and JSON changes that of a time's zone
+            return value, back
         models = [(path, part) for path, part in parts(value) if isinstance(part, pydantic.BaseModel)]
         if any(difference(model, loaded.get(path), "", plain) for path, model in models):
             with contextlib.suppress(TypeError, ValueError):
@@ -224,7 +242,7 @@ class Signature:
                 if _PLACEHOLDER not in self.parameters[name].dump(value):
                     misfit = f"{name}: {error}"
         sent = {name: self.parameters[name].shortened(value) for name, value in arguments.items()}
-        return with_unset(sent, listed, _whole(arguments)) if unset_fields(listed) else sent, misfit
+        return with_unset(sent, listed, _whole(arguments), _whole(listed)) if unset_fields(listed) else sent, misfit
 
     def misfit(self, text: str) -> str | None:
         """Says why the function could not be given some arguments, whatever their placeholders stand for."""
@@ -268,12 +286,33 @@ class Signature:
         arguments, unset, omitted = split_unset(decode(text))
         loaded = self._arguments.load(encode(arguments, ordered=True))
         whole = _whole(loaded)
-        mark_unset(loaded, without_moved(unset, arguments, loaded, whole))
+        mark_unset(loaded, self._placed(unset, omitted, arguments, loaded, whole))
         if omitted and put_back(arguments, omitted, whole):  # this process has another default
-            unset += unset_fields(loaded)
+            were_unset = unset_fields(loaded)
             loaded = self._arguments.load(encode(arguments, ordered=True))
-            mark_unset(loaded, without_moved(unset, arguments, loaded, _whole(loaded)))
+            mark_unset(loaded, self._placed(unset, omitted, arguments, loaded, _whole(loaded), were_unset))
         return loaded
+
+    def _placed(
+        self, unset: Unset, omitted: Omitted, sent: Any, loaded: Any, whole: Any, were_unset: Unset | None = None
+    ) -> Unset:
+        """Lists the unset fields by their places in what was loaded. `were_unset` is from an earlier load."""
+        by_place = without_moved(unset + (were_unset or []), omitted, sent, loaded, whole)
+        if AS_LOADED in unset:
+            return by_place
+        listed = unset + [(path, list(members)) for path, members in omitted]
+        for name in whole:
+            own = [(path, names) for path, names in listed if path[:1] == [name]]
+            if not own or agrees(sent.get(name), whole[name]):
+                continue
+            with contextlib.suppress(Exception):  # here the field may have no default, and a validator may need it
+                twin = {name: self.parameters[name].load(encode(only_given(sent, own)[name], ordered=True))}
+                if agrees(plain(twin, by_name=True, omit=lambda *_: True), whole):
+                    found = followed(own, sent, twin, whole, _whole(twin))
+                else:
+                    found = by_content(own, sent, whole)
+                by_place = outside_the_json(own, sent) + found + [each for each in by_place if each[0][:1] != [name]]
+        return by_place
 
 
 def with_own_defaults(bound: inspect.BoundArguments) -> inspect.BoundArguments:

@@ -14,6 +14,7 @@ from ._json import decode, encode
 from ._link import Link
 from ._request import ask
 from ._style import Style
+from ._unset import with_own_unset
 
 Delay = float | timedelta
 """In seconds."""
@@ -64,6 +65,7 @@ class Submissions:
     async def submit(
         self, name: str, input: Any, id: str | None, delay: Delay, at: Moment | None, first_tried: Moment | None
     ) -> str:
+        input = with_own_unset(input, self._link.carries_unset)
         request = submit_request(id or f"{name}/{uuid.uuid4().hex}", name, input, delay, at)
         request.first_tried_ms = _unix_ms(first_tried)
         await ask(self._link, self._style, pb.Request(submit=request))

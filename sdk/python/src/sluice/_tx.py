@@ -17,6 +17,7 @@ from ._step_record import StepRecord, differs
 from ._style import Awaiting, Blocking, Job, Style, finish
 from ._submissions import Delay, Moment, submit_request
 from ._types import Attempt, Change, Placeholder, ServiceWait
+from ._unset import with_own_unset
 
 T = TypeVar("T")
 Arguments = Mapping[str, Any] | None
@@ -177,7 +178,7 @@ class BaseTx:
 
     def submit(self, name: str, input: Any = None, *, delay: Delay = 0, at: Moment | None = None) -> str:
         """Submits a workflow if, and only if, this run commits. Returns its id, which follows from the run's own."""
-        request = submit_request("", name, input, delay, at)
+        request = submit_request("", name, with_own_unset(input, self._state.link.carries_unset), delay, at)
         with self._state.link.lock:
             self.check()
             refuse_if_left_behind(self._run)
@@ -223,6 +224,8 @@ class BaseTx:
         how_to_repeat: str = "pass repeat=True",
         from_unit: bool = False,
     ) -> Entry:
+        if (listed := self._listed(tool)) and listed.hosted:
+            arguments = with_own_unset(arguments, self._state.link.carries_unset)
         arguments_json = encode({} if arguments is None else arguments)
         f"{tool}{arguments_json}".encode()  # bad Unicode must fail here, since a call that is not sent never ends
         self._state.link.check_process()

@@ -849,7 +849,7 @@ class ListToolsResponse(_message.Message):
     def __init__(self, tools: _Optional[_Iterable[_Union[Tool, _Mapping]]] = ...) -> None: ...
 
 class Tool(_message.Message):
-    __slots__ = ("name", "description", "tier", "schema_json", "blind", "held", "needs_approval", "collection")
+    __slots__ = ("name", "description", "tier", "schema_json", "blind", "held", "needs_approval", "collection", "hosted")
     NAME_FIELD_NUMBER: _ClassVar[int]
     DESCRIPTION_FIELD_NUMBER: _ClassVar[int]
     TIER_FIELD_NUMBER: _ClassVar[int]
@@ -858,6 +858,7 @@ class Tool(_message.Message):
     HELD_FIELD_NUMBER: _ClassVar[int]
     NEEDS_APPROVAL_FIELD_NUMBER: _ClassVar[int]
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    HOSTED_FIELD_NUMBER: _ClassVar[int]
     name: str
     description: str
     tier: str
@@ -866,7 +867,8 @@ class Tool(_message.Message):
     held: bool
     needs_approval: bool
     collection: str
-    def __init__(self, name: _Optional[str] = ..., description: _Optional[str] = ..., tier: _Optional[str] = ..., schema_json: _Optional[str] = ..., blind: bool = ..., held: bool = ..., needs_approval: bool = ..., collection: _Optional[str] = ...) -> None: ...
+    hosted: bool
+    def __init__(self, name: _Optional[str] = ..., description: _Optional[str] = ..., tier: _Optional[str] = ..., schema_json: _Optional[str] = ..., blind: bool = ..., held: bool = ..., needs_approval: bool = ..., collection: _Optional[str] = ..., hosted: bool = ...) -> None: ...
 
 class GetStatusRequest(_message.Message):
     __slots__ = ("members", "may_be_owed")
