@@ -15,7 +15,7 @@ func resendCommand() *cobra.Command {
 	cmd := adminCommand("resend SERVICE", "After a restore or a recovery, send what a service was owed under the old keys", 1,
 		func(ctx context.Context, o *admin.Operator, args []string) error {
 			if !noneResolved {
-				return errors.New("nothing was sent: an effect that was retried after the backup would appear twice, and one " +
+				return errors.New("nothing was sent: an effect that was retried or done by hand after the backup would appear twice, and one " +
 					"that was given up would be sent. Resolve any such effect first, and then give --none-resolved")
 			}
 			return o.Resend(ctx, args[0], by)
@@ -31,7 +31,7 @@ with "sluice resolve". On a copy for testing, do not run this while the configur
 	// effect that was retried in the lost history would appear twice. Give it once those are settled. The gain was not measured. See
 	// journal/restore.md.
 	cmd.Flags().BoolVar(&noneResolved, "none-resolved", false,
-		"your word that nothing still owed to the service was retried or given up in the history that was lost")
+		"your word that nothing still owed to the service was retried, done by hand or given up in the history that was lost")
 	byFlag(cmd, &by)
 	return cmd
 }

@@ -112,14 +112,19 @@ func (c *Catalog) MarkRestated(routes []*wire.Route, earlier *Catalog) {
 //
 //	A holds seat/7                                     an operator renames the purchase's resource to venue/seat/7
 //	B does not wait for A, and is refused the seat     A aborts, and B commits "sold out"
+//
+// It also marks a hold that has ceased to expire, since a purchase that is owed would go on making it, and leave spare holds for good.
 func (c *Catalog) MarkInheritance(routes []*wire.Route, earlier *Catalog) {
 	now, then := c.inheritedResources(), earlier.inheritedResources()
-	differs := func(route string) bool { return !maps.Equal(now[route], then[route]) }
+	differs := func(name string) bool {
+		route, old := wire.ToolRoute(name), earlier.Tools[name]
+		return !maps.Equal(now[route], then[route]) || old != nil && old.Lifetime > 0 && c.Tools[name].Lifetime == 0
+	}
 	for _, route := range routes {
 		name, isTool := strings.CutPrefix(route.Name, wire.ToolRoute(""))
 		if isTool { // a purchase that is owed may have to renew or undo its hold
 			hold := c.Tools[name].Hold
-			route.InheritsOtherResources = differs(route.Name) || hold != nil && differs(wire.ToolRoute(hold.Name))
+			route.InheritsOtherResources = differs(name) || hold != nil && differs(hold.Name)
 		}
 	}
 }

@@ -128,3 +128,32 @@ undo = { path = "/stand" }
 		t.Errorf("got %s while the berth was held for an aborted workflow", got.Raw)
 	}
 }
+
+func TestAHoldCannotCeaseToExpireWhileItIsPending(t *testing.T) {
+	t.Parallel()
+	c := prepare(t)
+	c.text += `
+[tools.keep]
+service = "shop"
+tier = "reversible"
+lifetime = "17m"
+late_undo = "send"
+request = { path = "/sit" }
+undo = { path = "/stand", body = { key = "{@result.seat}" } }
+[tools.buy]
+service = "shop"
+hold = "keep"
+resources = ["berth/{key}"]
+request = { path = "/berths" }
+`
+	c.configure()
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	w := c.begin("w")
+	w.call("buy", "{'key':'7'}")
+	if err := c.apply(false, "17m", "forever"); err == nil || !strings.Contains(err.Error(), "tools.keep") {
+		t.Fatalf("got %v, want an error naming the hold", err)
+	}
+	must(t, c.apply(false, "17m", "34m"))
+	w.send("Abort", "")
+	c.await("the change is taken once the hold is undone", func() bool { return c.apply(false, "17m", "forever") == nil })
+}

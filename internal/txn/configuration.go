@@ -295,6 +295,7 @@ func (m *Machine) checkNothingOwed(changed map[string]*wire.Route) *api.Error {
 			}
 		})
 	}
+	m.outbox.EachLingeringHold(func(hold *wire.PendingCall) { need(wire.PayloadRoute(hold.Payload), hold.ConfigurationVersion) })
 	m.dispatch.EachRouteInHomes(need)
 	for t := range m.attempts.All() {
 		for _, p := range t.PendingCalls {

@@ -93,7 +93,11 @@ func (f *flow) step(verb string, a arguments) {
 	case "call":
 		p := &wire.PendingCall{Tool: a.words[0], Resources: a.words[1:], Service: a.named["service"], Commutes: strings.Fields(a.named["commutes"])}
 		p.FreshForMs = f.duration(a.named["fresh"]).Milliseconds()
-		f.logCall(&wire.LogCall{PendingCall: p}, strings.Join(a.words, " "), nil)
+		text := strings.Join(a.words, " ")
+		if a.named["payload"] == "encoded" {
+			text = string(payload(p.Tool))
+		}
+		f.logCall(&wire.LogCall{PendingCall: p}, text, nil)
 	case "undo":
 		id := f.named(a.words[0]).id
 		if f.hasEntries() {

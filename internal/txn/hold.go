@@ -90,15 +90,16 @@ func (m *Machine) resourcesOwed(e *wire.Effect, held *wire.Held) []string {
 	}
 	for _, name := range e.Links.Hold.Resources {
 		if !slices.Contains(names, name) {
-			m.resources.Watch(renewablePrefix)
-			names = append(names, name, renewablePrefix+name)
+			names = append(names, name)
 		}
+		m.resources.Watch(renewablePrefix)
+		names = append(names, renewablePrefix+name)
 	}
 	return names
 }
 
-// renewablePrefix is the prefix under which a purchase is also owed on the resources that only its hold names. No ordering key
-// puts a later held call on one of those behind the purchase, so that call's seal waits for it. Otherwise:
+// renewablePrefix is the prefix under which a purchase is also owed on the resources of its hold. A later held call on one of those
+// has no ordering key there, or is let go by it while a spare hold remains, so that call's seal waits for the purchase. Otherwise:
 //
 //	A's purchase waits for a mail     B commits "close the sales of that hall", which goes out at once
 //	A's hold is asked for again       the venue refuses, and A's purchase is parked
@@ -110,6 +111,35 @@ func (m *Machine) renewableOn(resource string) (waitFor string, found bool) {
 		return "", false
 	}
 	return m.resources.Undelivered(renewablePrefix + resource)
+}
+
+// holdsOn reports whether a hold, which may be nil, has a resource or a part of it.
+func holdsOn(hold *attempts.Call, resource string) bool {
+	return hold != nil && slices.ContainsFunc(hold.Resources, func(name string) bool { return frontier.Overlap(name, resource) })
+}
+
+// renewable is a purchase whose hold may be made again.
+type renewable struct {
+	effect dispatch.Ref
+	hold   *attempts.Call
+}
+
+// sparesInTheWay returns those of a run's earlier purchases whose spare holds a held call must wait for. Otherwise:
+//
+//	a workflow buys one of two places, and hands the rest to an agency     the purchase is made with its second hold
+//	the undo of the first is slow                                          the agency gets no place
+//
+// Another purchase need not wait, if its own hold there has been granted beside the first.
+func sparesInTheWay(t *attempts.Attempt, held *wire.Held, earlier []renewable) (purchases []dispatch.Ref) {
+	for _, purchase := range earlier {
+		inTheWay := func(name string) bool {
+			return holdsOn(purchase.hold, name) && !holdsOn(t.PendingCall(held.Hold), name)
+		}
+		if slices.ContainsFunc(held.Resources, inTheWay) {
+			purchases = append(purchases, purchase.effect)
+		}
+	}
+	return purchases
 }
 
 // homeOfHeld returns the home of a committed run's held effects.

@@ -82,6 +82,7 @@ func (m *Machine) release(run sealedRun, decided []byte) {
 	t, seal := run.attempt, run.seal
 	home, refusable := m.homeOfHeld(t, seal), m.refusableWrites(seal)
 	var chain uint64
+	var purchases []renewable
 	for _, chained := range []bool{false, true} {
 		for _, held := range seal.Held {
 			if held.Decided || held.Chained != chained {
@@ -94,11 +95,16 @@ func (m *Machine) release(run sealedRun, decided []byte) {
 			if call := decidingCall(seal); chained && chain == 0 && call.GetReferenced() {
 				m.outbox.Reference(call, decided, e)
 			}
+			after := sparesInTheWay(t, held, purchases)
+			e.Links.AwaitsSpares = len(after) > 0
+			if e.Links.Hold.GetFreshForMs() != 0 {
+				purchases = append(purchases, renewable{dispatch.RefOf(e), t.PendingCall(held.Hold)})
+			}
 			if held.Irreversible {
 				e.Links.Orphaned = m.restsOnLostWrite(seal)
-				m.dispatch.Add(e, chain, refusable...)
+				m.dispatch.Add(e, chain, append(after, refusable...)...)
 			} else {
-				m.dispatch.Add(e, chain)
+				m.dispatch.Add(e, chain, after...)
 			}
 			if chained {
 				chain = e.Id

@@ -24,7 +24,7 @@ Ordering keys were not used, because they would send all the purchases in one ha
 ## Cost
 
 Such a commit waits for as long as the purchase does, and can run out of time. A workflow can no longer make a deciding call or a statement on a resource that only the hold of one of its earlier purchases names.
-Each such resource takes one more row while its purchase is owed. A hold that shares its purchase's resources, or lasts for ever, is not affected.
+Each such resource takes one more row while its purchase is owed. A hold that lasts for ever is not affected. One that shares its purchase's resources was not at first, which was [a gap](call-that-commutes-with-a-purchase-blocks-its-hold.md).
 
 ## The attempt to break it
 

@@ -208,7 +208,7 @@ var mutants = []mutant{
 		{"v.Number != l.Decided+1 ||", "v.Number > l.Decided+1 ||"},
 	}},
 	{name: "mail-does-not-wait-for-writes", file: "internal/txn/release.go", edits: []edit{
-		{"m.dispatch.Add(e, chain, refusable...)", "m.dispatch.Add(e, chain)"},
+		{"m.dispatch.Add(e, chain, append(after, refusable...)...)", "m.dispatch.Add(e, chain, after...)"},
 	}},
 	{name: "mail-follows-a-write-given-up-during-an-intent", file: "internal/txn/release.go", edits: []edit{
 		{"e.Links.Orphaned = m.restsOnLostWrite(seal)", ""},

@@ -7321,6 +7321,8 @@ type Links struct {
 	HoldInherited     bool                   `protobuf:"varint,5230,opt,name=hold_inherited,json=holdInherited,proto3" json:"hold_inherited,omitempty"`             // its hold is from before a restore or a recovery, so a lost history may have undone it
 	HoldOverByUs      int64                  `protobuf:"varint,941,opt,name=hold_over_by_us,json=holdOverByUs,proto3" json:"hold_over_by_us,omitempty"`             // when its present hold, or the one that it undoes, has surely run out, by this log's clock
 	SparesOverByUs    int64                  `protobuf:"varint,942,opt,name=spares_over_by_us,json=sparesOverByUs,proto3" json:"spares_over_by_us,omitempty"`       // the same for all the holds that it has left without an undo
+	RaisedLifetimeMs  int64                  `protobuf:"varint,6500,opt,name=raised_lifetime_ms,json=raisedLifetimeMs,proto3" json:"raised_lifetime_ms,omitempty"`  // unless 0, the longest lifetime that its hold's tool has had at a renewal, if that is above its own
+	AwaitsSpares      bool                   `protobuf:"varint,6501,opt,name=awaits_spares,json=awaitsSpares,proto3" json:"awaits_spares,omitempty"`                // it is on a resource of its workflow's earlier hold, so it also waits while a purchase that it follows lingers
 	Loose             bool                   `protobuf:"varint,845,opt,name=loose,proto3" json:"loose,omitempty"`                                                   // it is a renewal that its purchase does not wait for
 	StandIn           bool                   `protobuf:"varint,3400,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`                               // it is never sent, and only keeps a hold for a purchase that has yet to commit
 	Renewal           uint64                 `protobuf:"varint,3401,opt,name=renewal,proto3" json:"renewal,omitempty"`                                              // unless 0, the id of its renewals, which it has from its stand-in
@@ -7482,6 +7484,20 @@ func (x *Links) GetSparesOverByUs() int64 {
 		return x.SparesOverByUs
 	}
 	return 0
+}
+
+func (x *Links) GetRaisedLifetimeMs() int64 {
+	if x != nil {
+		return x.RaisedLifetimeMs
+	}
+	return 0
+}
+
+func (x *Links) GetAwaitsSpares() bool {
+	if x != nil {
+		return x.AwaitsSpares
+	}
+	return false
 }
 
 func (x *Links) GetLoose() bool {
@@ -9469,7 +9485,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06record\x18\x11 \x01(\tR\x06record\x12!\n" +
 	"\x03ops\x18\x12 \x03(\v2\x0f.sluice.wire.OpR\x03opsB\x0f\n" +
 	"\r_renewed_holdB\x14\n" +
-	"\x12_version_at_commit\"\x81\x0f\n" +
+	"\x12_version_at_commit\"\xd6\x0f\n" +
 	"\x05Links\x12\x1d\n" +
 	"\tinherited\x18\xb6\x02 \x01(\bR\tinherited\x12,\n" +
 	"\x11inherited_earlier\x18\xe6\x06 \x01(\bR\x10inheritedEarlier\x12 \n" +
@@ -9484,7 +9500,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x10hold_lifetime_us\x18\x812 \x01(\x03R\x0eholdLifetimeUs\x12&\n" +
 	"\x0ehold_inherited\x18\xee( \x01(\bR\rholdInherited\x12&\n" +
 	"\x0fhold_over_by_us\x18\xad\a \x01(\x03R\fholdOverByUs\x12*\n" +
-	"\x11spares_over_by_us\x18\xae\a \x01(\x03R\x0esparesOverByUs\x12\x15\n" +
+	"\x11spares_over_by_us\x18\xae\a \x01(\x03R\x0esparesOverByUs\x12-\n" +
+	"\x12raised_lifetime_ms\x18\xe42 \x01(\x03R\x10raisedLifetimeMs\x12$\n" +
+	"\rawaits_spares\x18\xe52 \x01(\bR\fawaitsSpares\x12\x15\n" +
 	"\x05loose\x18\xcd\x06 \x01(\bR\x05loose\x12\x1a\n" +
 	"\bstand_in\x18\xc8\x1a \x01(\bR\astandIn\x12\x19\n" +
 	"\arenewal\x18\xc9\x1a \x01(\x04R\arenewal\x12\x1b\n" +

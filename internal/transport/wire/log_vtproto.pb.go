@@ -7926,6 +7926,29 @@ func (m *Links) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitsSpares {
+		i--
+		if m.AwaitsSpares {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x96
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.RaisedLifetimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RaisedLifetimeMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x96
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.HoldLifetimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldLifetimeUs))
 		i--
@@ -12861,6 +12884,12 @@ func (m *Links) SizeVT() (n int) {
 	}
 	if m.HoldLifetimeUs != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.HoldLifetimeUs))
+	}
+	if m.RaisedLifetimeMs != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.RaisedLifetimeMs))
+	}
+	if m.AwaitsSpares {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -32853,6 +32882,45 @@ func (m *Links) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RaisedLifetimeMs", wireType)
+			}
+			m.RaisedLifetimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RaisedLifetimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6501:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsSpares", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsSpares = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -337,6 +337,10 @@ func (o *Outbox) finishRenewal(r *wire.Effect, result *wire.Result) {
 	if now := result.HoldLifetimeMs; e != nil && now > 0 && now < lifetimeMs(e) { // an operator has lowered it since the workflow's own hold
 		e.Links.Hold.FreshForMs = max(1, now/2)
 	}
+	// A raised one may not hold for this answer, so the hold is not counted on for longer. But it may be in the way for longer.
+	if p := o.purchaseOrLingering(r); p != nil && result.HoldLifetimeMs > 2*p.Links.Hold.GetFreshForMs()+1 {
+		p.Links.RaisedLifetimeMs = max(p.Links.RaisedLifetimeMs, result.HoldLifetimeMs)
+	}
 	if r.Links.Loose {
 		o.finishLoose(e, r, result)
 		return
@@ -396,7 +400,7 @@ func patienceUs(e *wire.Effect) int64 {
 // noteLatestEnd takes a renewal that has just made a hold, or undone one.
 func (o *Outbox) noteLatestEnd(e, r *wire.Effect) {
 	if e.Links.HoldLastsUs = 0; !r.Undo {
-		e.Links.HoldLastsUs = o.owner.ClockUs() + lifetimeMs(e)*1000
+		e.Links.HoldLastsUs = o.owner.ClockUs() + max(lifetimeMs(e), e.Links.RaisedLifetimeMs)*1000
 	}
 }
 

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"cmp"
+	"slices"
 
 	"sluice/internal/transport/wire"
 )
@@ -13,10 +14,11 @@ import (
 //
 // So such a purchase lingers. It leaves the outbox and lets its followers go, but it still counts as owed, and the owner does not
 // hear that it has finished, until its renewals have ended and every hold that they have not undone must have run out.
+// Only a follower that awaits spares is kept until then.
 
 // newHoldOverByUs returns when a hold that exists now has run out at the latest.
 func (o *Outbox) newHoldOverByUs(e *wire.Effect) int64 {
-	return o.owner.ClockUs() + 2*e.Links.Hold.FreshForMs*1000
+	return o.owner.ClockUs() + max(2*e.Links.Hold.FreshForMs, e.Links.RaisedLifetimeMs)*1000
 }
 
 func leaveSpare(e *wire.Effect, overByUs int64) {
@@ -64,6 +66,9 @@ func (o *Outbox) linger(e *wire.Effect, result *wire.Result) bool {
 	row := o.lingering.Insert(renewalID(e))
 	row.Purchase, row.Result = wire.Copy(e), result.Kind
 	row.Purchase.Payload, row.Purchase.References = nil, nil
+	awaits := func(id uint64) bool { return o.get(id).GetLinks().GetAwaitsSpares() }
+	row.Purchase.Links.Followers = slices.DeleteFunc(slices.Clone(e.Links.Followers), func(id uint64) bool { return !awaits(id) })
+	e.Links.Followers = slices.DeleteFunc(e.Links.Followers, awaits)
 	o.indexLingering(row.Purchase)
 	return true
 }
@@ -89,6 +94,14 @@ func (o *Outbox) endLingering(renewal uint64) {
 	o.lingering.Delete(renewal)
 	o.service(e.Service).Owed--
 	o.owner.Finished(e, result)
+	o.releaseFollowers(e, result.Kind, 0)
+}
+
+// EachLingeringHold visits the hold of each purchase that lingers.
+func (o *Outbox) EachLingeringHold(visit func(*wire.PendingCall)) {
+	for row := range o.lingering.All() {
+		visit(row.Purchase.Links.Hold)
+	}
 }
 
 func (o *Outbox) sweepLingering() {

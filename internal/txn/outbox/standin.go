@@ -30,6 +30,7 @@ func (o *Outbox) Succeed(standIn uint64, e *wire.Effect) {
 	e.HoldExpiresWallMs, e.RenewedHold = old.HoldExpiresWallMs, old.RenewedHold
 	e.Links.Hold, e.Links.HoldRound = old.Links.Hold, old.Links.HoldRound
 	e.Links.HoldLingers, e.Links.HoldUnsent = old.Links.HoldLingers, old.Links.HoldUnsent
+	e.Links.RaisedLifetimeMs = old.Links.RaisedLifetimeMs
 	if e.Links.Home != 0 {
 		return
 	}

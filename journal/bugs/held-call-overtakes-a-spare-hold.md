@@ -1,0 +1,23 @@
+# held-call-overtakes-a-spare-hold: a later call acted on a hall in which a spare hold still took a place
+
+## How it showed
+
+A tester of the core found it, with no fault. A hall had two places, and a purchase's hold was made again while it waited for a mail. A later call handed the unsold places to an agency.
+It arrived after the purchase and before the undo of the first hold, so the agency got no place where it should have had one. The call could be another workflow's, or that of the purchase's own.
+
+## Cause
+
+A purchase that [lingers for its spare holds](refused-for-a-neighbours-old-hold.md) keeps reads and reversible calls waiting, but let all its followers go.
+
+## Fix
+
+Another workflow's held call [waits at its commit](call-that-commutes-with-a-purchase-blocks-its-hold.md) until the purchase has ceased to linger.
+In the purchase's own workflow, a later held call on a resource of the hold follows the purchase, and is kept while that lingers. A second purchase, with its own hold there, is not kept.
+
+## Tests
+
+`TestAHeldCallWaitsOnAResourceThatAPurchaseSharesWithItsHold` and `TestAHeldCallWaitsForTheSpareHoldOfItsOwnWorkflowsPurchase` in internal/txn.
+
+## Cost
+
+An effect has a new field. If a spare hold is left to run out, such a call and those that follow it go out up to one `lifetime` later.
