@@ -34,7 +34,10 @@ type Collection struct {
 // Records is a collection that the cluster keeps. docs/records.md is its guide.
 //
 // Any function that takes a [Tx] can use it. A write joins the workflow at once, so it commits unless the workflow fails.
-type Records[T any] struct{ name string }
+type Records[T any] struct {
+	name  string
+	index []string
+}
 
 // NewRecords declares a collection. Call it before the app is started.
 func NewRecords[T any](app *App, c Collection) Records[T] {
@@ -43,7 +46,7 @@ func NewRecords[T any](app *App, c Collection) Records[T] {
 		declaration.QueueReads = new(true)
 	}
 	app.declarations = append(app.declarations, &api.Declaration{Kind: &api.Declaration_Collection{Collection: declaration}})
-	return Records[T]{c.Name}
+	return Records[T]{c.Name, slices.Clone(c.Index)}
 }
 
 // Get returns a record's value, and whether there is such a record.
@@ -134,8 +137,8 @@ func (r Records[T]) stored(ctx context.Context, tx *Tx, key string) ([]byte, err
 
 // Set adds or replaces a record. Its value must not be null in JSON, and must come back from JSON as it is.
 //
-// If the run has read the record, the members that T does not have are kept. It is an error to change a nested object
-// that has such a member, or to write back the zero value that a null was read as.
+// If the run has read the record, the members that T does not have are kept, and the others keep their stored names.
+// It is an error to change a nested object that has a member which T lacks, or to write back the zero value that a null was read as.
 func (r Records[T]) Set(ctx context.Context, tx *Tx, key string, value T) error {
 	resource := r.name + "/" + key
 	stored, err := r.stored(ctx, tx, key)
@@ -145,7 +148,10 @@ func (r Records[T]) Set(ctx context.Context, tx *Tx, key string, value T) error 
 	since := tx.callCount()
 	text, err := encodeAs(value)
 	if err == nil && stored != nil {
-		text, err = withUnknownMembers[T](stored, text, resource)
+		next := text
+		if text, err = withUnknownMembers[T](stored, next, resource); err == nil {
+			err = checkIndexed(r.index, next, text)
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("the new value of %s: %w", resource, err)

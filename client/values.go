@@ -93,7 +93,7 @@ func documentOf(data []byte) (document any) {
 }
 
 // withUnknownMembers returns a record's new JSON, with the members of the stored JSON that T does not have.
-// A worker with a newer type has written them.
+// A worker with a newer type has written them. The other members keep their stored names, and unchanged times their text.
 func withUnknownMembers[T any](stored, next []byte, path string) ([]byte, error) {
 	var value T
 	if decode(stored, &value) != nil {
@@ -111,12 +111,15 @@ func withUnknownMembers[T any](stored, next []byte, path string) ([]byte, error)
 		data, err := json.Marshal(part)
 		return err == nil && fitsWhole[T](data)
 	})
-	if !hasUnknown(storedDocument, knownDocument) {
-		return next, nil
+	if err := checkUnknown(storedDocument, knownDocument, nextDocument, path, true); err != nil {
+		return nil, err
 	}
-	document, err := keepUnknown(storedDocument, knownDocument, nextDocument, path, true)
+	document, err := overlay(documentOf(stored), knownDocument, nextDocument, path)
 	if err != nil {
 		return nil, err
+	}
+	if reflect.DeepEqual(document, nextDocument) {
+		return next, nil
 	}
 	if !readsAs[T](document, nextDocument) {
 		if document = withoutConsumed[T](document, nextDocument); !readsAs[T](document, nextDocument) {
@@ -212,7 +215,7 @@ func dropOmitted(stored, known any, fits func(part any) bool) {
 		for name, member := range stored {
 			fitsHere := func(part any) bool { return fits(map[string]any{name: part}) }
 			if knows(known, name) {
-				dropOmitted(member, known[name], fitsHere)
+				dropOmitted(member, valueOf(known, name), fitsHere)
 			} else if fitsHere(member) && !fits(map[string]any{"\x00": nil}) { // a type that unmarshals itself may take any name
 				delete(stored, name)
 			}
@@ -225,35 +228,33 @@ func dropOmitted(stored, known any, fits func(part any) bool) {
 	}
 }
 
-// keepUnknown adds to next the members that stored has and known lacks. If a nested object with such a member has
-// changed, nobody can say whether that member belongs to its new value: the street may be that of the old city.
-func keepUnknown(stored, known, next any, path string, isRecord bool) (any, error) {
+// checkUnknown refuses to change a nested object that has a member which known lacks.
+// Nobody can say whether that member belongs to its new value: the street may be that of the old city.
+func checkUnknown(stored, known, next any, path string, isRecord bool) error {
 	if next == nil || !hasUnknown(stored, known) {
-		return next, nil
+		return nil
 	}
 	switch next := next.(type) {
 	case map[string]any:
 		stored, _ := stored.(map[string]any)
 		known, isObject := known.(map[string]any)
-		kept := maps.Clone(stored)
-		maps.DeleteFunc(kept, func(name string, _ any) bool { return knows(known, name) })
-		if !isObject || !isRecord && len(kept) > 0 && !reflect.DeepEqual(next, known) {
+		unknown := maps.Clone(stored)
+		maps.DeleteFunc(unknown, func(name string, _ any) bool { return knows(known, name) })
+		if !isObject || !isRecord && len(unknown) > 0 && !reflect.DeepEqual(next, known) {
 			break
 		}
-		maps.DeleteFunc(kept, func(name string, _ any) bool { return knows(next, name) })
 		for name, member := range next {
-			var err error
-			if kept[name], err = keepUnknown(stored[name], known[name], member, path+"."+name, false); err != nil {
-				return nil, err
+			if err := checkUnknown(valueOf(stored, name), known[name], member, path+"."+name, false); err != nil {
+				return err
 			}
 		}
-		return kept, nil
+		return nil
 	case []any:
 		if known, isList := known.([]any); isList && len(next) >= len(known) && reflect.DeepEqual(next[:len(known)], known) {
-			return slices.Concat(stored.([]any), next[len(known):]), nil
+			return nil
 		}
 	}
-	return nil, fmt.Errorf("%s has members that its type here does not know, and this change would lose them: "+
+	return fmt.Errorf("%s has members that its type here does not know, and this change would lose them: "+
 		"add them to the type, or delete the record before you set it", path)
 }
 
@@ -262,7 +263,7 @@ func hasUnknown(stored, known any) bool {
 	case map[string]any:
 		stored, _ := stored.(map[string]any)
 		for name, member := range stored {
-			if !knows(known, name) || hasUnknown(member, known[name]) {
+			if !knows(known, name) || hasUnknown(member, valueOf(known, name)) {
 				return true
 			}
 		}
@@ -280,6 +281,11 @@ func hasUnknown(stored, known any) bool {
 func knows(members map[string]any, name string) bool {
 	_, ok := memberOf(members, name)
 	return ok
+}
+
+func valueOf(members map[string]any, name string) any {
+	member, _ := memberOf(members, name)
+	return member
 }
 
 // memberOf ignores case, as encoding/json does.

@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"testing"
 	"time"
+
+	"sluice/internal/lab/knownbug"
 )
 
 func TestAMemberThatIsOmittedAsZeroIsNotTakenForUnknown(t *testing.T) {
@@ -82,7 +84,91 @@ func TestAFieldThatAnotherHidesIsRefused(t *testing.T) {
 }
 
 func TestATimeCannotBeSearchedFor(t *testing.T) {
-	if _, err := (Records[any]{"orders"}).Find(t.Context(), nil, Search{Field: "due", Equals: time.Now()}); err == nil {
+	if _, err := (Records[any]{name: "orders"}).Find(t.Context(), nil, Search{Field: "due", Equals: time.Now()}); err == nil {
 		t.Error("it would miss an equal time in another zone")
+	}
+}
+
+func TestAWriteKeepsTheStoredNamesAndTimes(t *testing.T) {
+	type stop struct {
+		City string
+		At   time.Time `json:",omitzero"`
+		Paid bool      `json:",omitempty"`
+	}
+	type order struct {
+		Crates  int
+		Insured bool           `json:",omitempty"`
+		At      time.Time      `json:",omitzero"`
+		Last    stop           `json:",omitzero"`
+		Stops   []stop         `json:",omitempty"`
+		Counts  map[string]int `json:",omitempty"`
+	}
+	const at, refused = `"at":"2027-01-06T10:00:00.000Z"`, ""
+	addACrate := func(o *order) { o.Crates++ }
+	for _, row := range []struct {
+		stored string
+		change func(*order)
+		want   string
+	}{
+		{`{` + at + `,"crates":3,"insured":false}`, addACrate, `{` + at + `,"crates":4,"insured":false}`},
+		{`{` + at + `,"crates":3}`, func(o *order) { o.At = o.At.Add(time.Hour) }, `{"at":"2027-01-06T11:00:00Z","crates":3}`},
+		{`{"crates":3,"insured":false}`, func(o *order) { o.Insured = true }, `{"crates":3,"insured":true}`},
+		{`{"crates":3,"insured":true}`, func(o *order) { o.Insured = false }, `{"crates":3}`},
+		{`{"counts":{"a":1},"crates":3}`, func(o *order) { o.Counts = map[string]int{"A": 1} }, `{"counts":{"A":1},"crates":3}`},
+		{`{"crates":3,"last":{"city":"Oslo","street":"Kai"}}`, addACrate, `{"crates":4,"last":{"city":"Oslo","street":"Kai"}}`},
+		{`{"crates":3,"last":{"city":"Oslo","street":"Kai"}}`, func(o *order) { o.Last.City = "Moss" }, refused},
+		{`{"Crates":2,"crates":3}`, addACrate, refused},
+		{
+			`{"crates":3,"stops":[{` + at + `,"city":"Oslo","paid":false},{"city":"Moss","paid":false}]}`,
+			func(o *order) { o.Stops[0].Paid = true; o.Stops = []stop{o.Stops[1], o.Stops[0], {City: "Voss"}} },
+			`{"crates":3,"stops":[{"city":"Moss","paid":false},{` + at + `,"city":"Oslo","paid":true},{"city":"Voss"}]}`,
+		},
+	} {
+		if got, err := writeBack(t, row.stored, row.change); got != row.want {
+			t.Errorf("%s becomes %s, %v", row.stored, got, err)
+		}
+	}
+}
+
+func writeBack[T any](t *testing.T, stored string, change func(*T)) (string, error) {
+	var value T
+	if err := decode([]byte(stored), &value); err != nil {
+		t.Fatal(err)
+	}
+	change(&value)
+	got, err := withUnknownMembers[T]([]byte(stored), []byte(textOf(value)), "order")
+	return string(got), err
+}
+
+func TestAnIndexedFieldIsNotWrittenUnderAnotherName(t *testing.T) {
+	for field, refused := range map[string]bool{"Customer": true, "customer": false} {
+		if err := checkIndexed([]string{field}, []byte(`{"Customer":"ada"}`), []byte(`{"customer":"ada"}`)); (err != nil) != refused {
+			t.Errorf("with an index on %s: %v", field, err)
+		}
+	}
+}
+
+func TestAnAbsentMemberStaysAbsentUnderAPointer(t *testing.T) {
+	type order struct {
+		Crates  int   `json:"crates"`
+		Insured *bool `json:"insured,omitempty"`
+	}
+	if got, err := writeBack(t, `{"crates":3}`, func(o *order) { o.Crates++ }); got != `{"crates":4}` {
+		t.Errorf("it becomes %s, %v", got, err)
+	}
+}
+
+func TestAnAbsentMemberIsWrittenOnlyIfItIsAssigned(t *testing.T) {
+	if knownbug.Open(t, "set-rewrites-an-untouched-member") {
+		return
+	}
+	type order struct {
+		Crates  int  `json:"crates"`
+		Insured bool `json:"insured"` // which another worker's type takes to be true if it is absent
+	}
+	untouched, _ := writeBack(t, `{"crates":3}`, func(o *order) { o.Crates++ })
+	assigned, _ := writeBack(t, `{"crates":3}`, func(o *order) { o.Crates++; o.Insured = false })
+	if untouched != `{"crates":4}` || assigned != `{"crates":4,"insured":false}` {
+		t.Errorf("untouched it becomes %s, and assigned %s", untouched, assigned)
 	}
 }

@@ -22,4 +22,4 @@ Each `Set` of a record that was read decodes it again. A member that other worke
 
 ## The attempt to break it
 
-The finder's script passes. Eleven more records were tried, with omitempty, nulls in maps, pointers and raw messages, names that differ only in case, a hidden field that is not set, and types that unmarshal themselves. None lost data. One correct write is refused: a type that unmarshals itself cannot change a nested object in which another worker has stored the empty value of an omitempty field.
+The finder's script passes. Eleven more records were tried, with omitempty, nulls in maps, pointers and raw messages, names that differ only in case, a hidden field that is not set, and types that unmarshal themselves. None lost data that Go reads, but see [go-set-renames-a-member](go-set-renames-a-member.md). One correct write is refused: a type that unmarshals itself cannot change a nested object in which another worker has stored the empty value of an omitempty field.
