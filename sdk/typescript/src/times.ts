@@ -1,8 +1,9 @@
-// A Date has no offset and no microseconds, and cannot be a bare day or lack a zone. So a time that another worker has stored, and that this one has not changed, keeps its stored text.
+// A Date has no offset and no microseconds, and cannot be a bare day or lack a zone. And a search compares texts.
+// So a time that another worker has stored, and that this one has not changed, keeps its stored text.
 import { encode } from "./json.js";
 import { isObject } from "./values.js";
 
-const beyondADate = /:\d\d\.\d{3}0*[1-9]|:\d\d(\.\d+)?[+-](?!00:?00)\d\d:?\d\d$/; // digits after the milliseconds, or an offset
+const aTime = /^\d{4}-\d\d-\d\d.\d\d:\d\d/;
 const withoutAZone = /^\d{4}-\d\d-\d\d([T ][\d:.]+)?$/;
 const ofADate = /^\d{4}-\d\d-\d\dT[\d:.]+Z$/;
 
@@ -12,7 +13,7 @@ export function keepTimes(stored: unknown, known: unknown, next: unknown): unkno
     return Object.fromEntries(Object.entries(next).map(([name, member]) => [name, keepTimes(stored[name], known[name], member)]));
   }
   if (Array.isArray(stored) && Array.isArray(known) && Array.isArray(next)) return keepInList(stored, known, next);
-  return next === known && saysMore(stored, known) ? stored : next;
+  return next === known && isSameTime(stored, known) ? stored : next;
 }
 
 /** Items may have moved. An unchanged item is found by its value, and each time of a changed one among those of the items that are left. */
@@ -25,7 +26,7 @@ function keepInList(stored: unknown[], known: unknown[], next: unknown[]): unkno
   const note = (was: unknown, read: unknown, path: string): void => {
     if (Array.isArray(was) && Array.isArray(read)) read.forEach((item, i) => note(was[i], item, path));
     else if (isObject(was) && isObject(read)) for (const name of Object.keys(read)) note(was[name], read[name], `${path}.${name}`);
-    else if (saysMore(was, read)) enqueue(spellings, `${path} ${read}`, was);
+    else if (isSameTime(was, read)) enqueue(spellings, `${path} ${read}`, was);
   };
   const respell = (value: unknown, path: string): unknown => {
     if (Array.isArray(value)) return value.map((item) => respell(item, path));
@@ -36,14 +37,14 @@ function keepInList(stored: unknown[], known: unknown[], next: unknown[]): unkno
   return next.map((item, i) => (found[i] === undefined ? respell(item, "") : keepTimes(stored[found[i]], known[found[i]], item)));
 }
 
-/** Reports whether a stored value is the time that was loaded from it, in a form that a Date cannot hold. */
-function saysMore(stored: unknown, known: unknown): boolean {
+/** Reports whether a stored value is the time that was loaded from it, in whatever form. */
+function isSameTime(stored: unknown, known: unknown): boolean {
   if (typeof known !== "string") return false;
   const loaded = Date.parse(known);
   if (typeof stored === "number") return ofADate.test(known) && [stored, stored * 1000].some((ms) => Math.abs(ms - loaded) < 1);
   if (typeof stored !== "string") return false;
   if (withoutAZone.test(stored) && ofADate.test(known)) return [stored, `${stored}Z`].some((text) => Date.parse(text) === loaded); // a schema may take it for UTC
-  return beyondADate.test(stored) && Date.parse(stored) === loaded;
+  return aTime.test(stored) && Date.parse(stored) === loaded;
 }
 
 function enqueue<T>(queues: Map<string, T[]>, key: string, item: T): void {

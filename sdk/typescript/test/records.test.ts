@@ -547,6 +547,16 @@ test("a time that a function has not changed keeps its stored text", async (t) =
   assert.deepEqual(stored.value, { ...value, moved: "2027-02-01T00:00:00.000Z", log: [{ ...log[3], what: "changed" }, log[2], log[1]] });
 });
 
+test("an untouched time in UTC keeps the text by which another language searches for it", async (t) => {
+  const own = new App();
+  t.after(() => own.stop());
+  const slots = own.records("utc-slots", z.object({ at: z.coerce.date(), until: z.coerce.date(), n: z.number() }), { index: ["at"] });
+  const [client, times] = [await own.client(), { at: "2027-01-06T10:00:00Z", until: "2027-01-06T11:00:00.500000+00:00" }];
+  await client.run({ id: randomUUID() }, (tx) => tx.call("utc-slots.put", { key: "1", value: { ...times, n: 0 } }));
+  await own.run(own.transactional("count", z.void(), async () => void (await slots.get("1"))!.n++));
+  assert.deepEqual((await client.run({ id: randomUUID() }, (tx) => tx.call("utc-slots.get", { key: "1" }))).value, { ...times, n: 1 });
+});
+
 test("an untouched time with no zone, a bare day and a number stay as they are", async (t) => {
   const own = new App();
   t.after(() => own.stop());
