@@ -2,6 +2,8 @@
 
 Sluice's schemas and JSON have the fields' own names, since an alias for reading need not be the one for writing.
 Pydantic would ignore a member that has the alias, and the field would silently get its default.
+
+A record that was read by its aliases is written back by them, since the workers that stored it look for no other name.
 """
 
 from collections import deque
@@ -13,6 +15,9 @@ import pydantic
 from ._parts import has_fields, members, parts
 
 Alias = list[str | int]  # a path, which is usually one name
+# For each field that has an alias, by its class and its name, the members that hold it in each object of one record.
+# There are none if it was read by a path, and two if it is stored both by its name and by its alias.
+Spellings = dict[tuple[int, str], set[tuple[str, ...]]]
 
 
 class Aliases:
@@ -84,6 +89,59 @@ class Aliases:
             alias[0] in self._names or (name in part and [part[name]] != _at(part, alias))
             for part, name, alias in self._used_in(given)
         )
+
+    def to_names(self, loaded: Any, stored: Any, spellings: Spellings, seen: set[int]) -> None:
+        """Moves each member of a record that was read by an alias to its field's name, and notes where it was.
+
+        Raises a `ValueError` if a name and its alias disagree. Two workers have then each missed the other's writes.
+        """
+        loaded = loaded.root if isinstance(loaded, pydantic.RootModel) else loaded
+        if type(stored) not in (dict, list) or id(stored) in seen:
+            return
+        seen.add(id(stored))
+        for owner, name, aliases in self._aliased(loaded, stored):
+            found = [alias for alias in aliases if alias != [name] and _at(stored, alias)][:1]
+            if not found and name not in stored:
+                continue
+            held_by = [name] if name in stored else []
+            if found and len(found[0]) == 1:
+                held_by.append(alias := str(found[0][0]))
+                if stored.setdefault(name, stored[alias]) != stored.pop(alias):
+                    raise ValueError(f"its {name} and its {alias} differ: store it again with only one of the two")
+            elif found:
+                stored.setdefault(name, _at(stored, found[0])[0])
+            spellings.setdefault((owner, name), set()).add(tuple(held_by))
+        for part, json in list(_pairs(loaded, stored)):
+            self.to_names(part, json, spellings, seen)
+
+    def to_aliases(self, loaded: Any, document: Any, spellings: Spellings, *, all_fields: bool) -> None:
+        """Undoes `to_names` in a value's JSON. With `all_fields`, those that the record lacked get their aliases too.
+
+        Raises a `LookupError` if a member has no one place to go.
+        """
+        loaded = loaded.root if isinstance(loaded, pydantic.RootModel) else loaded
+        if type(document) not in (dict, list):
+            return
+        for part, json in _pairs(loaded, document):
+            self.to_aliases(part, json, spellings, all_fields=all_fields)
+        for owner, name, aliases in self._aliased(loaded, document):
+            usual = str(aliases[0][0]) if all_fields and len(aliases[0]) == 1 else name
+            held_by, *others = spellings.get((owner, name), [(usual,)])
+            if others or not held_by:
+                raise LookupError(name)
+            if name in document:
+                document.update(dict.fromkeys(held_by, document.pop(name)))
+
+    def _aliased(self, loaded: Any, document: Any) -> list[tuple[int, str, list[Alias]]]:
+        """Lists an object's fields that have aliases, apart from any that is another field's name."""
+        return [
+            (id(fields), name, aliases)
+            for fields in (self._fields_of(loaded) if isinstance(document, dict) else [])
+            for name in fields
+            if (aliases := [alias for alias in fields[name] if alias == [name] or alias[0] not in fields])
+            and aliases != [[name]]
+            and (type(loaded) is not dict or name in loaded)
+        ]
 
     def _used_in(self, given: Any) -> list[tuple[dict[str, Any], str, Alias]]:
         named = [(name, alias) for fields in self._classes.values() for name in fields for alias in fields[name]]

@@ -17,10 +17,10 @@ from ._joining import must_be_awaited, outside_a_workflow, require_adapter
 from ._json import encode
 from ._parts import parts
 from ._search import as_stored
-from ._signature import plain
+from ._signature import RecordCodec, plain
 from ._style import Awaiting, Blocking, Job, finish
 from ._tx import BaseTx
-from ._unit import ABSENT, RecordCodec, Search, Unit, run_as_unit, running_loop, unit_of
+from ._unit import ABSENT, Search, Unit, run_as_unit, running_loop, unit_of
 
 T = TypeVar("T")
 D = TypeVar("D")

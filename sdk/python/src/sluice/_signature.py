@@ -15,7 +15,7 @@ import pydantic
 import pydantic_core
 import typing_extensions  # Pydantic needs its TypedDict before Python 3.12
 
-from ._aliases import Aliases
+from ._aliases import Aliases, Spellings
 from ._assignment import is_plain
 from ._json import Omit, decode, dump_by_name, encode
 from ._parts import Unset, copy_unset, mark_unset, parts, types_in, unset_fields
@@ -161,6 +161,51 @@ class Codec:
             if difference(value, self.load(text), "", plain, _is_its_json):
                 return ""
         return text
+
+
+class RecordCodec(Codec):
+    """The type of a collection's records, which other workers may have stored by its fields' aliases."""
+
+    def __init__(self, kind: Any, what: str, index: Sequence[str]):
+        super().__init__(kind, what, ordered=True)
+        self.index = index
+
+    def by_names(self, stored: Any) -> tuple[Any, Spellings]:
+        """Returns a record under its fields' own names, and where it has those fields if any is under an alias."""
+        if not self._aliases or stored is None:
+            return stored, {}
+        try:
+            loaded = self.load(encode(stored, ordered=True))
+        except (ValueError, KeyError):  # it was read through another type, and is being replaced
+            return stored, {}
+        spellings: Spellings = {}
+        self._aliases.to_names(loaded, named := copy.deepcopy(stored), spellings, set())
+        return (stored, {}) if named == stored else (named, spellings)
+
+    def by_aliases(self, named: Any, spellings: Spellings, resource: str) -> Any:
+        """Undoes `by_names` in a record's new JSON, or raises a `TypeError`."""
+        advice = "give the fields the names that the record has, or delete the record before you set it"
+        uses_no_name = not any(name in held_by for (_, name), each in spellings.items() for held_by in each)
+        for all_fields in (uses_no_name, False):  # a required field cannot be read by its alias
+            with contextlib.suppress(ValueError, LookupError, TypeError):
+                document = self._respelled(named, spellings, all_fields)
+                break
+        else:
+            raise TypeError(f"{resource} was read by aliases, and cannot be written back by them: {advice}")
+        if lost := [field for field in self.index if field in named and field not in document]:
+            raise TypeError(f"{resource} was read by aliases, so the index on {lost[0]} would miss it: {advice}")
+        return document
+
+    def _respelled(self, named: Any, spellings: Spellings, all_fields: bool) -> Any:
+        value, document = self.load(encode(named, ordered=True)), copy.deepcopy(named)
+        self._aliases.to_aliases(value, document, spellings, all_fields=all_fields)
+        back = self.load(encode(document, ordered=True))
+        for _, part in list(parts([value, back])):
+            if isinstance(part, pydantic.BaseModel) and part.model_extra:  # which has the aliases too
+                part.model_extra.clear()
+        if difference(value, back, "", plain):
+            raise ValueError("it would be read as another value")
+        return document
 
 
 def _is_its_json(given: Any, back: Any) -> bool:

@@ -1,12 +1,28 @@
-"""A `datetime` has no nanoseconds. So a stored time that this worker has not changed keeps its stored text."""
+"""A stored time that this worker has not changed keeps its stored text, and so does a UUID or a decimal number.
 
+A `datetime` has no nanoseconds. And a search compares texts, so TypeScript's for "10:00:00.000Z" misses "10:00:00Z".
+"""
+
+import contextlib
 import re
 from collections import defaultdict, deque
+from datetime import datetime, time, timedelta
+from decimal import Decimal
 from typing import Any
+from uuid import UUID
+
+import pydantic
 
 from ._json import encode
 
-_NANOSECONDS = re.compile(r"(.*\d\d:\d\d:\d\d\.\d{6})0*[1-9]\d*(Z|[+-]\d\d:\d\d|)")
+_ZONE = re.compile(r":\d\d(\.\d+)?(Z|[+-]\d\d:\d\d)$")
+_NANOSECONDS = re.compile(r":\d\d\.\d{6}0*[1-9]")
+_PARSERS = [pydantic.TypeAdapter[Any](kind).validate_python for kind in (Decimal, datetime, time, timedelta, UUID)]
+
+
+def is_searchable(stored: Any, known: Any) -> bool:
+    """Reports whether `find` takes the value that was loaded from a stored one. It refuses a time with a zone."""
+    return not _ZONE.search(str(known)) and not _NANOSECONDS.search(str(stored))
 
 
 def keep_times(stored: Any, known: Any, new: Any) -> Any:
@@ -19,7 +35,7 @@ def keep_times(stored: Any, known: Any, new: Any) -> Any:
         if new[: len(stored)] == stored:  # as `keep_unknown` leaves it
             return new
         return _keep_in_list(list(zip(stored, known, strict=False)), new)
-    return stored if new == known and _says_more(stored, known) else new
+    return stored if new == known and _is_respelled(stored, known) else new
 
 
 def _keep_in_list(pairs: list[tuple[Any, Any]], new: list[Any]) -> list[Any]:
@@ -37,7 +53,7 @@ def _keep_in_list(pairs: list[tuple[Any, Any]], new: list[Any]) -> list[Any]:
         elif isinstance(stored, dict) and isinstance(known, dict):
             for name, member in known.items():
                 note(stored.get(name), member, f"{path}.{name}")
-        elif _says_more(stored, known):
+        elif _is_respelled(stored, known):
             spellings[path, known].append(stored)
 
     def respell(value: Any, path: str) -> Any:
@@ -52,13 +68,14 @@ def _keep_in_list(pairs: list[tuple[Any, Any]], new: list[Any]) -> list[Any]:
     return [respell(item, "") if i is None else keep_times(*pairs[i], item) for i, item in zip(found, new, strict=True)]
 
 
-def _says_more(stored: Any, known: Any) -> bool:
-    """Reports whether a stored text is the time that was loaded from it, with digits that loading has cut off."""
-    parts = _NANOSECONDS.fullmatch(stored) if isinstance(stored, str) else None
-    if not parts or not isinstance(known, str):
+def _is_respelled(stored: Any, known: Any) -> bool:
+    """Reports whether a type has only spelled a stored value in its own way, and has not put another in its place."""
+    if not isinstance(known, str) or stored == known or type(stored) not in (str, int, float, Decimal):
         return False
-    return _respelled(parts[1] + parts[2]) == _respelled(known)
-
-
-def _respelled(time: str) -> str:
-    return time.replace(" ", "T").replace(".000000", "").replace("+00:00", "Z")
+    for parse in _PARSERS:
+        with contextlib.suppress(ValueError):
+            was, read = parse(stored), parse(known)
+            if isinstance(was, datetime) and not (was.tzinfo and read.tzinfo):  # as when a date is read from midnight
+                was, read = was.replace(tzinfo=None), read.replace(tzinfo=None)
+            return bool(was == read)
+    return False

@@ -27,11 +27,11 @@ from ._parts import Path, contents, has_fields, members, parts
 from ._races import sees_each_task
 from ._run import Entry, Run, Seen, collection_of
 from ._setters import items_in, watching
-from ._signature import HOW_TO_KEEP, Codec, DoesNotFit, plain
+from ._signature import HOW_TO_KEEP, DoesNotFit, RecordCodec, plain
 from ._step_record import record_activity, records_in_use
 from ._style import Awaiting, Style
 from ._tasks import note_change, note_task
-from ._times import keep_times
+from ._times import is_searchable, keep_times
 from ._tx import BaseCall, BaseTx, before_call, started_calls
 from ._values import as_loaded, difference, keep_unknown
 
@@ -41,12 +41,6 @@ ABSENT: Any = object()
 PAGE = 1000  # the most records that one call finds
 
 current_unit: ContextVar["Unit | None"] = ContextVar("sluice.unit", default=None)
-
-
-class RecordCodec(Codec):
-    def __init__(self, kind: Any, what: str, index: Sequence[str]):
-        super().__init__(kind, what, ordered=True)
-        self.index = index
 
 
 @dataclasses.dataclass(eq=False)
@@ -75,6 +69,7 @@ class Slot:
                 if is_indexed_time and plain(part) != _member_at(document, [name]):
                     slot.times[name] = part
             slot.stored = slot.state()
+            codec.by_names(document)  # which refuses a field that has two values
         except (ValueError, KeyError) as error:  # a validator's KeyError would say that there is no such record
             raise ValueError(f"the record {resource} does not fit its collection's type: {_reason(error)}") from error
         return slot
@@ -93,9 +88,11 @@ class Slot:
         Its JSON is not enough: `Paid("ada")` may have that of `Requested("ada")`, and `document` must refuse it.
         And a search must find a time that has been assigned, even if it equals the one that was read.
         """
+        return self.json(), contents(self.value), self._assigned_times()
+
+    def _assigned_times(self) -> list[str]:
         fields = members(self.value) if self.times else ()
-        assigned = [name for name, part in fields if self.times.get(name, part) is not part]
-        return self.json(), contents(self.value), assigned
+        return [str(name) for name, part in fields if self.times.get(name, part) is not part]
 
     def twin(self) -> "Slot":
         """Returns a slot that keeps the present object, whatever the record is set to."""
@@ -111,6 +108,11 @@ class Slot:
         """Returns what to store. A value that no later read could load, or would load as another, is refused now."""
         if self.value is ABSENT:
             return None
+        named, spellings = self.codec.by_names(self.original)
+        document = dataclasses.replace(self, original=named)._by_names(resource)
+        return self.codec.by_aliases(document, spellings, resource) if spellings else document
+
+    def _by_names(self, resource: str) -> Any:
         try:
             text, back = self.codec.round_trip(self.value, resource)
             settled, again = self.codec.round_trip(back, resource)
@@ -137,6 +139,9 @@ class Slot:
 
     def _with_its_times(self, document: Any, known: Any, value: Any) -> Any:
         kept = keep_times(self.original, known, document)
+        if isinstance(kept, dict):  # a search must find the value that has been set
+            indexed = kept.keys() & (self.codec.index if self.stored is None else self._assigned_times())
+            kept = kept | {name: document[name] for name in indexed if is_searchable(kept[name], document[name])}
         return kept if kept != document and self._reads_as(kept, value) else document
 
     def depends_on_original(self, resource: str, document: Any) -> bool:
