@@ -43,8 +43,10 @@ func (m *Machine) addStandIns(t *attempts.Attempt) {
 // dismissStandIn ends the stand-in of a call that is being undone. Others wait on the call's resources until its spare holds are gone too.
 func (m *Machine) dismissStandIn(c *attempts.Call) {
 	e := m.outbox.Edit(c.StandIn)
-	for i := range c.Resources {
+	for i, name := range c.Resources {
+		m.resources.Watch(renewablePrefix)
 		m.resources.Owe(e, c.Row(i))
+		m.resources.Owe(e, m.resources.Use(renewablePrefix+name))
 	}
 	e.Detach()
 	m.outbox.Dismiss(c.StandIn)

@@ -69,3 +69,17 @@ func TestAHoldsToolCannotChangeWhileItsPurchaseHasASpareHold(t *testing.T) {
 		t.Fatalf("the change is still refused:\n%s", &w.out)
 	}
 }
+
+func TestAHeldCallWaitsForTheSpareHoldOfARefusedIntent(t *testing.T) {
+	inEachHome(t, func(w *world, withHome bool) {
+		v := intendToBuy(w, false, withHome)
+		v.pass(43*time.Second, leavesItsFirstHold)
+		v.pass(6*time.Second, only(isMail, denied))
+		if got := w.playSeam("b: has timeout=1h", "b: hold seat/1 is=irreversible", "b: seal"); strings.Contains(got, "committed") {
+			w.t.Fatalf("b has not waited for the spare hold:\n%s", &w.out)
+		}
+		if v.pass(time.Minute, allAnswered); !strings.Contains(w.out.String(), "b: committed") {
+			w.t.Fatalf("b still waits:\n%s", &w.out)
+		}
+	})
+}

@@ -3,7 +3,7 @@
 ## How it showed
 
 A tester of the core found it, with no fault. A hall had two places, and a purchase's hold was made again while it waited for a mail. A later call handed the unsold places to an agency.
-It arrived after the purchase and before the undo of the first hold, so the agency got no place where it should have had one. The call could be another workflow's, or that of the purchase's own.
+It arrived after the purchase and before the undo of the first hold, so the agency got no place where it should have had one. The call could be another workflow's, or that of the purchase's own. It also overtook the spare hold of a workflow that had aborted after a slow decider.
 
 ## Cause
 
@@ -11,12 +11,12 @@ A purchase that [lingers for its spare holds](refused-for-a-neighbours-old-hold.
 
 ## Fix
 
-Another workflow's held call [waits at its commit](call-that-commutes-with-a-purchase-blocks-its-hold.md) until the purchase has ceased to linger.
+Another workflow's held call [waits at its commit](call-that-commutes-with-a-purchase-blocks-its-hold.md) until the purchase has ceased to linger, and so it does for the spare holds of an aborted workflow.
 In the purchase's own workflow, a later held call on a resource of the hold follows the purchase, and is kept while that lingers. A second purchase, with its own hold there, is not kept.
 
 ## Tests
 
-`TestAHeldCallWaitsOnAResourceThatAPurchaseSharesWithItsHold` and `TestAHeldCallWaitsForTheSpareHoldOfItsOwnWorkflowsPurchase` in internal/txn.
+`TestAHeldCallWaitsOnAResourceThatAPurchaseSharesWithItsHold`, `TestAHeldCallWaitsForTheSpareHoldOfARefusedIntent` and `TestAHeldCallWaitsForTheSpareHoldOfItsOwnWorkflowsPurchase` in internal/txn.
 
 ## Cost
 
