@@ -20,3 +20,7 @@ The unit waits for them after a cancellation too. TypeScript already waits howev
 ## Cost
 
 The cancellation is delayed until those reads are answered. If the task is cancelled again during that wait, the workflow still aborts, as it does for any call that is abandoned.
+
+## The attempt to break it
+
+A tester attacked the fix. (6b8588e3) On a real server with records in PostgreSQL, the tester cancelled a Python function that had set two records beside a sibling's statement in 13 ways: once, twice, with another function queued behind it, around an abort and a deadline, and at four moments of its return. A single cancellation committed only the sibling's call, and the queued function then saw that call. A second cancellation aborted, as the journal says, and so did one that came after the writes had been sent. Nothing hung, and nothing wrong committed.

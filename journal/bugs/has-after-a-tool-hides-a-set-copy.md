@@ -10,7 +10,7 @@ The fix of [set-after-a-copy-is-refused](set-after-a-copy-is-refused.md) notes a
 
 ## Fix
 
-The note passes to the new object, so the `set` is refused until a `get`. Nobody else has tried to break this fix.
+The note passes to the new object, so the `set` is refused until a `get`.
 
 The tester also found that `Object.assign(fresh, old)` undoes a tool's change. That is a part of the open [second-read-lets-an-old-value-undo-an-add](second-read-lets-an-old-value-undo-an-add.md).
 
@@ -21,3 +21,7 @@ The tester also found that `Object.assign(fresh, old)` undoes a tool's change. T
 ## Cost
 
 Such a function needs a `get` before its `set`, even if the new value owes nothing to the old object.
+
+## The attempt to break it
+
+A tester attacked the fix. (abb19baa) the tester ran 11 TypeScript workflows with a statement on a real server. The old object was refused after two rounds of a call and `has`, after parallel and nested uses of `has`, after a call on another record, and when it was set itself, changed in place or given to the nested function again. A `get` or a delete before the set committed. A `get` in another nested function also lets the caller's old value through, which the tester take for the known second-read-lets-an-old-value-undo-an-add. The tester found nothing new.

@@ -19,3 +19,7 @@ At first the document was written with an indentation of 2, but a tester found t
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A tester attacked the fix. (04938dc2) the tester imported 633 random valid documents with blocks of text, in lists, nested lists and anchors, each with `no` quoted and unquoted. Blank and indented first lines now work. In 21 a folded text differed, and those that the tester read had the known extra blank line of import-rewrites-a-document. 23 whose block has a tab were rejected, which is import-fails-on-a-leading-tab.

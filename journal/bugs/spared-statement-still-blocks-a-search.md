@@ -16,3 +16,7 @@ So the refusal is a cost of the older fix. Nothing commits, and its error names 
 ## Tests
 
 `TestASearchDoesNotMissItsOwnStatement` in sdk/scenarios expects the refusal.
+
+## The attempt to break it
+
+A tester attacked the fix. (ae6320c9) A search after a plain audit statement gave the right records, also with unsent writes and with a later statement. It was still refused after any other statement, and after the setting had been removed under a running worker. But the fix brought a wrong commit: after a statement that only sets the tenant for row security, for which the setting is true, a search finds nothing, and a room is booked twice. The parent commit refuses that search. See search-misses-a-spared-statements-setting.

@@ -40,3 +40,7 @@ A developer who did not write that change has checked it, and found it **less st
 - They did still fail without 1bf7647a, in both SDKs, since the stock then stayed 50 for all their 30 seconds.
 
 The tests again allow one run, and now read the stock. With the present fix, 12 of 12 runs left 49.
+
+## The attempt to break it
+
+A tester attacked the fix. (1bf7647a) the tester removed the setting under a running Python worker and a running TypeScript worker, and ran 9 and 7 workflows: a set or a change in place before the call, a call before and after the set, a nested function's call, parallel calls, a listed statement after it, and a search. Each that would have lost the statement's change failed, and the one that read after the call committed the right value. The tester did not run the part that is known to be open. Neither this check nor the sending ahead covers read statements, which is an older gap: see sql-read-misses-its-functions-write.
