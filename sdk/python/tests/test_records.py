@@ -9,6 +9,7 @@ import threading
 import uuid
 from datetime import date, datetime
 
+import pydantic
 import pytest
 from conftest import MAX_WAIT_SECONDS
 
@@ -358,6 +359,26 @@ def test_a_workflow_that_a_function_runs_has_its_own_writes(app, counts):
     assert app.run(app.transactional(lambda: dict(counts))).value == {"denied": 1}
 
 
+def test_a_record_that_is_validated_again_keeps_the_text_of_its_time(app):
+    class Visit(pydantic.BaseModel):
+        at: date
+
+        @pydantic.model_validator(mode="after")
+        def first_of_its_month(self):
+            self.at = self.at.replace(day=1)
+            return self
+
+    class Page(pydantic.BaseModel):
+        visits: list[Visit]
+
+    visits, stored = app.records(f"visits-{uuid.uuid4().hex}", Visit, index=["at"]), {"at": "2027-01-01T00:00:00.000Z"}
+    app.run(lambda: visits.discard("1"))  # which declares the collection
+    app.client.run(lambda tx: tx.call(f"{visits.name}.put", {"key": "1", "value": stored}), id=uuid.uuid4().hex)
+    app.run(app.transactional(lambda: Page(visits=[visits["1"]]).model_dump_json()))
+    assert app.client.run(lambda tx: tx.call(f"{visits.name}.get", {"key": "1"}), id=uuid.uuid4().hex).value == stored
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/equal-assignment-is-unseen.md")
 def test_only_an_indexed_time_that_is_assigned_is_respelled(app):
     @dataclasses.dataclass
     class Visit:

@@ -16,14 +16,13 @@ import functools
 import weakref
 from collections.abc import Awaitable, Callable, MutableSet, Sequence
 from contextvars import ContextVar
-from datetime import date, time
 from typing import Any, TypeVar
 
 from ._activation import WAIT, Activation, current_activation, current_task, enclosing, note_use, refuse_if_left_behind
 from ._errors import CallError, Code, SluiceError
 from ._event import Event
 from ._json import Verbatim, decode, encode, same_value
-from ._parts import Path, contents, has_fields, members, parts
+from ._parts import Path, contents, has_fields, parts
 from ._races import sees_each_task
 from ._run import Entry, Run, Seen, collection_of
 from ._setters import items_in, watching
@@ -54,8 +53,6 @@ class Slot:
     users: set[Activation | None] = dataclasses.field(default_factory=set)  # the functions that have had its value
     orphaned: tuple[object, Activation] | None = None  # its state, while only this failed function has had it
     blind: bool = False  # the function has set it without having read it
-    # The indexed times that are stored in a spelling which a search misses, as they were loaded.
-    times: dict[str | int, Any] = dataclasses.field(default_factory=dict)
     items: dict[Path, Any] = dataclasses.field(default_factory=dict)  # of its dicts and lists, at a tool's last call
 
     @classmethod
@@ -64,10 +61,6 @@ class Slot:
             return cls(codec, ABSENT, cls(codec, ABSENT).state())
         try:
             slot = cls(codec, codec.load(encode(document, ordered=True)), original=document)
-            for name, part in members(slot.value):
-                is_indexed_time = name in codec.index and isinstance(part, date | time)
-                if is_indexed_time and plain(part) != _member_at(document, [name]):
-                    slot.times[name] = part
             slot.stored = slot.state()
             codec.by_names(document)  # which refuses a field that has two values
         except (ValueError, KeyError) as error:  # a validator's KeyError would say that there is no such record
@@ -86,17 +79,12 @@ class Slot:
         """Returns something that is equal to an earlier result only if the value has not changed.
 
         Its JSON is not enough: `Paid("ada")` may have that of `Requested("ada")`, and `document` must refuse it.
-        And a search must find a time that has been assigned, even if it equals the one that was read.
         """
-        return self.json(), contents(self.value), self._assigned_times()
-
-    def _assigned_times(self) -> list[str]:
-        fields = members(self.value) if self.times else ()
-        return [str(name) for name, part in fields if self.times.get(name, part) is not part]
+        return self.json(), contents(self.value)
 
     def twin(self) -> "Slot":
         """Returns a slot that keeps the present object, whatever the record is set to."""
-        return Slot(self.codec, self.value, times=self.times)
+        return Slot(self.codec, self.value)
 
     def state_if_whole(self) -> object:
         try:
@@ -139,8 +127,8 @@ class Slot:
 
     def _with_its_times(self, document: Any, known: Any, value: Any) -> Any:
         kept = keep_times(self.original, known, document)
-        if isinstance(kept, dict):  # a search must find the value that has been set
-            indexed = kept.keys() & (self.codec.index if self.stored is None else self._assigned_times())
+        if isinstance(kept, dict) and self.stored is None:  # a search must find the value that has been set
+            indexed = kept.keys() & self.codec.index
             kept = kept | {name: document[name] for name in indexed if is_searchable(kept[name], document[name])}
         return kept if kept != document and self._reads_as(kept, value) else document
 
