@@ -410,3 +410,35 @@ def test_a_function_may_raise_after_an_equal_assignment(sku):
     outside = None
     app.run(workflow)
     assert stored(sku) == Product(3)
+
+
+class Derived(pydantic.BaseModel):
+    stock: int
+    in_stock: bool = False
+
+    @pydantic.model_validator(mode="after")
+    def derive(self):
+        self.in_stock = self.stock > 0
+        return self
+
+
+@pytest.mark.parametrize("then", ["nothing", "assigns", "calls the validator"])
+def test_a_validator_that_pydantic_runs_again_assigns_no_old_value(sku, then):
+    class Receipt(pydantic.BaseModel):
+        product: Derived
+
+    records = collection_of(Derived)
+
+    def sell():
+        product = records[sku]
+        reserve(sku, 10)
+        Receipt(product=product)
+        if then == "assigns":
+            product.in_stock = True
+        if then == "calls the validator":
+            product.derive()
+
+    refusal = pytest.raises(sluice.SluiceError, match="read the record again after the call")
+    with contextlib.nullcontext() if then == "nothing" else refusal:
+        in_function(sell)
+    assert stored(sku) == Product(0 if then == "nothing" else 10)

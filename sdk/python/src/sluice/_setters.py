@@ -6,6 +6,7 @@ an assignment there is seen only if the equal value is another object. A small i
 """
 
 import contextlib
+import inspect
 import threading
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -65,5 +66,20 @@ def _reporting(kind: Any, own: Any) -> Callable[[Any, str, Any], None]:
 
 
 def _report(part: Any, name: str) -> None:
-    for listener in _listeners.get(id(part), ()):
-        listener(name)
+    listeners = _listeners.get(id(part), ())
+    if listeners and not _is_validated_again(part):
+        for listener in listeners:
+            listener(name)
+
+
+def _is_validated_again(part: Any) -> bool:
+    """Pydantic runs a model's validators on an instance that is put into another model, and they may derive a field."""
+    decorators = getattr(type(part), "__pydantic_decorators__", None)
+    validators = decorators.model_validators.values() if decorators else ()
+    codes = [getattr(validator.func, "__code__", None) for validator in validators]
+    frame = inspect.currentframe() if codes else None
+    while frame and (caller := frame.f_back):
+        if frame.f_code in codes and caller.f_globals.get("__name__", "").startswith("pydantic."):
+            return True
+        frame = caller
+    return False
