@@ -10,7 +10,7 @@ It is fixed for the arguments of functions and workflows. **It is still open** i
 - It is a result, and the field's default is not `None`, or only its unset fields tell it from another class of its union, or it is an irreversible function's.
 - It is given to `tx.call` for a function that was declared after the client had connected.
 - It is an item of a set that is given to the client's own methods, and JSON changes its `repr`, as that of a time's zone.
-- Only the worker's type rearranges its list, and either that type cannot load the item without the field, or the caller's type rearranges the argument in another way. There a field that was given its default [can also arrive as unset](unset-marks-the-wrong-item.md).
+- Only the worker's type rearranges its list, and either that type cannot load the item without the field, or it also derives a field from an unset one, or the caller's type rearranges the argument in another way. There a field that was given its default [can also arrive as unset](unset-marks-the-wrong-item.md).
 
 ## Cause
 
@@ -61,3 +61,5 @@ A field that was changed in place, and a union's tag, now arrive as unset if the
 ## The attempt to break it
 
 An approval, text placeholders, a resubmission from fresh clients and nested or keyed models held. But a submission with an unset field failed for good in a Go, TypeScript or earlier Python worker (unset-input-fails-in-other-languages), a validator that sorts a list dropped a field that was set (unset-marks-the-wrong-item), and two equal charges escaped the guard against repeats (unset-list-hides-a-repeat).
+
+A tester of the four later forms found typed starts, `tx.call` and `submit` right with unions, decimals, sets and a worker that lowers a string, and saw the new tests fail on the code before them. A worker that derives a field from a default was a regression, [derived-field-sets-a-lists-defaults](derived-field-sets-a-lists-defaults.md), which is fixed.

@@ -249,6 +249,26 @@ def test_each_item_has_its_own_unset_fields_whoever_rearranges_the_list(sender, 
             assert (loaded, list(map(given, loaded))) == (arrange(patches), list(map(given, arrange(patches))))
 
 
+@pytest.mark.parametrize("in_a_list", [True, False])
+def test_a_field_that_only_the_worker_derives_sets_no_other(in_a_list):
+    class Patch(pydantic.BaseModel):
+        token: str = pydantic.Field(default_factory=unique)
+        active: bool = True
+        link: str = ""
+
+    class WorkersPatch(Patch):
+        @pydantic.model_validator(mode="after")
+        def fill(self):
+            self.link = self.link or f"/u/{self.token}"
+            return self
+
+    patches = [Patch(), Patch(active=True), Patch(link="/")] if in_a_list else [Patch()]
+    caller, worker = (taking(list[kind] if in_a_list else kind) for kind in (Patch, WorkersPatch))
+    (loaded,) = worker.load(encode(caller.dump([patches if in_a_list else patches[0]], {})[0])).args
+    for sent, arrived in zip(patches, loaded if in_a_list else [loaded], strict=True):
+        assert given(arrived) == {"link": f"/u/{sent.token}"} | given(sent)
+
+
 def test_a_model_that_is_given_to_the_clients_own_methods_keeps_its_unset_fields():
     app, tool, workflow = new_app(), unique(), unique()
 

@@ -355,7 +355,7 @@ class Signature:
                 if agrees(plain(twin, by_name=True, omit=lambda *_: True), whole):
                     found = followed(own, sent, twin, whole, _whole(twin))
                 else:
-                    found = by_content(own, sent, whole)
+                    found = by_content(own, sent, whole, by_place)
                 by_place = outside_the_json(own, sent) + found + [each for each in by_place if each[0][:1] != [name]]
         return by_place
 

@@ -146,23 +146,34 @@ def followed(unset: Unset, sent: Any, twin: Any, whole: Any, twins_whole: Any) -
     return [(path, [name for name in names if is_unset(path, name)]) for path, names in unset_fields(twin)]
 
 
-def by_content(unset: Unset, sent: Any, whole: Any) -> Unset:
+def by_content(unset: Unset, sent: Any, whole: Any, by_place: Unset) -> Unset:
     """Is `followed` for a validator that looks at an unset field, as one does that sorts by the time of creation.
 
-    It leaves out the fields of an item unless exactly one that was loaded has all its values.
+    An object that has not moved keeps what `by_place` has for it.
     """
     found: Unset = []
+    unmoved: set[Path] = set()
     for path, names in unset:
         ours, theirs, place = sent, whole, []
         with contextlib.suppress(LookupError, TypeError, ValueError):
             for step in path:
-                ours = ours[step]
-                if isinstance(theirs, list):
-                    (step,) = (index for index, item in enumerate(theirs) if agrees(ours, item))
-                theirs = theirs[step]
-                place.append(step)
-            found.append((place, names))
-    return found
+                place.append(_place_of(int(step), ours, theirs) if isinstance(theirs, list) else step)
+                ours, theirs = ours[step], theirs[place[-1]]
+            if place == path:
+                unmoved.add(tuple(path))
+            else:
+                found.append((place, names))
+    return found + [(path, names) for path, names in by_place if tuple(path) in unmoved]
+
+
+def _place_of(index: int, sent: list[Any], loaded: list[Any]) -> int:
+    """Finds an item by its values. One that a validator has changed is at its old place, unless another is there."""
+    equal = [place for place, item in enumerate(loaded) if agrees(sent[index], item)]
+    if len(equal) == 1:
+        return equal[0]
+    if index in equal or not any(agrees(item, loaded[index]) for item in sent):
+        return index
+    raise LookupError
 
 
 def _is_scalar(member: Any) -> bool:

@@ -1,0 +1,21 @@
+# derived-field-sets-a-lists-defaults: a list's unset fields arrived as set if only the worker derived a field from a default
+
+## How it showed
+
+A tester found it. Only the worker's release had a validator, which made a link from a token with a `default_factory`. Every unset field of a list of patches arrived as set, so `active: True` reopened a closed account. A fix of [made-default-arrives-set](made-default-arrives-set.md) had caused it.
+
+## Cause
+
+The worker looked for each item by its values, found none since the link had changed, and dropped what the items' places had rightly told it.
+
+## Fix
+
+An item that cannot be found by its values is taken to be at its old place, unless another item that was sent is there. For an item that has not moved, the worker keeps what its place says, as it did before that fix.
+
+## Tests
+
+`test_a_field_that_only_the_worker_derives_sets_no_other` in sdk/python/tests/test_value_meaning.py.
+
+## Cost
+
+If only the worker's type both derives such a field and rearranges the list, the items are still marked by their places. That is listed in made-default-arrives-set.
