@@ -31,3 +31,7 @@ A developer confirmed that a TypeScript tool with `.default(() => outbox)` was g
 A tool now gets the very object if its default yields the same one each time. Other defaults are still copied, and so are those of records, workflows and transactional functions, whose changes an abort must drop.
 The test is `TestAToolGetsItsSharedDefault` in internal/lab/repro. The cost is that a tool which changes such a default changes it for its later calls, as it would without Sluice.
 A shared object inside a default [is still copied](part-of-a-default-is-copied.md).
+
+### The attempt to break it
+
+A tester found that a literal array default is still its own in each call. A literal date was shared, which is [date-default-drifts-between-calls](date-default-drifts-between-calls.md), and is fixed.

@@ -35,16 +35,22 @@ export function withOwnDefaults<T>(schema: Schema<any, T>, made: T, forATool = f
 /** Follows the definitions that Zod documents for libraries. ArkType takes only a function as the default of an object. */
 function constantsOf(root: object, forATool: boolean): Set<object> {
   const [schemas, constants] = [new Set<any>([root]), new Set<object>()];
-  for (const { _zod: zod } of schemas) {
+  for (const schema of schemas) {
+    const { _zod: zod } = schema;
     if (!zod?.def || schemas.size > maxSchemas) continue;
     const { def } = zod;
     const inner = [def.innerType, def.element, def.valueType, def.catchall, def.rest, def.in, def.out, def.left, def.right, def.options, def.items];
     for (const part of [...inner.flat(), ...Object.values(def.shape ?? {}), def.type === "lazy" && zod.innerType]) if (part) schemas.add(part);
     const given = defaultOf(def);
-    if (forATool && def.type !== "catch" && given === defaultOf(def)) continue; // Zod makes a new object of any other default
+    if (forATool && def.type !== "catch" && given === defaultOf(def) && !mayBeLiteral(schema, given)) continue;
     for (const part of objectsIn(given)) if (isData(part)) constants.add(part);
   }
   return constants;
+}
+
+/** Zod copies a literal default, so one that is the same object twice comes from a function. But it copies no date, and Zod 4.2 no map or set. */
+function mayBeLiteral(schema: any, given: unknown): boolean {
+  return given instanceof Date || (isData(given) && schema.default?.(given)._zod.def.defaultValue === given);
 }
 
 function defaultOf(def: any): unknown {

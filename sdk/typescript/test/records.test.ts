@@ -525,6 +525,14 @@ test("each record and each input has its own copy of a default", async (t) => {
   assert.ok((await own.run(() => isPlan({}))).value);
 });
 
+test("each call of a tool has its own copy of a default date, map or set", async (t) => {
+  const own = new App();
+  t.after(() => own.stop());
+  const Due = z.object({ from: z.any().default(new Date(0)), map: z.any().default(new Map()), set: z.any().default(new Set()) });
+  const due = own.read("due", Due, ({ from, map, set }) => [from.setTime(from.getTime() + 1), map.set(map.size, 0).size, set.add(set.size).size]);
+  for (let i = 0; i < 2; i++) assert.deepEqual((await own.run(() => due({}))).value, [1, 1, 1]);
+});
+
 test("a time that a function has not changed keeps its stored text", async (t) => {
   const own = new App();
   t.after(() => own.stop());
