@@ -2,7 +2,7 @@
 // The function already holds the object, so a proxy would come too late. Each member is an accessor instead, until it is first assigned.
 import { isObject } from "./values.js";
 
-const getters = new WeakSet<Function>();
+const getters = new WeakMap<Function, { holder: object; report: () => void }>();
 
 /** Returns a member's value without calling any getter of the program's. */
 export function ownValue(holder: object, key: string): unknown {
@@ -10,7 +10,7 @@ export function ownValue(holder: object, key: string): unknown {
   return get && getters.has(get) ? get() : value;
 }
 
-/** Watches each member of a value's plain objects that is not watched already. It adds to undo what makes them ordinary again. */
+/** Watches each member of a value's plain objects, in the place of any earlier report. It adds to undo what makes them ordinary again. */
 export function watchMembers(value: unknown, report: (path: string[]) => void, undo: (() => void)[], path: string[] = [], seen = new Set<unknown>()): void {
   if (!(isObject(value) || Array.isArray(value)) || seen.has(value)) return;
   seen.add(value);
@@ -21,15 +21,19 @@ export function watchMembers(value: unknown, report: (path: string[]) => void, u
 }
 
 function watchMember(holder: object, key: string, report: () => void, undo: (() => void)[]): void {
-  let { value, writable, configurable } = Object.getOwnPropertyDescriptor(holder, key)!;
+  let { value, writable, configurable, get: earlier } = Object.getOwnPropertyDescriptor(holder, key)!;
+  const watched = earlier && getters.get(earlier);
+  if (watched?.holder === holder) watched.report = report; // the record may have been set since, which gives it another slot
   if (!writable || !configurable) return;
   const store = (target: object, member: unknown) => Reflect.defineProperty(target, key, { value: member, writable: true, enumerable: true, configurable: true });
-  const get = () => value;
+  const [get, watch] = [() => value, { holder, report }];
   function set(this: object, member: unknown): void {
+    // An object with only accessors is frozen as soon as it is sealed, so nothing tells the two apart.
+    if (Object.isFrozen(this)) throw new TypeError(`cannot assign ${key}, since its record was frozen or sealed after a tool's call: set a changed copy`);
     if (!store(this, member)) value = member; // the object has been sealed since
-    if (this === holder) report(); // and not an object that inherits from it, or has copied its accessors
+    if (this === holder) watch.report(); // and not an object that inherits from it, or has copied its accessors
   }
-  getters.add(get);
+  getters.set(get, watch);
   Object.defineProperty(holder, key, { get, set });
   undo.push(() => Object.getOwnPropertyDescriptor(holder, key)?.get === get && store(holder, value));
 }

@@ -276,3 +276,28 @@ test("an equal assignment that undoes nothing commits, and a watched record is a
   assert.deepEqual(Object.getOwnPropertyDescriptors(product), Object.getOwnPropertyDescriptors(asRead));
   assert.deepEqual(await stored(sku), { stock: 4, buyer: "ada" });
 });
+
+test("a record is still watched after it has been set", async () => {
+  const [sku, other] = [await stocked(), await stocked()];
+  const restock = async () => {
+    const product = (await products.get(sku))!;
+    await reserve(other, 1);
+    product.buyer = "ada";
+    await products.set(sku, product);
+    await reserve(sku, 6);
+    product.stock = 10;
+  };
+  await assert.rejects(inFunction(restock), readAgain);
+  assert.deepEqual(await stored(sku), { stock: 10, buyer: "" });
+});
+
+test("a watched record that is frozen takes no assignment", async () => {
+  const [sku, other] = [await stocked(), await stocked()];
+  await inFunction(async () => {
+    const product = (await products.get(sku))!;
+    await reserve(other, 1);
+    Object.freeze(product);
+    assert.throws(() => (product.buyer = "ada"), TypeError);
+  });
+  assert.deepEqual(await stored(sku), { stock: 10, buyer: "" });
+});
