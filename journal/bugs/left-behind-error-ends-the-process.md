@@ -35,3 +35,5 @@ The process still ended if the left-behind code wrapped the SDK's error in its o
 
 The SDK now also excuses an error whose `cause` is its own, at any depth, and an `AggregateError` of such errors only. `TestAWrappedStopDoesNotEndTheProcess` shows that.
 An error that the code throws with no such cause still ends the process, which is no bug of the SDK's. It is the program's own unhandled rejection, and cannot be told from one that must stay fatal.
+
+A tester of that change found that a stop which is wrapped as a cause no longer ends a real Node process. A mixed or empty `AggregateError`, a cyclic cause and a thrown `null` still end it. No regression was found.

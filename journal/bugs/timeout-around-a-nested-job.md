@@ -44,3 +44,8 @@ To this rule a thread that waits for a read looks the same as one that waits for
 
 Importing the SDK wraps `ThreadPoolExecutor.submit` for the whole process. The wrapper passes on its arguments and its result unchanged. Within a workflow, a `submit` or a `bind` on any thread but the workflow's own walks that thread's stack.
 A workflow also aborts if it cancels its wait for a thread, and means to keep a change that the thread has passed on. That was already so for a change on the thread itself.
+
+## The attempt to break it
+
+A tester found that nested and mapped pools, a done-callback, a polled job, a slow read that timed out, 100 concurrent workflows and a whole workflow that was given up all still commit. The wrapped `submit` keeps its signature, can be pickled, and can be mocked with `autospec`.
+Two programs that committed before now abort. One keeps a job's change after cancelling its wait, which is the cost above. In the other, a thread that timed out only calls `bind`, and the workflow's own thread then makes the change. The tester judged the fix better than its bug.
