@@ -60,6 +60,7 @@ type rig struct {
 	commands uint64
 	waiting  map[uint64]chan *wire.Reply
 	seals    []*wire.Seal
+	before   func(*wire.Command) // is called, if set, before each command whose reply is awaited
 }
 
 // onRig runs a story. tools are added to those of companyConfig.
@@ -172,6 +173,9 @@ func (u rigLeaderClient) Ask(_ context.Context, q *wire.Query) (*wire.Reply, err
 }
 
 func (u rigLeaderClient) Do(ctx context.Context, c *wire.Command) (*wire.Reply, error) {
+	if u.before != nil {
+		u.before(c)
+	}
 	select {
 	case reply := <-u.apply(c, 0):
 		return reply, nil

@@ -79,6 +79,12 @@ func (c *Relay) Deliver(ctx context.Context, job *wire.Job) (*wire.Result, []*ap
 
 // Call is Deliver for a reversible call that a workflow is waiting for. If the call has been
 // failing for the service's retry timeout, Call hands the job back and fails. The caller then logs it again.
+//
+// Call also hands a job back after ErrNotOurs. A LogCall that is sent twice can get two grants, of which the gateway hears
+// only the first, and the log gives such a job out anew when the call reports under the older grant. Otherwise:
+//
+//	the log refuses a send under the older grant     the attempt has moved, and nobody logs the call again
+//	the job stays with this gateway                  the call's undo waits for as long as the gateway lives
 func (c *Relay) Call(ctx context.Context, job *wire.Job) (*wire.Result, []*api.ServiceWait, error) {
 	return c.deliver(ctx, job, caller)
 }
@@ -130,6 +136,9 @@ func (c *Relay) deliver(ctx context.Context, job *wire.Job, by waiter) (*wire.Re
 	}
 	if pause, ok := errors.AsType[postponed](err); ok {
 		e.handBack(time.Duration(pause))
+	}
+	if by == caller && errors.Is(err, ErrNotOurs) {
+		e.handBack(0)
 	}
 	if err != nil {
 		return nil, e.waits, err
