@@ -1,0 +1,34 @@
+package gateway
+
+import "testing"
+
+// declineAfterARefusedCredit has the ledger refuse a credit, and only then reads the balance that explains the refusal.
+func declineAfterARefusedCredit(r *rig, meanwhile func()) string {
+	r.ceiling, r.bareRefusals = 100, true
+	r.move("ann", 100)
+	a := r.begin("a")
+	r.want("the credit", a.call("fill", "ann", 5), "REFUSED")
+	r.want("the check", a.call("covers", "ann", 1), "true")
+	meanwhile()
+	a.call("profile", "ann", 0)
+	return a.decline()
+}
+
+func TestADeclineIsNotRepairedBecauseItsGatewayWouldWordARefusalOtherwise(t *testing.T) {
+	onExactRig(t, fillTool, func(r *rig) {
+		r.want("the decline", declineAfterARefusedCredit(r, func() {}), "ABORTED REQUESTED")
+		r.want("the balance", r.balances["ann"], 100)
+	})
+}
+
+func TestADeclineIsRepairedIfACreditThatItsBalanceRefusesHasFoundRoom(t *testing.T) {
+	onExactRig(t, fillTool, func(r *rig) {
+		r.want("the decline", declineAfterARefusedCredit(r, func() { r.move("ann", -50) }), "REPAIR")
+	})
+}
+
+func TestADeclineIsRepairedIfTheLedgerRewordsARefusalThatItsBalanceExplains(t *testing.T) {
+	onExactRig(t, fillTool, func(r *rig) {
+		r.want("the decline", declineAfterARefusedCredit(r, func() { r.numbersNoes = true }), "REPAIR")
+	})
+}
