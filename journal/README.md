@@ -62,7 +62,7 @@ Entries keep the words of their time. [words](words.md) translates them.
 | --- | --- |
 | [bugs](bugs.md), [bugs/](bugs) | every bug that a test or a reader found: until 1ecd375 in one file, and since then in a file each |
 | [audits](audits.md) | checks from outside, with only the binary and the documents: each run and each finding |
-| [checker](checker.md), [checking PostgreSQL](checking-postgres.md), [simulator](simulator.md), [fault tests](fault-tests.md), [mutants](mutants.md) | how it is tested, and that the tests can fail |
+| [checker](checker.md), [checking PostgreSQL](checking-postgres.md), [simulator](simulator.md), [fresh seeds](fresh-seeds.md), [fault tests](fault-tests.md), [mutants](mutants.md) | how it is tested, and that the tests can fail |
 | [fault-runs](fault-runs.md), [separate-machines](separate-machines.md), [outage](outage.md) | faults at full load |
 | [outside-check](outside-check.md), [cost-of-the-fixes](cost-of-the-fixes.md) | the verdict on each of 81 promises; 1ecd375 against the fixes that followed it |
 | [reproductions](reproductions.md), [flaky-tests](flaky-tests.md) | each reproduction and its port; the tests that failed now and then |

@@ -116,6 +116,21 @@ Each of [the README's known issues](../README.md#known-issues) breaks a promise 
 | D60 | held | Paths, SQL and the stored configuration are checked. |
 | D61 | held | Only commits and `redact` are checked. |
 
+## A developer's run at about d48cdb45
+
+A developer who was changing the rules for holds ran `holds`, `wild_waits`, `expiry` and `renewals` with `--seed 2990826398 --minutes 1.5 --jobs 2`. **It failed, with one violation in `wild_waits`, which breaks D40.**
+That trial had 6,247 workflows, of which 4,567 committed, and 31 faults. The submitted workflow w2494 failed for good with "its call of bump was undone when that was validated, and does not stand in its next run".
+
+That is the first form of the known issue [decline-guard-fails-a-rightful-run](bugs/decline-guard-fails-a-rightful-run.md), and no new bug. A second developer read the record:
+
+- The workflow made `bump` on the tally t215 four times, with a fresh memo each time, and `swap` twice. Each was undone once, so nothing was left half-done.
+- Between its last two runs, w2796 made three calls on that tally, and it committed. The last run of w2494 then made one `bump` and one `swap`, as the run before it had.
+- A run that gives up again passes the guard with as many calls of the tool. So the last run tried to go on, and its `bump` counted as another call because of its memo.
+- The guard acts only if the run also has a new answer on that resource. This `bump` belongs to a group of calls that are made at once, and the group made no `swap`, so its other member was a read of the tally.
+
+The record has neither the reads nor the reason for which an earlier run gave up, so the last two points are inferred from the guard's code and the workload's. It is not [decline-sees-its-own-undos](bugs/decline-sees-its-own-undos.md), which needs undos that leave a trace: w2796 found the tally back at 0.
+The guard was not relaxed, since each earlier relaxation gave a wrong commit. The check's rule is unchanged too, so `wild_waits` can fail in this way again.
+
 ## A tester's runs at 31b9ab33
 
 A tester made two runs with seed 771403, on 8 cores of a machine whose load was 100 to 230, and which seems to have frozen for about 14 s now and then. **Both failed, with one violation each.**
