@@ -3147,9 +3147,7 @@ type Answer struct {
 	Waits            []*ServiceWait `protobuf:"bytes,7,rep,name=waits,proto3" json:"waits,omitempty"`            // the requests to a service that this call waited for
 	Status           *uint32        `protobuf:"varint,260,opt,name=status,proto3,oneof" json:"status,omitempty"` // for REFUSED: the HTTP status of a service's refusal, whose body is value_json
 	// For OK: a hosted function has taken effect, but this is why its result is not known. The workflow must not go on.
-	Lost string `protobuf:"bytes,261,opt,name=lost,proto3" json:"lost,omitempty"`
-	// For FAILED: a service has answered a read with this failure, which is validated and reused as a refusal is.
-	Validated     bool            `protobuf:"varint,264,opt,name=validated,proto3" json:"validated,omitempty"`
+	Lost          string          `protobuf:"bytes,261,opt,name=lost,proto3" json:"lost,omitempty"`
 	ToolKind      Answer_ToolKind `protobuf:"varint,262,opt,name=tool_kind,json=toolKind,proto3,enum=sluice.v1.Answer_ToolKind" json:"tool_kind,omitempty"` // for OK and HELD
 	Collection    string          `protobuf:"bytes,263,opt,name=collection,proto3" json:"collection,omitempty"`                                             // as in Tool, unless the tool came with its collection
 	Headroom      []*Headroom     `protobuf:"bytes,8,rep,name=headroom,proto3" json:"headroom,omitempty"`                                                   // on a stream, after a check of a record that was true
@@ -3248,13 +3246,6 @@ func (x *Answer) GetLost() string {
 		return x.Lost
 	}
 	return ""
-}
-
-func (x *Answer) GetValidated() bool {
-	if x != nil {
-		return x.Validated
-	}
-	return false
 }
 
 func (x *Answer) GetToolKind() Answer_ToolKind {
@@ -9082,7 +9073,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x03tag\x18\x04 \x01(\x06R\x03tag\"g\n" +
 	"\fCallResponse\x12)\n" +
 	"\x06answer\x18\x01 \x01(\v2\x11.sluice.v1.AnswerR\x06answer\x12,\n" +
-	"\aoutcome\x18\x02 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\"\xf3\x04\n" +
+	"\aoutcome\x18\x02 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\"\xd4\x04\n" +
 	"\x06Answer\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.sluice.v1.Answer.KindR\x04kind\x12\x1d\n" +
 	"\n" +
@@ -9093,8 +9084,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\areceipt\x18\x06 \x01(\fR\areceipt\x12,\n" +
 	"\x05waits\x18\a \x03(\v2\x16.sluice.v1.ServiceWaitR\x05waits\x12\x1c\n" +
 	"\x06status\x18\x84\x02 \x01(\rH\x00R\x06status\x88\x01\x01\x12\x13\n" +
-	"\x04lost\x18\x85\x02 \x01(\tR\x04lost\x12\x1d\n" +
-	"\tvalidated\x18\x88\x02 \x01(\bR\tvalidated\x128\n" +
+	"\x04lost\x18\x85\x02 \x01(\tR\x04lost\x128\n" +
 	"\ttool_kind\x18\x86\x02 \x01(\x0e2\x1a.sluice.v1.Answer.ToolKindR\btoolKind\x12\x1f\n" +
 	"\n" +
 	"collection\x18\x87\x02 \x01(\tR\n" +

@@ -75,8 +75,6 @@ type Answer struct {
 	Waits []*api.ServiceWait
 	// FromTranscript is set if the SDK answered, in a repair, without asking a gateway.
 	FromTranscript bool
-	// Validated is set for a failure that a service gave in answer to a read. The commit checks it as it does a refusal.
-	Validated bool
 }
 
 // Placeholder returns what stands for the result of a held call. It is empty for any other answer.
@@ -252,7 +250,6 @@ var (
 
 func (c *call) result() (Answer, error) {
 	a := Answer{Kind: c.answer.Kind, Value: json.RawMessage(c.answer.ValueJson), Index: int(c.index), FromTranscript: c.recalled}
-	a.Validated = c.answer.Validated
 	if !a.FromTranscript {
 		a.Waits = c.answer.Waits
 	}

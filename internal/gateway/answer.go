@@ -15,8 +15,8 @@ import (
 type tag uint64
 
 const (
-	okTag      tag = 1 + iota
-	refusedTag     // also of a failed read: see failedread.go
+	okTag tag = 1 + iota
+	refusedTag
 	failedTag
 )
 
@@ -185,11 +185,11 @@ func (t *Attempt) evaluateOpaqueRead(c *Call) (*api.Answer, need) {
 	switch {
 	case l == nil:
 		return nil, needOpaqueRead
-	case l.result.Kind == wire.Result_REFUSED && !l.confirmed && len(c.Resources) > 0:
+	case l.result.Kind != wire.Result_DONE && !l.confirmed && len(c.Resources) > 0:
 		return nil, needConfirmedOpaqueRead
 	}
 	l.run = t.run
-	return t.readAnswer(c, l.result), needNothing
+	return resultAnswer(c.Call, l.result), needNothing
 }
 
 func (t *Attempt) evaluatePendingCall(c *Call) (*api.Answer, need) {

@@ -30,7 +30,7 @@ type Call struct {
 	told    tag           // what the workflow was told, once it has been
 	done    chan struct{} // nil from then on
 	waits   []*api.ServiceWait
-	failure *api.Error // if its answer could not be had, or it is a failed read
+	failure *api.Error // if its answer could not be had
 	// metOutage says that its latest read failed for a reason that may pass, which includes a submitted workflow's read that raised.
 	metOutage  bool
 	answeredAt int   // Attempt.answers when it got the answer that it has, or 0 if the client answered
@@ -157,9 +157,6 @@ func (t *Attempt) place(index uint32, tool, arguments string, told tag) (*Call, 
 	if t.underminesLaterCall(c) {
 		return nil, api.Errorf(api.Error_INVALID, "call %d cannot be replaced while a later call is in flight", index)
 	}
-	if told == 0 {
-		t.forgetFailure(t.calls[index])
-	}
 	t.calls[index] = c
 	t.recallAnswer(c)
 	t.forgetNamesAfter(c.index)
@@ -263,8 +260,6 @@ func (t *Attempt) Answer(ctx context.Context, c *Call) (*api.CallResponse, error
 		answer, c.failure = c.failed(failure), failure
 	case err != nil:
 		failure = unavailable(err)
-	case answer.Validated:
-		c.failure = answer.Error
 	}
 	close(c.done)
 	c.done = nil

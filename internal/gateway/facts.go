@@ -168,7 +168,10 @@ func (t *Attempt) opaqueRead(ctx context.Context, c *Call) (err error) {
 		}
 	}
 	l.askedAt = t.answers
-	if l.result, err = t.askService(ctx, c); err != nil {
+	if err := t.callService(ctx, c, func() (waits []*api.ServiceWait, err *api.Error) {
+		l.result, waits, err = t.gateway.Relay.Read(t.asCaller(ctx, c.Call), c.Call)
+		return waits, err
+	}); err != nil {
 		return err
 	}
 	t.keepOpaqueRead(t.name(c), l)

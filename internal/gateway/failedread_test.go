@@ -3,13 +3,16 @@ package gateway
 import (
 	"testing"
 
-	"sluice/api"
+	"sluice/internal/lab/knownbug"
 )
 
 // In these tests the profile tool stands for a function that raises until its customer has an order.
 const failedRead = "FAILED SERVICE_FAILED"
 
 func TestAReadThatFailedIsValidated(t *testing.T) {
+	if knownbug.Open(t, "failed-read-is-not-validated") {
+		return
+	}
 	for _, moves := range []bool{false, true} {
 		onRig(t, "", func(r *rig) {
 			r.raises = true
@@ -32,6 +35,9 @@ func TestAReadThatFailedIsValidated(t *testing.T) {
 }
 
 func TestAFailureThatEndsWhileAPersonThinksIsNoticed(t *testing.T) {
+	if knownbug.Open(t, "buried-failure-outlives-a-yes") {
+		return
+	}
 	for name, buried := range map[string]bool{"alone": false, "beneath a call": true} {
 		t.Run(name, func(t *testing.T) {
 			onRig(t, "", func(r *rig) {
@@ -99,94 +105,54 @@ func TestARivalThatLeavesAReadFailingCostsNoOrder(t *testing.T) {
 	})
 }
 
-func TestADeclineOnAFailureThatAnotherProgramHasEndedIsRepaired(t *testing.T) {
+func TestAnotherFailureAfterAYesCostsNoOrder(t *testing.T) {
 	onRig(t, "", func(r *rig) {
-		r.raises = true
+		r.raises, r.raisedIDs = true, 1
 		a := r.begin("a")
 		r.want("the read", a.call("profile", "ann", 0), failedRead)
-		r.raises, r.profile = false, 1
-		r.want("a later read", a.call("profile", "bob", 0), "[1,0]")
-		r.want("the decline", a.decline(), "REPAIR")
-		r.want("the read of the next run", a.call("profile", "ann", 0), "[1,0]")
-	})
-}
-
-func TestAWorkflowThatLetsAFailureThroughEndsInOneRun(t *testing.T) {
-	onRig(t, "", func(r *rig) {
-		a := r.begin("a")
-		a.call("profile", "bob", 0)
-		a.call("add_line", "o", 0)
-		a.call("get", "price", 0)
-		r.raisesFor = "ann"
-		r.want("the read", a.call("profile", "ann", 0), failedRead)
-		r.want("the decline", a.decline(), "ABORTED REQUESTED")
-	})
-}
-
-// To make the read again, the repair would cancel the order, and the service might still list that.
-func TestARepairReusesAFailureFromBeneathItsOrder(t *testing.T) {
-	onRig(t, "", func(r *rig) {
-		r.raisesFor = "ann"
-		a := r.begin("a")
-		for _, end := range []string{"REPAIR", "COMMITTED"} {
-			r.want("the read", a.call("profile", "ann", 0), failedRead)
-			r.want("the order", a.call("open_order", "ann", 0), "1")
-			r.raisesFor = ""
-			a.call("get", "price", 0)
-			a.call("put", "total", 1)
-			if end == "REPAIR" {
-				r.committed("rival", "put", "price", 2)
-			}
-			r.want("the end of the run", a.commit(), end)
-		}
+		a.call("open_order", "ann", 0)
+		r.raises = false // there is an order now
+		a.call("ship", "ann", 1)
+		commit := a.startCommit()
+		r.want("the commit waits", commit.waits(), true)
+		r.raises, r.raisedIDs = true, 0 // an outage
+		r.approve()
+		r.want("after the yes", commit.result(), "COMMITTED")
 		r.want("undos", r.count("undo open_order ann 0"), 0)
 	})
 }
 
-func TestAnAdoptedRunIsGivenTheFailureBeneathItsOrderUnlessThatHasChanged(t *testing.T) {
-	for changes, read := range []string{failedRead, "[1,1]"} {
-		forBothWaits(t, func(r *rig, pauses bool) {
-			r.raises = true
-			a := r.take()
-			r.want("the read", a.call("profile", "ann", 0), failedRead)
-			a.call("open_order", "ann", 0)
-			r.raises = false
-			a.waitForPerson(pauses, func() { r.profile += changes })
-			a = r.take()
-			r.want("the read after the wait", a.call("profile", "ann", 0), read)
-			r.want("undos", r.count("undo open_order ann 0"), changes)
-			if changes == 0 {
-				r.want("the order", a.call("open_order", "ann", 0), "1")
-				r.want("the end", a.finishAfterWait(pauses), "COMMITTED")
-			}
-		})
-	}
+func TestAnAdoptedRunKeepsItsOrderIfTheReadBeneathItRaises(t *testing.T) {
+	forBothWaits(t, func(r *rig, pauses bool) {
+		a := r.take()
+		r.want("the read", a.call("profile", "ann", 0), "[0,0]")
+		a.call("open_order", "ann", 0)
+		a.waitForPerson(pauses, func() { r.raises = true })
+		a = r.take()
+		r.want("the read after the wait", a.call("profile", "ann", 0), failedRead)
+		r.want("undos", r.count("undo open_order ann 0"), 0)
+	})
 }
 
-func TestAFailedReadCanBeTriedAgainWithinItsRun(t *testing.T) {
-	for _, sameIndex := range []bool{false, true} {
-		onRig(t, "", func(r *rig) {
-			r.raises = true
-			a := r.begin("a")
-			r.want("the read", a.call("profile", "ann", 0), failedRead)
-			r.raises = false
-			if sameIndex {
-				a.calls, a.reported = nil, 0
-			}
-			r.want("the second try", a.call("profile", "ann", 0), "[0,0]")
-			a.call("open_order", "ann", 0)
-			r.want("the end", a.commit(), "COMMITTED")
-		})
-	}
-}
-
-func TestAPlainCallerDoesNotCountAFailedRead(t *testing.T) {
+func TestAWorkflowThatGivesUpAfterThreeFailedReadsEndsInOneRun(t *testing.T) {
 	onRig(t, "", func(r *rig) {
-		r.raises = true
+		r.raises, r.raisedIDs = true, 1
 		a := r.begin("a")
-		a.run = 0
+		for range 3 {
+			r.want("a try", a.call("profile", "ann", 0), failedRead)
+		}
+		r.want("the decline", a.decline(), "ABORTED REQUESTED")
+	})
+}
+
+func TestAFailureWithARequestIDCostsNoSecondYes(t *testing.T) {
+	onRig(t, "", func(r *rig) {
+		r.raises, r.raisedIDs = true, 1
+		a := r.begin("a")
 		r.want("the read", a.call("profile", "ann", 0), failedRead)
-		response, err := a.attempt.Commit(r.Context(), &api.CommitRequest{Calls: new(uint32(0))})
-		r.want("the end", describe(response.GetOutcome(), err), "COMMITTED")
+		a.call("ship", "ann", 1)
+		commit := a.startCommit()
+		r.approve()
+		r.want("after the yes", commit.result(), "COMMITTED")
 	})
 }

@@ -107,13 +107,12 @@ func (t *Attempt) underminesLaterCall(c *Call) bool {
 
 // tagValue adds an answer's value to its tag, which so far has only its kind.
 func (t *Attempt) tagValue(answer *api.Answer) *api.Answer {
-	refused := tag(answer.Tag).kind() == refusedTag
-	if refused || answer.Tag != 0 && answer.Kind == api.Answer_OK {
+	if answer.Tag != 0 && (answer.Kind == api.Answer_OK || answer.Kind == api.Answer_REFUSED) {
 		told := []byte(answer.ValueJson)
 		if answer.Status != nil {
 			told = binary.BigEndian.AppendUint32(told, *answer.Status)
 		}
-		if refused && t.gateway.status.Load().GetLevel() >= 3 {
+		if answer.Kind == api.Answer_REFUSED && t.gateway.status.Load().GetLevel() >= 3 {
 			// A workflow may act on the reason, as in "only 3 left". No JSON has a zero byte.
 			told = append(append(told, 0), answer.Error.GetMessage()...)
 		}

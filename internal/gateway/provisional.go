@@ -59,7 +59,7 @@ func (t *Attempt) readsToKeepOverOutage() (reads []*wire.BuriedRead) {
 		}
 		name := t.name(c)
 		l := t.opaqueReads[name]
-		if l == nil || l.failed() { // that failure may be the outage itself
+		if l == nil {
 			continue
 		}
 		read := &wire.BuriedRead{

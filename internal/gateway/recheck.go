@@ -217,7 +217,7 @@ func (t *Attempt) readTwice(ctx context.Context, c *Call) (tag, error) {
 }
 
 func (t *Attempt) tagOf(c *Call, result *wire.Result) tag {
-	return tag(t.tagValue(t.readAnswer(c, result)).Tag)
+	return tag(t.tagValue(resultAnswer(c.Call, result)).Tag)
 }
 
 // makeAnew forgets the answer of a read or of a refused call, and gets another. That undoes the later calls on its resources.

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 
+	"sluice/api"
 	"sluice/internal/catalog"
 	"sluice/internal/transport/wire"
 )
@@ -234,13 +235,12 @@ func (t *Attempt) shadowedReads() (reads []*Call) {
 	return reads
 }
 
-// readAgain makes an opaque read without waiting for its resources to be quiet, and keeps nothing of it. If only
-// the repeat fails, that is an error and not a change, since an outage is no reason to undo the calls on top of the read.
-func (t *Attempt) readAgain(ctx context.Context, c *Call) (*wire.Result, error) {
-	result, err := t.askService(ctx, c)
-	if first := t.opaqueReads[t.name(c)]; result.GetKind() == wire.Result_FAILED && first != nil && !first.failed() {
-		return nil, t.failureOf(result)
-	}
+// readAgain makes an opaque read without waiting for its resources to be quiet, and keeps nothing of it.
+func (t *Attempt) readAgain(ctx context.Context, c *Call) (result *wire.Result, err error) {
+	err = t.callService(ctx, c, func() (waits []*api.ServiceWait, err *api.Error) {
+		result, waits, err = t.gateway.Relay.Read(t.asCaller(ctx, c.Call), c.Call)
+		return waits, err
+	})
 	return result, err
 }
 

@@ -341,10 +341,10 @@ type company struct {
 	noOverdrafts   bool  // even by an undo
 	frozenVersions bool  // as with a coarse timestamp
 	refuseRefunds  bool
-	numbersNoes    bool   // each refusal of an entry has a request id
-	down           bool   // the profile tool is
-	raises         bool   // as its function does in an outage
-	raisesFor      string // or only for this customer
+	numbersNoes    bool // each refusal of an entry has a request id
+	down           bool // the profile tool is
+	raises         bool // as its function does in an outage
+	raisedIDs      int  // unless 0, each such error has a request id, which this counts
 	hotel          *hotel
 	slow           map[string]chan struct{} // by request: it takes effect at once, and is answered when this closes
 
@@ -425,7 +425,10 @@ func (f *company) serve(c *driver.Call, key string) driver.Answer {
 		return f.enter(c)
 	case f.hotel != nil && (name == "book" || name == "vacancies"):
 		return f.hotel.serve(c)
-	case name == "profile" && (f.raises || f.raisesFor != "" && f.raisesFor == key):
+	case name == "profile" && f.raises && f.raisedIDs > 0:
+		f.raisedIDs++
+		return driver.Answer{Kind: driver.Failed, Raised: true, Reason: fmt.Sprint("there is no order, says request ", f.raisedIDs)}
+	case name == "profile" && f.raises:
 		return driver.Answer{Kind: driver.Failed, Raised: true, Reason: "the connection was refused"}
 	case name == "profile" && f.down:
 		return driver.Answer{Kind: driver.Retry, Reason: "it is down"}

@@ -1,5 +1,7 @@
 # A read's failure was kept over a wait for approval
 
+This bug is open.
+
 ## How it showed
 
 A tester found it, with real processes. A workflow looked for an order, caught the error that there was none, opened one, and asked for approval of a payment.
@@ -7,21 +9,20 @@ Another program opened an order for that customer while the person thought. The 
 
 ## Cause
 
-After a yes, only the reads that were answered were made again or compared. A read that failed was [taken for an outage](failed-read-is-not-validated.md), whether or not one of the run's calls lay on it.
+After a yes, only the reads that were answered are made again or compared. A read that failed is [taken for an outage](failed-read-is-not-validated.md), whether or not one of the run's calls lies on it.
 
 ## What was tried
 
 The failed read was compared before and after the yes, as an answered read is. That mended this case, but led another workflow to commit a payment for a cancelled order, so it was not kept.
+
+A later attempt, the third at the other bug, treated the failure as a refusal, words included. A tester found the other program's order noticed, in plain and submitted workflows. But one passing error of the repeated read, or a request id in the failure,
+then [cancelled an approved order](compared-failure-cancels-an-approved-order.md) that was right. With the request id, a workflow took 20 yeses and 25 cancelled orders, and did not commit. So that was undone too.
 [The other entry](failed-read-is-not-validated.md#what-was-tried) has the details.
 
-## Fix
+## The safe way
 
-A failure that a service gives in answer to a read [goes the way of a refusal](failed-read-is-not-validated.md#fix). It is made again after a wait, or compared if a call lies on it.
+Have the read return "none" as a value, or refuse. Sluice then notices the other order, cancels its own, and asks again.
 
 ## Tests
 
-In `internal/gateway`, `TestAFailureThatEndsWhileAPersonThinksIsNoticed` and `TestAnAdoptedRunIsGivenTheFailureBeneathItsOrderUnlessThatHasChanged`.
-
-## Cost
-
-See [the other entry](failed-read-is-not-validated.md#cost).
+In `internal/gateway`, `TestAFailureThatEndsWhileAPersonThinksIsNoticed` is expected to fail.

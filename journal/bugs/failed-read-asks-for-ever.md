@@ -18,7 +18,7 @@ That fix was undone before any release. All six forms of the tester's script, th
 
 ## Cost
 
-The first bug was open again, until [a later fix](failed-read-is-not-validated.md#fix).
+The first bug is open again.
 
 ## The attempt to break it
 

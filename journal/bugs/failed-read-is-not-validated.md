@@ -1,5 +1,7 @@
 # A workflow committed on a read's failure that was no longer true
 
+This bug is open.
+
 ## How it showed
 
 A developer saw it in the code, and confirmed it with a test. A read function raised because a customer had no order, and the workflow caught the error. Another workflow then opened an order, set a record and committed.
@@ -9,7 +11,7 @@ A tester showed that a workflow which gives up can likewise report a failure tog
 
 ## Cause
 
-Every failure was taken for an outage, which says nothing of any state, and was left out of the seal. But a function that raises, an MCP tool that reports an error, and an answer that cannot be used may all depend on what the service holds.
+Every failure is taken for an outage, which says nothing of any state, and is left out of the seal. But a function that raises, an MCP tool that reports an error, and an answer that cannot be used may all depend on what the service holds.
 
 ## What was tried
 
@@ -24,28 +26,20 @@ With real processes, that mended this bug, the wait for approval, and most forms
 - If one caught failure had really ended, the repair made every other failed read again too, and undid the calls on top of it. The workflow then committed a payment for its cancelled order. A read that returns "none" is reused by the repair, and its order stands.
 - A submitted workflow that had caught a failure was now run again after each yes. If the error had a request id and the effect quoted a step, or if the effect had a time stamp, the person was asked again each time.
 
-## Fix
+**The failure was then made the read's result, and went the way of a refusal,** words included. A repair reused it, an adopted run got it in its first words, and a second try within a run was another read.
+A tester found the bug mended for commits and declines, also over a gateway's death, and a repair no longer cancelled the order on top of a failure. But workflows that were right before now went wrong, some with no fault and no rival:
 
-From level 3, a failure with which a service answers an opaque read with `resources` is that read's result, and goes the way of a refusal (`gateway/failedread.go`). Only the workflow is told that the call has failed.
-So it is sealed, repeated for a decline, compared after a wait, and carried by receipts and by the log. Unlike in both earlier attempts, a repair reuses it, and an adopted run gets it in its first words, so the calls on top of it stand.
+- One passing error just after a yes, or a request id in a caught error, [cancelled an approved order](compared-failure-cancels-an-approved-order.md), which the workflow then paid for.
+- A workflow that tried a read three times and gave up [lost its own error](retried-read-loses-the-workflows-error.md), or was parked.
+- A person was [asked again after every yes](failed-read-asks-again-is-back.md).
 
-Nothing has to tell an answer from an outage. A second try within a run is another read, with another name, and goes to the service. So does a call that is sent again under its index.
-A failure is not kept over an outage, which it may itself be. The MCP server, which leaves failed calls out of a repair, now makes such a read again, and tells its model if the answer has changed.
+That was worse than the bug, so this change was undone too. A service chooses the words of a refusal, but a failure is whatever an exception says, so it may differ each time, and may be an outage.
+Comparing the words takes those for changes. Ignoring the words takes "no order" and "no connection" for the same answer. A further attempt needs the read itself to say which of its failures are facts, and a refusal already says that.
 
-A read that gets no answer, an invalid call, a record that cannot be loaded and an SQL result over `max_answer` still count only as calls that were not made.
+## The safe way
+
+Have the read return "none" as a value, or refuse. Both are answers, and are validated. Do not take a caught failure for a fact about the service.
 
 ## Tests
 
-In `internal/gateway`, `TestAReadThatFailedIsValidated`, `TestADeclineOnAFailureThatAnotherProgramHasEndedIsRepaired` and `TestARepairReusesAFailureFromBeneathItsOrder` fail without the fix.
-The other tests in `failedread_test.go` say what it must keep. In `internal/tools/mcpserver`, `TestAModelIsToldThatAFailedReadNowHasAnAnswer`.
-
-## Cost
-
-A workflow that catches such a failure now pays what it would for a refused read.
-
-- It is repaired if the failure has ended or has other words, also when the cause was an outage, and waits for other workflows' effects on those resources.
-- If it is submitted, it runs again after a yes. If its effects then differ, as with a time stamp or a request id, the person is asked again, until the limit of four yeses ends the attempt with an error that says so.
-- If the failure lies beneath one of its calls and must be asked for again, that call is undone first. On a service that still lists it, that is a way into [repair-commits-on-its-own-undo](repair-commits-on-its-own-undo.md), as it is for any read. A repair for any other reason used to be one, and no longer is.
-- A workflow that lets the failure through has its earlier reads repeated, since they are no longer its last answers.
-
-`Result` has a new kind and a new field, and the API's `Answer` has `validated`.
+In `internal/gateway`, `TestAReadThatFailedIsValidated` is expected to fail. The passing tests beside it say what a fix must keep.

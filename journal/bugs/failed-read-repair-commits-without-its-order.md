@@ -20,7 +20,7 @@ That fix was undone before any release. The tester's workflows commit in one run
 
 ## Cost
 
-The first bug was open again, until [a later fix](failed-read-is-not-validated.md#fix).
+The first bug is open again.
 
 ## The attempt to break it
 

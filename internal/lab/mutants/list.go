@@ -303,9 +303,6 @@ var mutants = []mutant{
 	{name: "declared-trace-is-ignored", file: "internal/txn/undo.go", edits: []edit{
 		{"m.noteTrace(t, c)", ""},
 	}},
-	{name: "failed-read-is-no-answer", file: "internal/gateway/failedread.go", edits: []edit{
-		{"if answered == nil ||", "if true ||"},
-	}},
 
 	// PostgreSQL applies each workflow once, whole, and apart from the others.
 	{name: "pg-read-not-checked-after-writes", file: "internal/gateway/driver/pgdriver/stepwise.go", edits: []edit{

@@ -235,7 +235,7 @@ func (w *workflow) repair(ctx context.Context, tx *client.Tx) (same bool, err er
 	last := w.calls
 	w.calls = nil
 	for i, was := range last {
-		if was.failed() && !was.answer.Validated { // the model may have acted on a read's failure
+		if was.failed() {
 			was = gap
 		}
 		now, err := w.make(ctx, tx, was)

@@ -23,7 +23,6 @@ var hidden = map[protoreflect.FullName]bool{
 	"sluice.v1.Answer.order_independent": true,
 	"sluice.v1.Answer.receipt":           true,
 	"sluice.v1.Answer.tool_kind":         true,
-	"sluice.v1.Answer.validated":         true,
 	"sluice.v1.Answer.waits":             true,
 	"sluice.v1.Answer.headroom":          true,
 	"sluice.v1.Outcome.answer_digests":   true,

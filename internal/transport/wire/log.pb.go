@@ -242,7 +242,6 @@ const (
 	Result_REFUSED        Result_Kind = 1 // for good, and it had no effect
 	Result_IN_DOUBT       Result_Kind = 2
 	Result_EXTERNAL_WRITE Result_Kind = 3
-	Result_FAILED         Result_Kind = 4 // from level 3, and only of an opaque read: see gateway/failedread.go
 )
 
 // Enum value maps for Result_Kind.
@@ -252,14 +251,12 @@ var (
 		1: "REFUSED",
 		2: "IN_DOUBT",
 		3: "EXTERNAL_WRITE",
-		4: "FAILED",
 	}
 	Result_Kind_value = map[string]int32{
 		"DONE":           0,
 		"REFUSED":        1,
 		"IN_DOUBT":       2,
 		"EXTERNAL_WRITE": 3,
-		"FAILED":         4,
 	}
 )
 
@@ -8460,8 +8457,7 @@ func (x *Failing) GetDoubt() *Result {
 type Result struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Kind               Result_Kind            `protobuf:"varint,1,opt,name=kind,proto3,enum=sluice.wire.Result_Kind" json:"kind,omitempty"`
-	Raised             bool                   `protobuf:"varint,5400,opt,name=raised,proto3" json:"raised,omitempty"` // with FAILED, as in sluice.v1.Error
-	Value              []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`       // JSON; may be left out unless the effect is referenced or a pending call
+	Value              []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"` // JSON; may be left out unless the effect is referenced or a pending call
 	Reason             string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	Balance            *int64                 `protobuf:"zigzag64,4,opt,name=balance,proto3,oneof" json:"balance,omitempty"` // of an account, just after this entry or refusal
 	Version            uint64                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
@@ -8512,13 +8508,6 @@ func (x *Result) GetKind() Result_Kind {
 		return x.Kind
 	}
 	return Result_DONE
-}
-
-func (x *Result) GetRaised() bool {
-	if x != nil {
-		return x.Raised
-	}
-	return false
 }
 
 func (x *Result) GetValue() []byte {
@@ -9614,10 +9603,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04sent\x18\xd7\x01 \x01(\bR\x04sent\x122\n" +
 	"\x15running_until_wall_ms\x18\xe6\x06 \x01(\x03R\x12runningUntilWallMs\x12\x17\n" +
 	"\x06grants\x18\xe7\x06 \x01(\rR\x06grants\x12*\n" +
-	"\x05doubt\x18\xe8\x06 \x01(\v2\x13.sluice.wire.ResultR\x05doubt\"\xbb\x04\n" +
+	"\x05doubt\x18\xe8\x06 \x01(\v2\x13.sluice.wire.ResultR\x05doubt\"\x96\x04\n" +
 	"\x06Result\x12,\n" +
-	"\x04kind\x18\x01 \x01(\x0e2\x18.sluice.wire.Result.KindR\x04kind\x12\x17\n" +
-	"\x06raised\x18\x98* \x01(\bR\x06raised\x12\x14\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x18.sluice.wire.Result.KindR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x1d\n" +
 	"\abalance\x18\x04 \x01(\x12H\x00R\abalance\x88\x01\x01\x12\x18\n" +
@@ -9630,14 +9618,12 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06loaded\x18\a \x01(\bR\x06loaded\x12\x17\n" +
 	"\x06status\x18\x84\x02 \x01(\rR\x06status\x12)\n" +
 	"\x10hold_lifetime_ms\x18\x8e\a \x01(\x03R\x0eholdLifetimeMs\x12/\n" +
-	"\averdict\x18\x82\x01 \x01(\v2\x14.sluice.wire.VerdictR\averdict\"K\n" +
+	"\averdict\x18\x82\x01 \x01(\v2\x14.sluice.wire.VerdictR\averdict\"?\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04DONE\x10\x00\x12\v\n" +
 	"\aREFUSED\x10\x01\x12\f\n" +
 	"\bIN_DOUBT\x10\x02\x12\x12\n" +
-	"\x0eEXTERNAL_WRITE\x10\x03\x12\n" +
-	"\n" +
-	"\x06FAILED\x10\x04B\n" +
+	"\x0eEXTERNAL_WRITE\x10\x03B\n" +
 	"\n" +
 	"\b_balanceJ\x06\b\xe6\x06\x10\xe7\x06\"\xe1\x01\n" +
 	"\aReceipt\x12%\n" +

@@ -9151,20 +9151,6 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
-	if m.Raised {
-		i--
-		if m.Raised {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xd1
-		i--
-		dAtA[i] = 0xc0
-	}
 	if m.HoldLifetimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldLifetimeMs))
 		i--
@@ -13158,9 +13144,6 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if m.HoldLifetimeMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HoldLifetimeMs))
-	}
-	if m.Raised {
-		n += 4
 	}
 	if m.HoldUnused {
 		n += 4
@@ -34620,26 +34603,6 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 5400:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Raised", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Raised = bool(v != 0)
 		case 6400:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HoldUnused", wireType)

@@ -389,7 +389,7 @@ class CallResponse(_message.Message):
     def __init__(self, answer: _Optional[_Union[Answer, _Mapping]] = ..., outcome: _Optional[_Union[Outcome, _Mapping]] = ...) -> None: ...
 
 class Answer(_message.Message):
-    __slots__ = ("kind", "value_json", "error", "tag", "order_independent", "receipt", "waits", "status", "lost", "validated", "tool_kind", "collection", "headroom")
+    __slots__ = ("kind", "value_json", "error", "tag", "order_independent", "receipt", "waits", "status", "lost", "tool_kind", "collection", "headroom")
     class Kind(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         KIND_UNSPECIFIED: _ClassVar[Answer.Kind]
@@ -419,7 +419,6 @@ class Answer(_message.Message):
     WAITS_FIELD_NUMBER: _ClassVar[int]
     STATUS_FIELD_NUMBER: _ClassVar[int]
     LOST_FIELD_NUMBER: _ClassVar[int]
-    VALIDATED_FIELD_NUMBER: _ClassVar[int]
     TOOL_KIND_FIELD_NUMBER: _ClassVar[int]
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
     HEADROOM_FIELD_NUMBER: _ClassVar[int]
@@ -432,11 +431,10 @@ class Answer(_message.Message):
     waits: _containers.RepeatedCompositeFieldContainer[ServiceWait]
     status: int
     lost: str
-    validated: bool
     tool_kind: Answer.ToolKind
     collection: str
     headroom: _containers.RepeatedCompositeFieldContainer[Headroom]
-    def __init__(self, kind: _Optional[_Union[Answer.Kind, str]] = ..., value_json: _Optional[str] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., tag: _Optional[int] = ..., order_independent: bool = ..., receipt: _Optional[bytes] = ..., waits: _Optional[_Iterable[_Union[ServiceWait, _Mapping]]] = ..., status: _Optional[int] = ..., lost: _Optional[str] = ..., validated: bool = ..., tool_kind: _Optional[_Union[Answer.ToolKind, str]] = ..., collection: _Optional[str] = ..., headroom: _Optional[_Iterable[_Union[Headroom, _Mapping]]] = ...) -> None: ...
+    def __init__(self, kind: _Optional[_Union[Answer.Kind, str]] = ..., value_json: _Optional[str] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., tag: _Optional[int] = ..., order_independent: bool = ..., receipt: _Optional[bytes] = ..., waits: _Optional[_Iterable[_Union[ServiceWait, _Mapping]]] = ..., status: _Optional[int] = ..., lost: _Optional[str] = ..., tool_kind: _Optional[_Union[Answer.ToolKind, str]] = ..., collection: _Optional[str] = ..., headroom: _Optional[_Iterable[_Union[Headroom, _Mapping]]] = ...) -> None: ...
 
 class Headroom(_message.Message):
     __slots__ = ("tool", "max_amount", "tag")
