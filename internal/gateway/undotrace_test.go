@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"sluice/api"
+	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
 	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
@@ -45,10 +47,12 @@ func (s *shop) Send(_ context.Context, _ time.Time, c *driver.Call) driver.Answe
 	return answer
 }
 
+var declaredInvoiceTools = strings.Replace(invoiceTools, "add_fee = {", "add_fee = { undo_leaves_trace = true,", 1)
+
 func (s *shop) serve(t *testing.T, story func(*rig)) {
 	tools := invoiceTools
 	if s.declared {
-		tools = strings.Replace(tools, "add_fee = {", "add_fee = { undo_leaves_trace = true,", 1)
+		tools = declaredInvoiceTools
 	}
 	onRig(t, tools, func(r *rig) {
 		s.company = r.company
@@ -212,5 +216,27 @@ func TestADeclaredTraceIsForgottenWithItsOutcome(t *testing.T) {
 		a.request.Attempt++
 		a.open()
 		r.want("a new workflow with that id", a.commit(), "COMMITTED")
+	})
+}
+
+func TestATraceCannotBeDeclaredWhileACallStands(t *testing.T) {
+	(&shop{keepsTrace: true}).serve(t, func(r *rig) {
+		text := companyConfig + declaredInvoiceTools
+		declared, err := catalog.Parse("test", []byte(text))
+		r.must(err)
+		declare := func() *api.Error {
+			change := &wire.Configure{Request: &api.ConfigureRequest{Text: text}, Settings: declared.Settings()}
+			return (<-r.apply(&wire.Command{Body: &wire.Command_Configure{Configure: change}}, 0)).Error
+		}
+		a := r.begin("a")
+		a.call("add_fee", "ann", 1)
+		a.call("ship", "ann", 1)
+		commit := a.startCommit()
+		r.want("the commit waits", commit.waits(), true)
+		r.want("the change while the call stands", declare().GetCode(), api.Error_INVALID)
+		r.approve()
+		r.want("the end", commit.result(), "COMMITTED")
+		r.pass(time.Second)
+		r.want("the change afterwards", declare(), (*api.Error)(nil))
 	})
 }
