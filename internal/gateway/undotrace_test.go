@@ -240,3 +240,19 @@ func TestATraceCannotBeDeclaredWhileACallStands(t *testing.T) {
 		r.want("the change afterwards", declare(), (*api.Error)(nil))
 	})
 }
+
+// This service's answers leave a cancelled order out, so the second attempt is right to commit.
+func TestASubmissionWithADeclaredTraceOutlivesItsWorker(t *testing.T) {
+	if knownbug.Open(t, "declared-trace-fails-a-submission-for-good") {
+		return
+	}
+	s := &shop{declared: true}
+	s.serve(t, func(r *rig) {
+		r.take().call("add_fee", "ann", 1)
+		r.pass(time.Minute) // with no heartbeat from the worker
+		r.want("the order is open after the death", s.open, false)
+		a := r.take()
+		a.call("add_fee", "ann", 1)
+		r.want("the next attempt", a.commit(), "COMMITTED")
+	})
+}

@@ -44,7 +44,7 @@ So nothing is left that Sluice could do by itself. It could only make every reve
 
 ## What the declaration costs
 
-A tool without it pays nothing. With it, whatever undoes the call ends the workflow for good, even the death of its worker or a deadlock, and even if the next run would have been right.
+A tool without it pays nothing. With it, whatever undoes the call ends the workflow for good, even the death of its worker or a deadlock, and even if the next run would have been right. For a submitted workflow that is [an open bug](declared-trace-fails-a-submission-for-good.md).
 The replicas keep a row for each such id for `outcome_memory`, or until the workflow ends, which counts towards `max_kept_mib`. That table and the mark on a pending call are new at level 3.
 
 ## The safe way
@@ -60,3 +60,9 @@ In `internal/gateway`, `TestNoRunCommitsOnTheTraceOfACallThatARepairHasUndone` i
 `TestARepairCommitsWithItsOrderIfTheUndoLeavesNoTrace` shows the function on a service whose answers leave cancelled orders out.
 
 For the declaration, `TestNoRepairCommitsOnADeclaredTrace`, `TestNoLaterAttemptCommitsOnADeclaredTrace` and `TestNoWorkflowCommitsOnADeclaredTraceThatWasLeftWhileItWaited` fail without the rule.
+
+## The attempt to break it
+
+A tester tried the declaration at 5b327330, with real processes: a repair, a retry, a commit that only read, a call that yielded during a wait for approval, a worker's death, an outage, declines, and restarts of all gateways and all replicas.
+None committed on a trace, and the tester saw no change for a tool without the key. There were two findings. A call that [stood when the key was added](trace-declared-late-misses-a-standing-call.md) was not covered, which is fixed.
+A worker's death or an outage [fails a submitted workflow for good](declared-trace-fails-a-submission-for-good.md), which is open.
