@@ -116,3 +116,39 @@ func TestNoUndoOfAHoldIsSentLateUnlessItsToolSaysSo(t *testing.T) {
 		}
 	}
 }
+
+// The hold is first asked for at 0 s and made at 141 s. So it is counted on until 300 s, and has the seat until 441 s.
+func TestAPurchaseIsNotParkedBecauseOfItsOwnHoldThatWasMadeAfterAnOutage(t *testing.T) {
+	inEachHome(t, func(w *world, withHome bool) {
+		w.playSeam("a: has timeout=1h", "a: call hold seat/1 fresh=150s")
+		for range 141 {
+			w.step("tick 1s")
+		}
+		w.step("deliver e1")
+		if withHome {
+			w.step("add-home")
+		}
+		w.playSeam("a: hold mail/a is=irreversible,chained", "a: hold seat/1 with=e1 is=irreversible,chained", "a: seal")
+		v := &venue{w: w, oneHold: true, lateUndo: catalog.LateUndoSkip, answers: map[string]*wire.Result{}, sentWith: map[string]bool{}}
+		v.holds = map[string]int64{firstHold: v.now() + 300_000}
+		v.pass(165*time.Second, only(isMail, turnedAway))
+		v.pass(165*time.Second, allAnswered)
+		v.wantOneBooking()
+	})
+}
+
+func TestTheUndoOfAPurchaseThatIsGivenUpGoesByARaisedLifetime(t *testing.T) {
+	inEachHome(t, func(w *world, withHome bool) {
+		w.playSeam("a: has timeout=1h", "a: call hold seat/1 fresh=6s", "deliver e1")
+		if withHome {
+			w.step("add-home")
+		}
+		w.playSeam("a: hold mail/a is=irreversible,chained", "a: hold seat/1 with=e1 is=irreversible,chained", "a: seal",
+			"tick 9s", "deliver e3 lifetime=1m", "deliver e3", "deliver e2", "refuse e4")
+		ends := w.machine.log.WallMs + time.Minute.Milliseconds()
+		w.resolve(w.named("e4").id, api.ResolveRequest_GIVE_UP)
+		if undo := w.named("e5").job.Effects[0]; !undo.Undo || undo.HoldOverByWallMs < ends {
+			w.t.Fatalf("the hold lasts until %d, and its undo is %v, after\n%s", ends, undo, &w.out)
+		}
+	})
+}

@@ -109,7 +109,7 @@ func (m *Machine) releaseHold(givenUp *wire.Effect) {
 		m.resources.Owe(e, m.resources.Use(name))
 	}
 	if p.FreshForMs != 0 {
-		m.outbox.LimitUndo(e, givenUp.HoldExpiresWallMs, m.log.ClockUs+2*p.FreshForMs*1000)
+		m.outbox.LimitUndo(e, givenUp.HoldExpiresWallMs, m.log.ClockUs+max(2*p.FreshForMs, givenUp.Links.RaisedLifetimeMs)*1000)
 	}
 	m.addUndoOfHold(e, givenUp.Id)
 }

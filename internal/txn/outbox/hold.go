@@ -370,7 +370,7 @@ func (o *Outbox) finishRenewal(r *wire.Effect, result *wire.Result) {
 	case mayUndoHold(e): // it expired meanwhile, and has not been undone
 		o.addRenewal(e, true)
 		return
-	case result.Kind == wire.Result_REFUSED && patienceUs(e) > 0 && overdueUs < patienceUs(e):
+	case result.Kind == wire.Result_REFUSED && (patienceUs(e) > 0 && overdueUs < patienceUs(e) || mayHaveMetOwnHold(e, r)):
 		again := o.newRenewal(e, false)
 		again.Detach()
 		o.postpone(again, &wire.Postponement{PauseUs: max(expiryMarginUs, overdueUs/8, -overdueUs/8), Failing: &wire.Failing{}})
@@ -395,6 +395,12 @@ func patienceUs(e *wire.Effect) int64 {
 		return min(lifetimeUs, maxLingerUs)
 	}
 	return 0
+}
+
+// mayHaveMetOwnHold reports whether a renewal was sent while a hold that has not been undone could still have the seat.
+// A hold is counted on from its first request, but after an outage its service may have made it much later.
+func mayHaveMetOwnHold(e, r *wire.Effect) bool {
+	return (e.Links.Hold.Result != nil || e.Links.HoldLingers) && r.Links.FirstClockUs-e.Links.HoldOverByUs < min(lifetimeMs(e)*1000, maxLingerUs)
 }
 
 // noteLatestEnd takes a renewal that has just made a hold, or undone one.
