@@ -31,6 +31,17 @@ func (d *delivery) holdExpiresBy(then time.Time) bool {
 	return !d.holdEnds.IsZero() && !d.agingTime(then).Before(d.holdEnds)
 }
 
+// isTooLateToSend reports whether a request must not leave then, for its hold's sake. An undo needs its whole time-out. Otherwise:
+//
+//	the release of a seat leaves just before its hold ends     the hold ends, and the seat is given to B
+//	the release takes effect, within its time-out              B's hold is gone
+func (d *delivery) isTooLateToSend(then time.Time) bool {
+	if d.call.Undo {
+		then = then.Add(d.service.Timeout)
+	}
+	return d.holdExpiresBy(then)
+}
+
 // isWantedBack reports whether a job that cannot be delivered now must go back to the outbox, which has a hold to see to. Otherwise:
 //
 //	a thousand purchases wait for the probes of a service that is down     each stays here for minutes
@@ -67,7 +78,7 @@ func parkWithoutHold(mayHaveLanded bool) *wire.Result {
 // Others wait for the undo of a pending call, so that ends only once the hold has surely run out. For a renewal the outbox sees to this.
 func (d *delivery) withholdLateUndo(undo *wire.Effect, result *wire.Result) (*wire.Result, error) {
 	if d.call.Tool.LateUndo != catalog.LateUndoSkip {
-		result.Reason = "its hold may have expired, and a late undo could release what has been given to somebody else since. " +
+		result.Reason = "its hold may expire within the service's timeout, or may have expired, and a late undo could release what has been given to somebody else since. " +
 			"Retry it only if the service still has this hold, and otherwise give it up. See the tool's late_undo"
 		return result, nil
 	}

@@ -196,3 +196,30 @@ func TestAnUndoThatIsTakenOverHasItsOldKeyUntilAnOperatorRetriesIt(t *testing.T)
 		t.Errorf("the key of its retry is %s", Key("c", e))
 	}
 }
+
+func TestAnUndoThatMayNotComeLateNeedsItsWholeTimeOutBeforeItsHoldEnds(t *testing.T) {
+	for _, dedupe := range []string{"key", "lookup", "none"} {
+		for spare, want := range map[time.Duration]int{-time.Second: 0, time.Second: 1} {
+			hold := "tier = 'reversible'\nlifetime = '1m'\nundo.path = '/release'\nlate_undo = 'skip'\n[tools.ask]"
+			w := worldOf(parse(t, strings.Replace(fmt.Sprintf(configuration, dedupe, true), "[tools.ask]", hold, 1)))
+			e := w.job.Effects[0]
+			e.Undo, e.HoldExpiresWallMs = true, w.now.Add(w.service.Timeout+w.service.ClockError+spare).UnixMilli()
+			if result, err := w.deliver(); err != nil || len(w.calls) != want || result.HoldLeft != (want == 0) {
+				t.Errorf("%s, with %v to spare: got %v, %v after %d requests", dedupe, spare, result, err, len(w.calls))
+			}
+		}
+	}
+}
+
+func TestAnUndoThatIsInTimeIsNotSentIfItWouldNameTheNewHoldToo(t *testing.T) {
+	for renewed, want := range map[string]int{`{"cart":"ann"}`: 0, `{"cart":"other"}`: 1} {
+		hold := "tier = 'reversible'\nlifetime = '1h'\nundo.path = '/release/{@result.cart}'\nlate_undo = 'skip'\n[tools.ask]"
+		w := worldOf(parse(t, strings.Replace(fmt.Sprintf(configuration, "key", true), "[tools.ask]", hold, 1)))
+		e := w.job.Effects[0]
+		e.Undo, e.HoldExpiresWallMs = true, w.now.Add(time.Hour).UnixMilli()
+		e.References, e.RenewedHold = []*wire.Reference{{Result: []byte(`{"cart":"ann"}`)}}, []byte(renewed)
+		if result, err := w.deliver(); err != nil || len(w.calls) != want || result.HoldLeft != (want == 0) {
+			t.Errorf("with the new hold %s: got %v, %v after %d requests", renewed, result, err, len(w.calls))
+		}
+	}
+}
