@@ -190,6 +190,16 @@ The new one, with only its ports changed, passed once with every charge at 0.0 s
 
 ## Undos that come late
 
-With the fix of [spare-hold-outlives-its-undo](bugs/spare-hold-outlives-its-undo.md), the configurations of the tests, the simulator and the outside check state `late_undo`. It is `"send"` where the undo names one hold, and `"skip"` for the venue with carts.
+With the fix of [spare-hold-outlives-its-undo](bugs/spare-hold-outlives-its-undo.md), the configurations of the tests, the simulator and the outside check state `late_undo`. It is `"skip"` for the venue with carts, and `"send"` elsewhere.
 The tests of `internal/txn` that stand in for a relay follow that statement, and compute keys as a relay does. The three whose venue's undo names the seat state `"skip"`.
 `TestAPurchaseIsNotParkedBecauseOfItsOwnHoldWhoseUndoWasRefused` now wants the refused undo to be parked, and still not the purchase. No limit, timing or seed has changed.
+
+A second reader, a tester who did not write that change, found no assertion, limit, timing or seed weaker, but objected that `"send"` was untrue in four files.
+In `internal/node/known_limits_test.go` the undo named the seat, and both `TestKnownLimitAPurchaseIsNeverSentIfItsHoldExpires` tests failed half-applied with `"skip"`, since that shop never ends a hold.
+In `fresh_ids_test.go` and `futile_test.go` of `internal/gateway`, and in `clock_step.py`, it named no hold. A developer found a fifth, `TestAHoldCannotCeaseToExpireWhileItIsPending`, which named the seat.
+
+All five undos now name an id that their service gives to one hold only. The shop still refuses a second hold and never ends one, and it also refuses an id that it does not have. No assertion, limit or timing has changed.
+So those two tests say nothing of a venue that releases by seat and never ends a hold. Its purchase is parked, which is [a recorded cost](bugs/late-undo-releases-a-neighbours-seat.md#cost). No second reader has checked this correction yet.
+
+Since the fix of [slow-undo-releases-a-neighbours-seat](bugs/slow-undo-releases-a-neighbours-seat.md), the venue with carts in `internal/lab/stub` gets no undo at all, because its `timeout` is longer than its `lifetime`. Its tests are unchanged.
+They no longer show that an undo which would also name the new hold is withheld, so `TestAnUndoThatIsInTimeIsNotSentIfItWouldNameTheNewHoldToo` in `internal/gateway/relay` now does.

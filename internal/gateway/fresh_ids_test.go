@@ -34,7 +34,7 @@ statement = { service = "company", tier = "read", resources = ["customer/{key}"]
 entries = { service = "company", tier = "read", resources = ["funds/{key}"], request = { path = "/" } }
 swap = { service = "company", tier = "reversible", resources = ["customer/{key}"], request = { path = "/" }, undo = { path = "/" } }
 ticket = { service = "company", tier = "reversible", resources = [], request = { path = "/" }, undo = { path = "/" } }
-reserve = { service = "company", tier = "reversible", resources = ["customer/{key}/seat"], lifetime = "2m", late_undo = "send", request = { path = "/" }, undo = { path = "/" } }
+reserve = { service = "company", tier = "reversible", resources = ["customer/{key}/seat"], lifetime = "2m", late_undo = "send", request = { path = "/" }, undo = { path = "/{@result}" } }
 book = { service = "company", hold = "reserve", request = { path = "/" } }
 `
 

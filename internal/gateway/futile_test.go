@@ -39,7 +39,7 @@ func TestNoReversibleCallMayBeAnsweredFromATranscriptAfterAnotherHasChanged(t *t
 
 func TestRunsThatOutlastTheirHoldAreNotRepairedForEver(t *testing.T) {
 	const tools = `
-reserve = { service = "company", tier = "reversible", resources = ["seat/{key}"], lifetime = "2m", late_undo = "send", request = { path = "/" }, undo = { path = "/" } }
+reserve = { service = "company", tier = "reversible", resources = ["seat/{key}"], lifetime = "2m", late_undo = "send", request = { path = "/" }, undo = { path = "/{@result}" } }
 book = { service = "company", hold = "reserve", request = { path = "/" } }
 `
 	onRig(t, tools, func(r *rig) {

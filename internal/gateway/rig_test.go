@@ -441,6 +441,9 @@ func (f *company) serve(c *driver.Call, key string) driver.Answer {
 		return driver.Answer{Kind: driver.Refused, Reason: "the order has lines"}
 	case c.Undo:
 		f.lines[key]--
+	case c.Tool.Lifetime > 0: // the answer to a hold is an id that is never used again
+		f.lines[key]++
+		return driver.Answer{Kind: driver.Done, Value: fmt.Append(nil, len(f.requests))}
 	case name == "pin" && f.lines[key] >= 2:
 		return driver.Answer{Kind: driver.Refused, Reason: "the board is full"}
 	case c.Tool.Tier == catalog.Reversible:

@@ -138,8 +138,8 @@ service = "shop"
 tier = "reversible"
 lifetime = "17m"
 late_undo = "send"
-request = { path = "/sit" }
-undo = { path = "/stand", body = { key = "{@result.seat}" } }
+request = { path = "/sit-with-id" }
+undo = { path = "/stand-by-id", body = { hold = "{@result.hold}" } }
 [tools.buy]
 service = "shop"
 hold = "keep"

@@ -21,6 +21,7 @@ type shop struct {
 	stalls   map[string]stall
 	effects  []string
 	reads    int
+	holds    map[string]string // the seat of each hold that has an id
 }
 
 type versioned struct {
@@ -38,6 +39,7 @@ type answer struct {
 type request struct {
 	Key    string
 	N      int
+	Hold   string
 	Writes []versioned
 }
 
@@ -46,6 +48,7 @@ func newShop() *shop {
 	return &shop{
 		records:  map[string]versioned{"a": {Value: new(10)}, "b": {Value: new(10)}},
 		accounts: map[string]versioned{"ann": {Balance: 100}},
+		holds:    map[string]string{},
 		seats:    map[string]bool{}, answers: map[string]answer{}, statuses: map[string]int{}, stalls: map[string]stall{},
 	}
 }
@@ -97,9 +100,32 @@ func (s *shop) act(verb string, r request) answer {
 		s.seats[r.Key] = true
 	case "stand":
 		delete(s.seats, r.Key)
+	case "sit-with-id":
+		return s.hold(r.Key)
+	case "stand-by-id":
+		return s.release(r.Hold)
 	}
 	s.effects = append(s.effects, verb+" "+r.Key)
 	return answer{http.StatusOK, map[string]string{"seat": r.Key, "reference": "ref-" + r.Key}}
+}
+
+// hold is "sit" with an id that is never used again.
+func (s *shop) hold(seat string) answer {
+	if a := s.act("sit", request{Key: seat}); a.status != http.StatusOK {
+		return a
+	}
+	id := fmt.Sprint("hold-", len(s.effects))
+	s.holds[id] = seat
+	return answer{http.StatusOK, map[string]string{"seat": seat, "hold": id, "reference": "ref-" + seat}}
+}
+
+func (s *shop) release(id string) answer {
+	seat, held := s.holds[id]
+	if !held {
+		return answer{http.StatusUnprocessableEntity, "no such hold"}
+	}
+	delete(s.holds, id)
+	return s.act("stand", request{Key: seat})
 }
 
 func (s *shop) write(writes []versioned) answer {
