@@ -21,3 +21,8 @@ A workflow with a held call on any resource of a hold that expires waits at its 
 
 Such a workflow used to commit at once, and its call queued behind the purchase. It now waits for as long as the purchase is owed or parked, as reads and reversible calls there already did, and can run out of time.
 That is so even if its tool commutes with the hold. Give a hold only the resources on which its answer depends. Each of them takes one more row while the purchase is owed.
+
+## The attempt to break it
+
+A tester reran the script that first showed the bug, and it passed. So did variants in which the purchase's own workflow makes the call, irreversible or bufferable, and a deciding call was refused before the commit.
+The tester found no regression beyond the stated cost.

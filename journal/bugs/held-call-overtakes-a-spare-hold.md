@@ -21,3 +21,8 @@ In the purchase's own workflow, a later held call on a resource of the hold foll
 ## Cost
 
 An effect has a new field. If a spare hold is left to run out, such a call and those that follow it go out up to one `lifetime` later.
+
+## The attempt to break it
+
+A tester reran the cases that first showed the bug at 5b327330. Five passed, one of them with its second commit in the background, since that now waits for the parked purchase. Under load no held call met a live hold.
+The case of an aborted workflow still failed in both runs. That is [held-call-overtakes-an-aborted-spare-hold](held-call-overtakes-an-aborted-spare-hold.md), which has since been fixed.

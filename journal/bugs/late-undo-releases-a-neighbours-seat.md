@@ -26,4 +26,10 @@ A relay sends it from then on only if [its tool says that this is safe](spare-ho
 ## Cost
 
 Without `late_undo = "send"`, a purchase's only hold is not undone at its expiry. The next is asked for until the venue gives it, so the seat is free for a little longer.
+If the venue refuses a second hold and keeps the first beyond its `lifetime`, the purchase is then parked, where it used to be made.
 With `"skip"`, a late undo keeps others waiting until its hold must have run out, which is one `lifetime` after its answer, or after its purchase was given up. With `"park"`, it needs an operator, and aborts an attempt that is being repaired.
+
+## The attempt to break it
+
+A tester saw no undo reach the venue after its hold's end under load, with `"skip"` or `"park"`. But one that left in time and took effect late, within its `timeout`, still released the next workflow's seat.
+That is [slow-undo-releases-a-neighbours-seat](slow-undo-releases-a-neighbours-seat.md), which has since been fixed, as have [the two regressions](spare-hold-outlives-its-undo.md#the-attempt-to-break-it) of the same commit.

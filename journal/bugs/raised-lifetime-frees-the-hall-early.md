@@ -20,3 +20,8 @@ The script `raised_lifetime_counts_for_spare_holds` in internal/txn, and `TestAH
 ## Cost
 
 An effect has a new field. A purchase that was committed before the change goes on making its hold at the old pace.
+
+## The attempt to break it
+
+A tester reran the script that first showed the bug, and it passed. The raised lifetime was not used for the undo of a purchase that is given up, which is [given-up-hold-forgets-raised-lifetime](given-up-hold-forgets-raised-lifetime.md), and has since been fixed.
+The tester did not try a change to `"forever"`.

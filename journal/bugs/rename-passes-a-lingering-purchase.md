@@ -20,3 +20,7 @@ It also looks at the hold of each purchase that lingers.
 ## Cost
 
 A change of a hold's terms can be refused for up to one `lifetime` after its last purchase was made.
+
+## The attempt to break it
+
+A tester reran the script that first showed the bug. The rename was refused, and the next workflow waited and got its place. The tester did not try it with a home.

@@ -36,3 +36,9 @@ An undo that is taken over for a purchase from before a restore is parked in dou
 ## Who found it
 
 A tester found it.
+
+## The attempt to break it
+
+A tester ran five loads of 30 s with holds of 3 s and 60% of releases failing. They covered `"send"`, `"skip"` and `"park"`, a home, killed nodes and a restore.
+No node crashed, nothing stayed owed, no hold was undone twice, and no used hold was undone. In the load with no failing purchases, all 372 holds were used or undone. A rolling upgrade from 1ecd375 behaved as the changelog says.
+The fix brought two narrow regressions with `"skip"`, [skipped-undo-outlasts-the-patience](skipped-undo-outlasts-the-patience.md) and [given-up-hold-forgets-raised-lifetime](given-up-hold-forgets-raised-lifetime.md), which have since been fixed.

@@ -43,3 +43,8 @@ One hold of 636 that no purchase had named was left, in the run with kills, for 
 ## Who found it
 
 A developer found it, while fixing or attacking related code.
+
+## The attempt to break it
+
+A tester attacked the fix as it was at 5b327330. With `"send"`, a home and failing releases, every spare hold was undone once.
+When purchases also got 503 and nodes were killed, 14 of 211 holds were left. That fits the rule for holds that may have been used, but the tester did not check each, and did not pause a relay past its lease.
