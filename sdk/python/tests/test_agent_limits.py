@@ -140,3 +140,41 @@ def test_an_agent_may_end_at_a_direct_tool(app, add):
 
     play(app, StateGraph(MessagesState).add_node(delegate).add_edge(START, "delegate").compile())
     assert count_of(app, add) == 1
+
+
+def offering(turns, *names):
+    """Returns a model for `create_react_agent` whose requests name their tools, as a real provider's do."""
+    model = chat_model(turns).bind(tools=[{"type": "function", "function": {"name": name}} for name in names])
+    return lambda state, runtime: model
+
+
+@pytest.mark.parametrize("second_can_add", [False, True])
+def test_only_an_agent_with_its_tools_goes_on_for_one_at_its_limit(app, add, second_can_add):
+    clerk = create_react_agent(offering([adding("a"), adding("b")], "add", "look"), tool_node(add))
+    second = offering([adding("c"), "Done."], "look", "add") if second_can_add else offering(["Dear customer"], "look")
+    scribe = create_react_agent(second, tool_node(add))
+
+    def team(state):
+        return scribe.invoke(clerk.invoke(state, {"recursion_limit": 4}), {"recursion_limit": 25})
+
+    graph = StateGraph(MessagesState).add_node(team).add_edge(START, "team").compile()
+    if second_can_add:
+        play(app, graph)
+    else:
+        with pytest.raises(sluice.AbortedError, match="was never made"):
+            play(app, graph)
+    assert count_of(app, add) == (2 if second_can_add else 0)
+
+
+@pytest.mark.parametrize("prompt", ["Write to room 21.", "It is 1.", repr("It is\n1")])
+def test_a_part_of_a_word_quotes_no_result(app, add, prompt):
+    model = chat_model([ADD, "Dear customer"])
+    graph = StateGraph(MessagesState).add_node("model", lambda state: {"messages": [model.invoke(state["messages"])]})
+    graph.add_node("tools", tool_node(add)).add_node("write", lambda _: {"messages": [model.invoke(prompt)]})
+    graph.add_edge(START, "model").add_edge("model", "tools").add_edge("tools", "write")
+    if "room" in prompt:
+        with pytest.raises(sluice.AbortedError, match="no model was shown"):
+            play(app, graph.compile())
+    else:
+        play(app, graph.compile())
+    assert count_of(app, add) == ("room" not in prompt)

@@ -7,6 +7,7 @@ not show that: a middleware that gives up writes a message which looks just like
 import copy
 import itertools
 import json
+import re
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from contextvars import ContextVar
@@ -33,7 +34,7 @@ from langchain_core.runnables import ensure_config
 from langgraph.errors import ParentCommand
 from langgraph.types import Command
 
-from ._agent import CUT_CALLS, AgentRun, OpenCall, Turn, is_own_ending, quotes, running
+from ._agent import CUT_CALLS, AgentRun, OpenCall, Turn, is_own_ending, member_of, quotes, running
 from ._agent_steps import Step
 from ._assignment import StepCodec, digest
 from ._current import LANGGRAPH
@@ -58,11 +59,29 @@ class _Asker:
     wants_structure: bool  # by `with_structured_output`
 
 
+@dataclass(frozen=True)
+class _Place:
+    """What may differ between the requests of one `_Asker`."""
+
+    graph: UUID | None  # the task of the innermost graph
+    tools: frozenset[str]  # that the model is offered
+
+
 @dataclass
 class _Exchange:
     asker: _Asker
+    place: _Place
     turn: Turn
     response: AIMessage
+
+    def goes_on_from(self, other: "_Exchange") -> bool:
+        """Reports whether this request asks again in the loop and the conversation of an earlier one.
+
+        Each prebuilt agent's node has the same name, and one node may run several agents. So another run of a graph
+        counts only if its model has all the tools with which the first could have finished its work.
+        """
+        same_loop = self.place.graph == other.place.graph or self.place.tools >= other.place.tools
+        return self.asker == other.asker and same_loop and self.turn.earlier >= other.turn.earlier
 
 
 class GraphRun(AgentRun, BaseCallbackHandler):
@@ -78,7 +97,7 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         self.direct_tools: set[str] = set()  # that end an agent's loop
         self.node_tools: set[str] = set()  # that a `ToolNode` of the graph would run
         self.direct_node_tools: set[str] = set()  # those of them that have `return_direct`
-        self._askers: dict[UUID, _Asker] = {}  # for each model's task
+        self._askers: dict[UUID, tuple[_Asker, _Place]] = {}  # for each model's task
         self._exchanges: list[_Exchange] = []
         self._answered: set[str] = set()  # the ids of the calls for which any node has given a result
         self._results: set[tuple[str, str]] = set()  # the id and text of each that a node or a prompt has had
@@ -145,10 +164,12 @@ class GraphRun(AgentRun, BaseCallbackHandler):
     def on_chat_model_start(self, serialized: Any, messages: Any, *, run_id: UUID, **details: Any) -> None:
         self._parents[run_id] = details.get("parent_run_id")
         self._prompted[run_id] = [message for prompt in messages for message in prompt]
-        self._askers[run_id] = _Asker(
-            tuple(self._nodes[task] for task in self._ancestors(run_id) if task in self._nodes),
-            bool((details.get("invocation_params") or {}).get("tools")),
-            "ls_structured_output_format" in (details.get("options") or {}),
+        nodes = [task for task in self._ancestors(run_id) if task in self._nodes]
+        tools = frozenset(map(_tool_name, (details.get("invocation_params") or {}).get("tools") or []))
+        wants_structure = "ls_structured_output_format" in (details.get("options") or {})
+        self._askers[run_id] = (
+            _Asker(tuple(self._nodes[task] for task in nodes), bool(tools), wants_structure),
+            _Place(self._parents[nodes[0]] if nodes else None, tools),
         )
         for prompt in messages:
             self._note_shown(prompt)
@@ -178,7 +199,7 @@ class GraphRun(AgentRun, BaseCallbackHandler):
                 self._shown.add(message.tool_call_id)
         results = [(message.tool_call_id, message.text) for message in prompt if isinstance(message, ToolMessage)]
         for id in self._returned.keys() - self._shown - self._quoted:
-            if self._changed(id) and any(quotes(message.text, self._returned[id]) for message in prompt):
+            if self._changed(id) and any(_quotes_whole(message.text, self._returned[id]) for message in prompt):
                 self._quoted.add(id)
         latest = [result.tool_call_id for result in _latest_results(prompt)]
         self.note_shown(results, [message.text for message in prompt], latest)
@@ -227,9 +248,9 @@ class GraphRun(AgentRun, BaseCallbackHandler):
             self._malformed = self._malformed.difference(id for id, _ in calls).union(id for id, _ in malformed)
             results = [shown.tool_call_id for shown in prompt if isinstance(shown, ToolMessage)]
             turn = self.note_response(calls + malformed, _call_ids(prompt), results, run_id)
-            if asker := self._askers.pop(run_id, None):
+            if origin := self._askers.pop(run_id, None):
                 own = message.model_copy(update={"tool_calls": copy.deepcopy(message.tool_calls)})
-                self._exchanges.append(_Exchange(asker, turn, own))
+                self._exchanges.append(_Exchange(*origin, turn, own))
 
     def started_separately(self, first: Turn, second: Turn) -> bool:
         """Finds where the paths to two model requests part. At two nodes, a graph chose both, and not code."""
@@ -336,8 +357,7 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         a letter. A hook may discard a response too, but then the same node asks again in the same conversation.
         """
         for index, last in enumerate(self._exchanges):
-            later = (one for one in self._exchanges[index + 1 :] if one.asker == last.asker)
-            if any(last.turn.earlier <= one.turn.earlier for one in later):
+            if any(later.goes_on_from(last) for later in self._exchanges[index + 1 :]):
                 continue
             if last.turn.begun:
                 if tool := self._unread_change(last):
@@ -440,6 +460,18 @@ class GraphRun(AgentRun, BaseCallbackHandler):
             if call["id"] in results and results[call["id"]].status == "error":
                 return f"the call of {call['name']} in its last turn failed"
         return None
+
+
+def _tool_name(tool: object) -> str:
+    """Takes a tool in its provider's format. One without a name, such as a hosted search, stands for itself."""
+    return str(member_of(member_of(tool, "function") or tool, "name") or tool)
+
+
+def _quotes_whole(text: str, result: str) -> bool:
+    """A result of one word, such as "ok", is not quoted by a word that contains it, such as "token"."""
+    if re.fullmatch(r"\w+", result, re.ASCII):
+        return bool(re.search(rf"(\b|\\[nrt]){result}\b", text, re.ASCII))
+    return quotes(text, result)
 
 
 def _name_malformed_calls(response: AIMessage, prompt: Sequence[BaseMessage]) -> None:
