@@ -34,6 +34,15 @@ def test_an_answer_that_passes_over_a_request_does_not_commit(client, order, ser
         with_langchain(client, order.id, address, streamed=False, responses=True, output_version=version)
 
 
+def test_a_shell_that_its_provider_has_run_waits_for_nobody(app, serve):
+    (shell,) = CALLS["shell"]("1")
+    output = {"type": "shell_call_output", "id": "out", "call_id": shell["call_id"], "output": []}
+    model = ChatOpenAI(model="clerk", use_responses_api=True, **serve([shell, output, *say("Done.")]))
+    graph = StateGraph(MessagesState).add_node("think", lambda state: {"messages": [model.invoke(state["messages"])]})
+    agent = graph.add_edge(START, "think").compile()
+    assert app.run(lambda: SluiceMiddleware().invoke(agent, {"messages": "Go."})["messages"][-1].text).value == "Done."
+
+
 def test_a_graph_that_answers_the_request_commits(app, serve):
     asked = mcp_request()
     model = ChatOpenAI(model="clerk", use_responses_api=True, **serve(say("Let me look.") + asked, say("Done.")))

@@ -138,10 +138,11 @@ class Exchange {
       if (part.type !== "tool-approval-request") continue;
       this.agents.unanswered.set(`approval ${part.approvalId}`, "its provider has paused for an approval, and no model was given an answer. Send one, or have that tool ask for none");
     }
-    const foreign = raw && !ownEndings.test(raw.toLowerCase()) ? raw : undefined;
+    const awaitsCalls = raw === "requires_action" && calls.length > 0; // as Gemini's Interactions API says
+    const foreign = raw && !awaitsCalls && !ownEndings.test(raw.toLowerCase()) ? raw : undefined;
     // The SDK goes on from a pause by itself if a call of the provider's has no result yet.
-    const paused = foreign && ending === "stop" && calls.length === 0 && content.filter((part) => part.type === "tool-call").at(-1);
-    if (paused) this.agents.unanswered.set(`pause ${paused.toolCallId}`, `the model's last answer was cut short (${raw}). Run the agent again with its messages`);
+    const paused = foreign && ending === "stop" && calls.length === 0 && pauseKeys(content).at(-1);
+    if (paused) this.agents.unanswered.set(paused, `the model's last answer was cut short (${raw}). Run the agent again with its messages`);
     const abort = uses.find((use) => use.tool === abortTool);
     if (abort) this.agents.run.decline(`the model asked to abort: ${abort.argumentsJson}`); // even if its call is malformed
     if (new Set(uses.map((use) => use.id)).size < uses.length) {
@@ -166,8 +167,13 @@ class Exchange {
 function resumedBy(prompt: Request["prompt"]): string[] {
   const answers = prompt.flatMap((message) => (message.role === "tool" ? message.content : [])).filter((part) => part.type === "tool-approval-response");
   const last = prompt.at(-1);
-  const calls = last?.role === "assistant" ? last.content.filter((part) => part.type === "tool-call") : [];
-  return [...answers.map((answer) => `approval ${answer.approvalId}`), ...calls.map((call) => `pause ${call.toolCallId}`)];
+  return [...answers.map((answer) => `approval ${answer.approvalId}`), ...(last?.role === "assistant" ? pauseKeys(last.content) : [])];
+}
+
+/** A paused turn is known again by a call of its provider's, or by the result of a call from the turn before. */
+function pauseKeys(content: { type: string; toolCallId?: string }[]): string[] {
+  const keys = (type: string) => content.filter((part) => part.type === type).map((part) => `pause ${type} ${part.toolCallId}`);
+  return [...keys("tool-result"), ...keys("tool-call")];
 }
 
 /** LiteLLM's proxy says "tool_calls" of each response of Gemini's that has calls, and "stop" of a paused one. It keeps the real reason elsewhere, as OpenRouter does. */

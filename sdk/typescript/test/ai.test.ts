@@ -112,6 +112,27 @@ for (const [style, ask] of Object.entries(styles)) {
     await order.settlesAs("charge()");
   });
 
+  test(`${style}: an agent commits if its code goes on from a second pause, which has only a result`, async () => {
+    const order = new Order();
+    const pause = (...content: any[]): Turn => ({ content, ending: "stop", raw: "pause_turn" });
+    const model = scripted(order.charge(), pause(words, search), pause(found, words), "Shipped.");
+    await app.run(async () => {
+      const messages: any[] = [{ role: "user", content: "Ship it." }];
+      let said: any[] = [];
+      const onStepFinish = (step: any) => void (said = step.response.messages);
+      await ask(recorded(settings(model, { ...searching, prompt: undefined, messages, onStepFinish })));
+      await ask(recorded(settings(model, { ...searching, prompt: undefined, messages: [...messages, ...said] })));
+    });
+    await order.settlesAs("charge()");
+  });
+
+  test(`${style}: an agent may end at a final tool whose provider says "requires_action"`, async () => {
+    const order = new Order();
+    const model = scripted(order.charge(), { content: [shipping("{}")], ending: "tool-calls", raw: "requires_action" });
+    await app.run(() => ask(recorded(settings(model, { tools: { ship: own(() => "shipped") }, stopWhen: stepCountIs(2) }), { finalTools: ["ship"] })));
+    await order.settlesAs("charge()");
+  });
+
   const endings: Record<string, [Turn[], any, RegExp]> = {
     "a limit on steps": [[], { stopWhen: stepCountIs(1) }, /did not answer after/],
     "a limit on tokens": [[{ cutShort: "length" }], {}, /cut short/],
@@ -122,6 +143,8 @@ for (const [style, ask] of Object.entries(styles)) {
     "a call that a limit has left without arguments": [[{ content: [shipping("")], ending: "length" }, "Shipped."], { tools: { ship: own(() => "shipped") } }, /cut short/],
     "two calls with one id": [[{ content: [shipping('{"n":1}'), shipping('{"n":2}')], ending: "tool-calls" }], { tools: { ship: own(() => "shipped", { needsApproval: true }) } }, /the same id/],
     "a provider's pause": [[{ content: [words, search, found], ending: "stop", raw: "pause_turn" }], searching, /pause_turn/],
+    "a provider's second pause": [[{ content: [words, search], ending: "stop", raw: "pause_turn" }, { content: [found, words], ending: "stop", raw: "pause_turn" }], searching, /pause_turn/],
+    "a demand for action without a call": [[{ content: [words], ending: "stop", raw: "requires_action" }], {}, /requires_action/],
     "a provider's pause without a call": [[{ content: [words], ending: "stop", raw: "pause_turn" }], {}, /pause_turn/],
     "a provider's request for approval": [[{ content: [words, ...approval], ending: "stop" }], {}, /paused for an approval/],
     "an answer that passes over such a request": [[{ content: [...approval, shipping("{}")], ending: "tool-calls" }, "Shipped."], { tools: { ship: own(() => "shipped") } }, /did not finish/],

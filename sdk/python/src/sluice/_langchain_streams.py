@@ -91,8 +91,11 @@ def _refuse_dropped_requests() -> None:
     @functools.wraps(convert)
     def converting(response: Any, *args: Any, **kwargs: Any) -> Any:
         if isinstance(running(), GraphRun):
-            for item in response.output or []:
-                refuse_dropped_request(item, ("shell_call", "local_shell_call"))
+            items = response.output or []
+            ran = [member_of(item, "call_id") for item in items if member_of(item, "type") == "shell_call_output"]
+            for item in items:
+                if member_of(item, "call_id") not in ran:  # or the provider has run it already
+                    refuse_dropped_request(item, ("shell_call", "local_shell_call"))
         return convert(response, *args, **kwargs)
 
     setattr(converting, "checks_items", True)  # noqa: B010
