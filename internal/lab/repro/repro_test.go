@@ -327,6 +327,13 @@ func TestOwnLimitThenAWriter(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE py_limits.py own_limit_then_a_writer")
 }
 
+func TestFinishedGraphsNowAbort(t *testing.T) {
+	if knownbug.Open(t, "finished-graphs-now-abort") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE py_limits.py finished_graphs_now_abort")
+}
+
 func TestFixedDefaultArrivesSet(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py fixed_default_arrives_set")
 }

@@ -4,7 +4,7 @@ import pytest
 from langchain.agents import create_agent
 from langchain.agents.middleware import wrap_model_call
 from langchain.agents.structured_output import ToolStrategy
-from langchain_core.messages import AIMessage
+from langchain_core.messages import AIMessage, ToolMessage
 from langchain_core.tools import tool
 from langgraph.graph import START, MessagesState, StateGraph
 from langgraph.prebuilt import ToolNode, create_react_agent
@@ -178,3 +178,43 @@ def test_a_part_of_a_word_quotes_no_result(app, add, prompt):
     else:
         play(app, graph.compile())
     assert count_of(app, add) == ("room" not in prompt)
+
+
+def test_an_agent_that_the_graph_cannot_see_may_end_at_a_direct_tool(app, add):
+    agents = {"clerk": create_react_agent(chat_model([ADD]), tool_node(tool(add, return_direct=True)))}
+
+    def delegate(state):
+        agents["clerk"].invoke(state)
+        return {"messages": [chat_model(["Dear customer"]).invoke("Write.")]}
+
+    play(app, StateGraph(MessagesState).add_node(delegate).add_edge(START, "delegate").compile())
+    assert count_of(app, add) == 1
+
+
+def test_a_later_node_may_replace_a_structured_answer(app, add):
+    model = chat_model([ADD, [("Report", {"summary": "added"})]])
+    agent = create_agent(model, [add], middleware=[middleware], response_format=ToolStrategy(Report))
+    graph = StateGraph(State).add_node("clerk", agent).add_node("render", lambda _: {"structured_response": "added"})
+    play(app, graph.add_edge(START, "clerk").add_edge("clerk", "render").compile())
+    assert count_of(app, add) == 1
+
+
+@pytest.mark.parametrize("last", [("Report", {"summary": "added"}), ("add", {"summary": "added"})])
+def test_a_tool_node_may_list_the_answers_class(app, add, last):
+    """The call of a real tool is no answer, even if it has the answer's fields."""
+    model = chat_model([ADD, [last]])
+
+    def respond(state):
+        (call,) = state["messages"][-1].tool_calls
+        return {"structured_response": Report(**call["args"]), "messages": [ToolMessage("", tool_call_id=call["id"])]}
+
+    graph = StateGraph(State).add_node("model", lambda state: {"messages": [model.invoke(state["messages"])]})
+    graph.add_node("tools", ToolNode([add, Report], wrap_tool_call=middleware.wrap_tool_call)).add_node(respond)
+    graph.add_conditional_edges("model", lambda state: "tools" if len(state["messages"]) == 2 else "respond")
+    graph.add_edge(START, "model").add_edge("tools", "model")
+    if last[0] == "Report":
+        play(app, graph.compile())
+    else:
+        with pytest.raises(sluice.AbortedError, match="did not finish"):
+            play(app, graph.compile())
+    assert count_of(app, add) == (last[0] == "Report")

@@ -1,4 +1,6 @@
-"""A graph whose own edge leaves its agent's loop at a limit."""
+"""Graphs in which the adapter cannot tell a loop that was cut off from one that has finished."""
+
+import json
 
 from langchain_core.language_models.fake_chat_models import GenericFakeChatModel
 from langchain_core.messages import AIMessage
@@ -35,6 +37,33 @@ def own_limit_then_a_writer():
     except sluice.AbortedError:
         return None
     return "the debit has committed without its credit"
+
+
+@case
+def finished_graphs_now_abort():
+    app, middleware = sluice.App(), SluiceMiddleware()
+    accounts = app.records(name("accounts"), int)
+
+    @app.transactional
+    def open_account(account: str) -> dict:
+        """Opens an account."""
+        accounts[account] = 0
+        return {"opened": account}
+
+    call = {"name": "open_account", "args": {"account": "ada"}, "id": "ada"}
+    model = GenericFakeChatModel(messages=iter([AIMessage("", tool_calls=[call]), "Dear Ada"]))
+
+    def write(state):
+        return {"messages": [model.invoke(json.dumps(json.loads(state["messages"][-1].text), indent=2))]}
+
+    graph = StateGraph(MessagesState).add_node("clerk", lambda state: {"messages": [model.invoke(state["messages"])]})
+    graph.add_node("tools", ToolNode([open_account], wrap_tool_call=middleware.wrap_tool_call)).add_node(write)
+    graph.add_edge(START, "clerk").add_edge("clerk", "tools").add_edge("tools", "write")
+    try:
+        app.run(lambda: middleware.invoke(graph.compile(), {"messages": "Open one."}) and None)
+    except sluice.AbortedError as error:
+        return f"a graph whose work is whole has aborted: {error}"
+    return None
 
 
 main()

@@ -97,6 +97,8 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         self.direct_tools: set[str] = set()  # that end an agent's loop
         self.node_tools: set[str] = set()  # that a `ToolNode` of the graph would run
         self.direct_node_tools: set[str] = set()  # those of them that have `return_direct`
+        self.direct_calls: set[str] = set()  # the ids of the calls that have run a tool with `return_direct`
+        self._outputs: set[str] = set()  # the ids of the calls that a node has answered and stored as its output
         self._askers: dict[UUID, tuple[_Asker, _Place]] = {}  # for each model's task
         self._exchanges: list[_Exchange] = []
         self._answered: set[str] = set()  # the ids of the calls for which any node has given a result
@@ -143,6 +145,9 @@ class GraphRun(AgentRun, BaseCallbackHandler):
             for result in _results_in(updates):
                 if self._is_new(result) and result.status != "error":
                     self._answered.add(result.tool_call_id)
+                    call = self._requested.get(result.tool_call_id)
+                    if call and any(_matches(call, output) for output in _structured_responses(outputs)):
+                        self._outputs.add(result.tool_call_id)
 
     def _is_new(self, result: ToolMessage) -> bool:
         """A node may return all its messages, and some models reuse ids."""
@@ -221,6 +226,8 @@ class GraphRun(AgentRun, BaseCallbackHandler):
             self._shown.discard(id)
             self._quoted.discard(id)
             self._answered.discard(id)
+            self._outputs.discard(id)
+            self.direct_calls.discard(id)
         if repeats_a_name(response):
             self._objection = "the arguments of a model's call have the same name twice, and LangChain keeps only one"
 
@@ -385,25 +392,17 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         """Finds a change in a loop's last turn that no model has heard of, unless that turn was meant to end it."""
         calls = {call["id"] or "": call["name"] for call in last.response.tool_calls}
         answered_by_code = (calls.keys() & self._answered) - self._tool_tasks.keys()  # as a structured output is
-        if answered_by_code or (self.direct_tools | self.direct_node_tools).intersection(calls.values()):
+        direct_tools = self.direct_tools | self.direct_node_tools
+        if answered_by_code or direct_tools.intersection(calls.values()) or self.direct_calls.intersection(calls):
             return None
         unread = (calls.keys() & self._returned.keys()) - self._shown - self._quoted
         return next((calls[id] for id in sorted(unread) if self.all.turns[id] is last.turn and self._changed(id)), None)
 
     def _is_output(self, call: ToolCall, state: Any) -> bool:
-        """Reports whether a call is the state's structured response. Another node may have put that there."""
-        output = state.get("structured_response")
-        if output is None or call["id"] in self._tool_tasks or call["name"] in self.node_tools:
+        """Reports whether a call is a structured response. Another node may have written or replaced the state's."""
+        if call["id"] in self._tool_tasks or call["name"] in self.node_tools:
             return False
-        fields, given = (
-            set(output if isinstance(output, Mapping) else getattr(output, "__dict__", ())),
-            set(call["args"]),
-        )
-        return (
-            call["name"] == type(output).__name__
-            or fields == given
-            or (bool(fields & given) and (fields < given or given < fields))
-        )
+        return call["id"] in self._outputs or _matches(call, state.get("structured_response"))
 
     def _why_left_open(self, messages: Sequence[BaseMessage]) -> str | None:
         """Finds a loop that was cut off, after which another model, such as one that writes titles, spoke last.
@@ -460,6 +459,28 @@ class GraphRun(AgentRun, BaseCallbackHandler):
             if call["id"] in results and results[call["id"]].status == "error":
                 return f"the call of {call['name']} in its last turn failed"
         return None
+
+
+def _matches(call: ToolCall, output: object) -> bool:
+    """Reports whether a call has the name or the fields of a structured response."""
+    if output is None:
+        return False
+    fields = set(output if isinstance(output, Mapping) else getattr(output, "__dict__", ()))
+    given = set(call["args"])
+    return (
+        call["name"] == type(output).__name__
+        or fields == given
+        or (bool(fields & given) and (fields < given or given < fields))
+    )
+
+
+def _structured_responses(update: Any) -> list[object]:
+    """Returns those that a node has returned, directly or in a `Command`."""
+    if isinstance(update, list | tuple):
+        return [output for item in update for output in _structured_responses(item)]
+    if isinstance(update, Command):
+        return _structured_responses(update.update)
+    return [update.get("structured_response")] if isinstance(update, dict) else []
 
 
 def _tool_name(tool: object) -> str:

@@ -22,6 +22,7 @@ from langgraph.errors import ParentCommand
 from langgraph.prebuilt.tool_node import ToolCallRequest, ToolNode
 from langgraph.pregel import Pregel
 from langgraph.types import Command, Interrupt, StateSnapshot
+from pydantic import BaseModel
 
 from ._agent import NothingChanged, choose_tools, current, describe_answer, describe_denial, transact
 from ._client import BaseClient
@@ -179,6 +180,8 @@ class SluiceMiddleware(AgentMiddleware[Any, Any, Any]):
 async def _run_tool(style: Style, request: ToolCallRequest, handler: Callable[[ToolCallRequest], Any]) -> Any:
     run, call = _current(), request.tool_call
     id = call["id"] or ""
+    if request.tool is not None and request.tool.return_direct:
+        run.direct_calls.add(id)  # its agent may be one that `_node_tools` cannot find
 
     async def body() -> Any:
         try:
@@ -237,7 +240,8 @@ class _Invocation:
     async def _loop(self, tx: BaseTx) -> tuple[State, State]:
         run, store = GraphRun(tx), self._agent.checkpointer
         for tool in _node_tools(self._agent):
-            run.node_tools.add(tool.name)
+            if not _is_schema(tool):
+                run.node_tools.add(tool.name)
             if tool.return_direct:
                 run.direct_node_tools.add(tool.name)
         config = merge_configs(self._config, {"callbacks": [run]})
@@ -324,6 +328,12 @@ def _node_tools(graph: Graph) -> Iterator[BaseTool]:
         for node in getattr(own, "nodes", {}).values():
             if isinstance(node.bound, ToolNode):
                 yield from node.bound.tools_by_name.values()
+
+
+def _is_schema(tool: BaseTool) -> bool:
+    """A `ToolNode` makes a tool of a response's class too. Running that tool would only construct the response."""
+    function = getattr(tool, "func", None)
+    return isinstance(function, type) and issubclass(function, BaseModel)
 
 
 def _conversations(snapshot: StateSnapshot) -> Iterator[list[BaseMessage]]:
