@@ -18,6 +18,10 @@ In the other frameworks an agent's tools have distinct names, and each call's ar
 
 The tests of approvals in `test_agent_native_tools.py`.
 
+## The attempt to break it
+
+A tester reran the first case, and approved and denied functions, shells, patches and custom tools: mixed in one turn, in a nested agent and after a handoff. Each was asked about once and ran only after a yes, and nothing that had worked before the fix failed.
+
 ## Cost
 
 A workflow that is paused at such a question during the upgrade asks again.

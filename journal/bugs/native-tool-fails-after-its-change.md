@@ -17,6 +17,10 @@ The operations of one patch count as one call, and a result with the status `fai
 
 `test_agent_native_tools.py`, streamed and not.
 
+## The attempt to break it
+
+A tester reran the first case, and made 32 ordinary runs before and after the fix, with shells, patches, custom tools, a local shell, a computer, hosted shells and handoffs. The fix held. The one difference is that a shell which makes a change through `asyncio.to_thread` now aborts, by the existing rule for async tools.
+
 ## Cost
 
 The adapter wraps five of the SDK's internal classes. Within a workflow, hooks are given a copy of such a tool.

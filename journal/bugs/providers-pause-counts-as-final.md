@@ -18,6 +18,11 @@ The Vercel adapter accepts only the raw finish reasons that are known to mean a 
 
 `test_agent_pauses.py`, and the tests of a provider's pause and request in `ai.test.ts`, streamed and not.
 
+## The attempt to break it
+
+A tester found that the first cases abort, and that an answered request for approval commits in LangChain and the AI SDK. Of 12 setups of providers, none streamed, only Gemini's Interactions API had regressed, at a final tool. A second pause without a call could not be continued, and in LangChain a hosted shell without an `environment` aborted.
+All three are fixed: see [gemini-final-tool-now-aborts](gemini-final-tool-now-aborts.md). The tester did not try Pydantic AI.
+
 ## Cost
 
 With the AI SDK, a provider that has an unusual raw word for an ordinary ending now aborts, and the error quotes the word. The adapters wrap three more of the frameworks' internal functions.
