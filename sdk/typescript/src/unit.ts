@@ -550,11 +550,12 @@ async function documentOf({ slot, value, json, assignedTimes }: Write): Promise<
   if (changed) throw new TypeError(`${changed}: store what its schema makes of it, use a schema that leaves its own result as it is, and tell the choices of a union apart by a literal member`);
   const loaded = decode(encode(back, path)); // with its defaults, and with 7 for "7", as every read will have it
   const document = isObject(sent) && isObject(loaded) ? { ...sent, ...loaded } : loaded;
-  const known = original && (await parse(kind.schema, decode(encode(original, path))).then((read) => decode(encode(read, path)), () => undefined));
+  const asRead = (read: unknown) => [read, decode(encode(read, path))];
+  const [before, known] = original ? await parse(kind.schema, decode(encode(original, path))).then(asRead, () => []) : [original, original];
   const merged = keepUnknown(original, known, document, path);
   const readsBack = (candidate: unknown) => parse(kind.schema, decode(encode(candidate, path))).then((read) => sameValue(encode(read, path), encode(loaded, path)), () => false);
   const withItsTimes = async (candidate: unknown) => {
-    const kept = keepTimes(original, known, candidate);
+    const kept = keepTimes(original, known, candidate, before);
     const searched = slot.stored === undefined ? kind.index : assignedTimes; // a search must find the value that has been set
     if (isObject(kept) && isObject(candidate)) for (const field of searched) if (Object.hasOwn(candidate, field)) kept[field] = candidate[field];
     return encode(kept, path) !== encode(candidate, path) && (await readsBack(kept)) ? kept : candidate;

@@ -565,6 +565,16 @@ test("an untouched time in UTC keeps the text by which another language searches
   assert.deepEqual((await client.run({ id: randomUUID() }, (tx) => tx.call("utc-slots.get", { key: "1" }))).value, { ...times, n: 1 });
 });
 
+test("a string that is assigned does not keep the text of an equal time", async (t) => {
+  const own = new App();
+  t.after(() => own.stop());
+  const slots = own.records("text-slots", z.object({ at: z.string().transform((at) => new Date(at).toISOString()), n: z.number() }), { index: ["at"] });
+  const [client, value] = [await own.client(), { at: "2027-01-06T10:00:00.000Z", n: 1 }];
+  await client.run({ id: randomUUID() }, (tx) => tx.call("text-slots.put", { key: "1", value: { at: "2027-01-06T10:00:00Z", n: 0 } }));
+  await own.run(own.transactional("assign", z.void(), async () => void Object.assign((await slots.get("1"))!, value)));
+  assert.deepEqual((await client.run({ id: randomUUID() }, (tx) => tx.call("text-slots.get", { key: "1" }))).value, value);
+});
+
 test("an untouched time with no zone, a bare day and a number stay as they are", async (t) => {
   const own = new App();
   t.after(() => own.stop());
