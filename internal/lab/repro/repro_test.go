@@ -353,6 +353,20 @@ func TestDefaultOfAResultOrARecordArrivesSet(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py default_of_a_result_arrives_set default_of_a_record_arrives_set")
 }
 
+func TestSetRespellsAnUntouchedDay(t *testing.T) {
+	if knownbug.Open(t, "set-rewrites-an-untouched-member") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py set_respells_an_untouched_day")
+}
+
+func TestAliasIsAddedBesideAName(t *testing.T) {
+	if knownbug.Open(t, "aliased-record-splits-in-two") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py alias_is_added_beside_a_name")
+}
+
 func TestNestedMemberDropped(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py nested_member_is_dropped")
 }

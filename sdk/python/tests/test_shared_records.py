@@ -5,6 +5,7 @@ import os
 import uuid
 from datetime import date, datetime, timedelta
 from decimal import Decimal
+from typing import Annotated
 
 import pydantic
 import pytest
@@ -75,11 +76,34 @@ def test_each_field_keeps_its_name_or_its_alias(write_back):
     assert write_back(Order, {"crateCount": 3, "is_shipped": False}, add_crates) == {"crateCount": 13, **rest}
 
 
-def test_a_field_that_is_stored_by_its_name_and_its_alias_has_one_value(write_back):
-    got = write_back(Order, {"crateCount": 3, "crate_count": 3}, add_crates)
-    assert (got["crateCount"], got["crate_count"]) == (13, 13)
-    with pytest.raises(ValueError, match="its crate_count and its crateCount differ"):
-        write_back(Order, {"crateCount": 103, "crate_count": 3}, lambda _: None)
+def test_a_record_that_has_a_name_and_its_alias_is_read_by_the_name(write_back):
+    got = write_back(Order, {"crateCount": 103, "crate_count": 3}, add_crates)
+    assert (got["crateCount"], got["crate_count"]) == (103, 13)
+
+
+@pytest.mark.parametrize("kind", [Order, OpenOrder])
+def test_a_record_that_was_set_by_its_aliases_can_be_read(write_back, kind):
+    body = {"crateCount": "3", "allStops": [{"zipCode": "7"}]}
+    stored = write_back(kind, {"crate_count": 0}, lambda _: body)
+    assert write_back(kind, stored, add_crates)["crate_count"] == 13
+
+
+def test_an_absent_member_gets_no_null_under_its_alias(write_back):
+    class Parcel(pydantic.BaseModel, alias_generator=to_camel):
+        crate_count: int = 0
+        gift_note: str | None = None
+
+    def change(parcels):
+        add_crates(parcels[0])
+
+    def clear(parcel):
+        parcel.gift_note = None
+
+    assert write_back(Parcel, {"crateCount": 3}, add_crates) == {"crateCount": 13}
+    assert write_back(Parcel, {"crateCount": 3, "giftNote": "hi"}, clear) == {"crateCount": 3, "giftNote": None}
+    assert write_back(Parcel, {"crateCount": 3, "giftNote": None}, add_crates) == {"crateCount": 13, "giftNote": None}
+    noted = {"crateCount": 1, "giftNote": "hi"}
+    assert write_back(list[Parcel], [{"crateCount": 3}, noted], change) == [{"crateCount": 13}, noted]
 
 
 def test_a_record_that_cannot_be_written_by_its_aliases_is_refused(write_back):
@@ -120,3 +144,22 @@ def test_a_set_keeps_the_text_of_an_unchanged_time_with_a_zone(write_back):
     at = "2027-01-06T10:00:00.000Z"
     got = write_back(Slot, {"at": at, "until": at}, extend, index=["at"])
     assert got == {"at": at, "until": "2027-01-06T11:00:00Z"}
+
+
+@pytest.mark.parametrize(
+    ("kind", "stored", "assigned", "text"),
+    [
+        (Annotated[str, pydantic.AfterValidator(lambda phone: phone.lstrip("+"))], "+4790", "4790", "4790"),
+        (Annotated[str, pydantic.BeforeValidator(str)], 4790, "4790", "4790"),
+        (uuid.UUID, "a" * 32, uuid.UUID("a" * 32), str(uuid.UUID("a" * 32))),
+        (Decimal, 1.5, Decimal("1.5"), "1.5"),
+        (timedelta, 60, timedelta(minutes=1), "PT1M"),
+    ],
+)
+def test_an_assigned_value_does_not_keep_its_old_text(write_back, kind, stored, assigned, text):
+    def change(contact):
+        contact.id = assigned
+        add_crates(contact)
+
+    contact = pydantic.create_model("Contact", id=(kind, ...), crate_count=(int, 0))
+    assert write_back(contact, {"id": stored}, change, index=["id"]) == {"id": text, "crate_count": 10}

@@ -6,6 +6,7 @@ Pydantic would ignore a member that has the alias, and the field would silently 
 A record that was read by its aliases is written back by them, since the workers that stored it look for no other name.
 """
 
+import dataclasses
 from collections import deque
 from collections.abc import Iterable, Mapping
 from typing import Any
@@ -15,9 +16,22 @@ import pydantic
 from ._parts import has_fields, members, parts
 
 Alias = list[str | int]  # a path, which is usually one name
-# For each field that has an alias, by its class and its name, the members that hold it in each object of one record.
-# There are none if it was read by a path, and two if it is stored both by its name and by its alias.
-Spellings = dict[tuple[int, str], set[tuple[str, ...]]]
+Field = tuple[int, str]  # by its class and its name
+
+
+@dataclasses.dataclass
+class Spellings:
+    """How the objects of one record store the fields that have aliases."""
+
+    held_by: dict[Field, set[str | None]] = dataclasses.field(default_factory=dict)  # None stands for a path
+    absent: set[Field] = dataclasses.field(default_factory=set)  # from any object
+    null: set[Field] = dataclasses.field(default_factory=set)  # in any object
+
+    def uses_a_name(self) -> bool:
+        return any(name in members for (_, name), members in self.held_by.items())
+
+    def omits_null(self, field: Field) -> bool:
+        return field not in self.null and (field in self.absent or field not in self.held_by)
 
 
 class Aliases:
@@ -26,6 +40,7 @@ class Aliases:
     def __init__(self, core_schema: Any):
         self._classes: dict[type, dict[str, list[Alias]]] = {}  # for each, all its fields by name
         self._names: set[str] = set()  # of the fields of every class, even one that has no alias
+        self._none_by_default: set[tuple[type, str]] = set()
         self._collect(core_schema, dict)
 
     def __bool__(self) -> bool:
@@ -46,6 +61,8 @@ class Aliases:
             self._names.update(aliases)
             if any(aliases.values()):
                 self._classes[owner] = aliases
+                optional = [name for name, field in fields.items() if field["schema"].get("default", ...) is None]
+                self._none_by_default.update((owner, name) for name in optional)
             self._collect(list(fields.values()), owner)
 
     def add_names(self, loaded: Any, given: Any) -> bool:
@@ -93,7 +110,7 @@ class Aliases:
     def to_names(self, loaded: Any, stored: Any, spellings: Spellings, seen: set[int]) -> None:
         """Moves each member of a record that was read by an alias to its field's name, and notes where it was.
 
-        Raises a `ValueError` if a name and its alias disagree. Two workers have then each missed the other's writes.
+        An alias that is stored beside the name was not read, so it stays, as a member that the type does not know.
         """
         loaded = loaded.root if isinstance(loaded, pydantic.RootModel) else loaded
         if type(stored) not in (dict, list) or id(stored) in seen:
@@ -101,22 +118,23 @@ class Aliases:
         seen.add(id(stored))
         for owner, name, aliases in self._aliased(loaded, stored):
             found = [alias for alias in aliases if alias != [name] and _at(stored, alias)][:1]
-            if not found and name not in stored:
-                continue
-            held_by = [name] if name in stored else []
-            if found and len(found[0]) == 1:
-                held_by.append(alias := str(found[0][0]))
-                if stored.setdefault(name, stored[alias]) != stored.pop(alias):
-                    raise ValueError(f"its {name} and its {alias} differ: store it again with only one of the two")
-            elif found:
-                stored.setdefault(name, _at(stored, found[0])[0])
-            spellings.setdefault((owner, name), set()).add(tuple(held_by))
+            held_by: str | None = name
+            if name not in stored:
+                if not found:
+                    spellings.absent.add((owner, name))
+                    continue
+                held_by = str(found[0][0]) if len(found[0]) == 1 else None
+                stored[name] = _at(stored, found[0])[0] if held_by is None else stored.pop(held_by)
+            spellings.held_by.setdefault((owner, name), set()).add(held_by)
+            if stored[name] is None:
+                spellings.null.add((owner, name))
         for part, json in list(_pairs(loaded, stored)):
             self.to_names(part, json, spellings, seen)
 
     def to_aliases(self, loaded: Any, document: Any, spellings: Spellings, *, all_fields: bool) -> None:
         """Undoes `to_names` in a value's JSON. With `all_fields`, those that the record lacked get their aliases too.
 
+        But a default of None stays absent, since the alias's other readers may not take a null.
         Raises a `LookupError` if a member has no one place to go.
         """
         loaded = loaded.root if isinstance(loaded, pydantic.RootModel) else loaded
@@ -126,11 +144,15 @@ class Aliases:
             self.to_aliases(part, json, spellings, all_fields=all_fields)
         for owner, name, aliases in self._aliased(loaded, document):
             usual = str(aliases[0][0]) if all_fields and len(aliases[0]) == 1 else name
-            held_by, *others = spellings.get((owner, name), [(usual,)])
-            if others or not held_by:
+            field = owner, name
+            held_by, *others = spellings.held_by.get(field, [usual])
+            if others or held_by is None:
                 raise LookupError(name)
-            if name in document:
-                document.update(dict.fromkeys(held_by, document.pop(name)))
+            if name in document and held_by != name:
+                document[held_by] = document.pop(name)
+                is_default = document[held_by] is None and (type(loaded), name) in self._none_by_default
+                if is_default and spellings.omits_null(field):
+                    del document[held_by]
 
     def _aliased(self, loaded: Any, document: Any) -> list[tuple[int, str, list[Alias]]]:
         """Lists an object's fields that have aliases, apart from any that is another field's name."""

@@ -170,23 +170,22 @@ class RecordCodec(Codec):
         super().__init__(kind, what, ordered=True)
         self.index = index
 
-    def by_names(self, stored: Any) -> tuple[Any, Spellings]:
+    def by_names(self, stored: Any) -> tuple[Any, Spellings | None]:
         """Returns a record under its fields' own names, and where it has those fields if any is under an alias."""
         if not self._aliases or stored is None:
-            return stored, {}
+            return stored, None
         try:
             loaded = self.load(encode(stored, ordered=True))
         except (ValueError, KeyError):  # it was read through another type, and is being replaced
-            return stored, {}
-        spellings: Spellings = {}
+            return stored, None
+        spellings = Spellings()
         self._aliases.to_names(loaded, named := copy.deepcopy(stored), spellings, set())
-        return (stored, {}) if named == stored else (named, spellings)
+        return (stored, None) if named == stored else (named, spellings)
 
     def by_aliases(self, named: Any, spellings: Spellings, resource: str) -> Any:
         """Undoes `by_names` in a record's new JSON, or raises a `TypeError`."""
         advice = "give the fields the names that the record has, or delete the record before you set it"
-        uses_no_name = not any(name in held_by for (_, name), each in spellings.items() for held_by in each)
-        for all_fields in (uses_no_name, False):  # a required field cannot be read by its alias
+        for all_fields in (not spellings.uses_a_name(), False):  # a required field cannot be read by its alias
             with contextlib.suppress(ValueError, LookupError, TypeError):
                 document = self._respelled(named, spellings, all_fields)
                 break

@@ -1,12 +1,14 @@
 """A stored time that this worker has not changed keeps its stored text, and so does a UUID or a decimal number.
 
 A `datetime` has no nanoseconds. And a search compares texts, so TypeScript's for "10:00:00.000Z" misses "10:00:00Z".
+A field that is a string is not treated so, whatever its text looks like: "+47" and "47" are two strings.
 """
 
 import contextlib
 import re
 from collections import defaultdict, deque
-from datetime import datetime, time, timedelta
+from collections.abc import Mapping
+from datetime import date, datetime, time, timedelta
 from decimal import Decimal
 from typing import Any
 from uuid import UUID
@@ -14,10 +16,32 @@ from uuid import UUID
 import pydantic
 
 from ._json import encode
+from ._parts import members
+
+SPELLED = (date, time, timedelta, UUID, Decimal)  # the types of which one value has many texts
 
 _ZONE = re.compile(r":\d\d(\.\d+)?(Z|[+-]\d\d:\d\d)$")
 _NANOSECONDS = re.compile(r":\d\d\.\d{6}0*[1-9]")
 _PARSERS = [pydantic.TypeAdapter[Any](kind).validate_python for kind in (Decimal, datetime, time, timedelta, UUID)]
+
+
+class _Spelling(str):
+    """The text of a value that has one of the `SPELLED` types."""
+
+
+def mark_times(loaded: Any, known: Any) -> Any:
+    """Returns a value's JSON, in which `keep_times` can tell the text of a time from a string."""
+    loaded = loaded.root if isinstance(loaded, pydantic.RootModel) else loaded
+    if not isinstance(known, dict | list):
+        return _Spelling(known) if isinstance(known, str) and isinstance(loaded, SPELLED) else known
+    own = dict(members(loaded))
+    if isinstance(known, list):
+        if isinstance(loaded, set | frozenset):  # whose order is another, so all its items must be of one type
+            own = dict(enumerate(loaded)) if len({*map(type, loaded)}) == 1 else {}
+        return [mark_times(own.get(index), item) for index, item in enumerate(known)]
+    if isinstance(loaded, Mapping) and len(loaded) == len(known) and own.keys() != known.keys():
+        own = dict(zip(known, loaded.values(), strict=True))  # JSON spells its keys in another way
+    return {name: mark_times(own.get(name), member) for name, member in known.items()}
 
 
 def is_searchable(stored: Any, known: Any) -> bool:
@@ -72,9 +96,11 @@ def _is_respelled(stored: Any, known: Any) -> bool:
     """Reports whether a type has only spelled a stored value in its own way, and has not put another in its place."""
     if not isinstance(known, str) or stored == known or type(stored) not in (str, int, float, Decimal):
         return False
+    if not isinstance(known, _Spelling) and not _NANOSECONDS.search(str(stored)):  # those digits would be lost
+        return False
     for parse in _PARSERS:
         with contextlib.suppress(ValueError):
-            was, read = parse(stored), parse(known)
+            was, read = parse(stored), parse(str(known))
             if isinstance(was, datetime) and not (was.tzinfo and read.tzinfo):  # as when a date is read from midnight
                 was, read = was.replace(tzinfo=None), read.replace(tzinfo=None)
             return bool(was == read)

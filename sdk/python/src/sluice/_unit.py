@@ -22,7 +22,7 @@ from ._activation import WAIT, Activation, current_activation, current_task, enc
 from ._errors import CallError, Code, SluiceError
 from ._event import Event
 from ._json import Verbatim, decode, encode, same_value
-from ._parts import Path, contents, has_fields, parts
+from ._parts import Path, contents, has_fields, members, parts
 from ._races import sees_each_task
 from ._run import Entry, Run, Seen, collection_of
 from ._setters import items_in, watching
@@ -30,7 +30,7 @@ from ._signature import HOW_TO_KEEP, DoesNotFit, RecordCodec, plain
 from ._step_record import record_activity, records_in_use
 from ._style import Awaiting, Style
 from ._tasks import note_change, note_task
-from ._times import is_searchable, keep_times
+from ._times import SPELLED, is_searchable, keep_times, mark_times
 from ._tx import BaseCall, BaseTx, before_call, started_calls
 from ._values import as_loaded, difference, keep_unknown
 
@@ -53,6 +53,8 @@ class Slot:
     users: set[Activation | None] = dataclasses.field(default_factory=set)  # the functions that have had its value
     orphaned: tuple[object, Activation] | None = None  # its state, while only this failed function has had it
     blind: bool = False  # the function has set it without having read it
+    # The indexed times, UUIDs and decimals that are stored in a spelling which a search misses, as they were loaded.
+    times: dict[str | int, Any] = dataclasses.field(default_factory=dict)
     items: dict[Path, Any] = dataclasses.field(default_factory=dict)  # of its dicts and lists, at a tool's last call
 
     @classmethod
@@ -61,8 +63,11 @@ class Slot:
             return cls(codec, ABSENT, cls(codec, ABSENT).state())
         try:
             slot = cls(codec, codec.load(encode(document, ordered=True)), original=document)
+            for name, part in members(slot.value):
+                is_spelled = name in codec.index and isinstance(part, SPELLED)
+                if is_spelled and _member_at(decode(slot.json()), [name]) != _member_at(document, [name]):
+                    slot.times[name] = part
             slot.stored = slot.state()
-            codec.by_names(document)  # which refuses a field that has two values
         except (ValueError, KeyError) as error:  # a validator's KeyError would say that there is no such record
             raise ValueError(f"the record {resource} does not fit its collection's type: {_reason(error)}") from error
         return slot
@@ -127,10 +132,15 @@ class Slot:
 
     def _with_its_times(self, document: Any, known: Any, value: Any) -> Any:
         kept = keep_times(self.original, known, document)
-        if isinstance(kept, dict) and self.stored is None:  # a search must find the value that has been set
-            indexed = kept.keys() & self.codec.index
+        if isinstance(kept, dict):  # a search must find the value that has been set
+            indexed = kept.keys() & (self.codec.index if self.stored is None else self._assigned_times())
             kept = kept | {name: document[name] for name in indexed if is_searchable(kept[name], document[name])}
         return kept if kept != document and self._reads_as(kept, value) else document
+
+    def _assigned_times(self) -> list[str]:
+        """Such an assignment is no change by itself, since a validator may make one in a function that only reads."""
+        fields = members(self.value) if self.times else ()
+        return [str(name) for name, part in fields if self.times.get(name, part) is not part]
 
     def depends_on_original(self, resource: str, document: Any) -> bool:
         """Reports whether what is to be stored may have a part of the record as the run last saw it."""
@@ -145,7 +155,10 @@ class Slot:
     def _known(self) -> Any:
         """Returns as much of the original as the type has."""
         try:
-            return self.original and decode(self.codec.dump(self.codec.load(encode(self.original, ordered=True))))
+            if not self.original:
+                return self.original
+            loaded = self.codec.load(encode(self.original, ordered=True))
+            return mark_times(loaded, decode(self.codec.dump(loaded)))
         except (ValueError, KeyError):  # it was read through another type, and is being replaced
             return None
 
