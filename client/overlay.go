@@ -5,17 +5,24 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 )
 
 // overlay lays a record's new JSON over the stored JSON, of which its type has made known.
 //
 // encoding/json reads "shipped" into a field that it writes as "Shipped", and "10:00:00.000Z" into a time that it writes as
-// "10:00:00Z". Other languages and searches tell those apart. So a member keeps its stored name, an unchanged time keeps its
-// text, and a member that the type writes neither before nor after the change stays, as omitempty's false does.
+// "10:00:00Z". Other languages and searches tell those apart. So a field with no tag keeps its stored name, an unchanged time
+// keeps its text, and a member that the type writes neither before nor after the change stays, as omitempty's false does.
 func overlay(stored, known, next any, path string) (any, error) {
+	if reflect.DeepEqual(stored, known) {
+		return next, nil
+	}
 	switch next := next.(type) {
 	case map[string]any:
 		stored, _ := stored.(map[string]any)
@@ -42,34 +49,55 @@ func overlayObject(stored, known, next map[string]any, path string) (any, error)
 			document[name] = member
 		}
 	}
+	namesOf := storedNames(stored, known, next)
 	for _, name := range slices.Sorted(maps.Keys(next)) {
-		names := storedNames(stored, known, next, name)
+		names := namesOf(name)
 		if len(names) > 1 {
 			return nil, fmt.Errorf("%s has the members %q, which its type here reads into one field: "+
 				"give each a field with its name in the tag, or delete the record before you set it", path, names)
 		}
 		as := append(names, name)[0]
 		var err error
-		if document[as], err = overlay(stored[as], known[name], next[name], path+"."+name); err != nil {
+		if document[nameToWrite(name, as)], err = overlay(stored[as], known[name], next[name], path+"."+name); err != nil {
 			return nil, err
 		}
 	}
 	return document, nil
 }
 
-// storedNames lists the members that are read into the field of some name. One that the type writes itself is another
-// field's, or a map's key.
-func storedNames(stored, known, next map[string]any, name string) (names []string) {
+// nameToWrite returns the stored name for a field that may have no tag. A name that is not capitalized comes from a tag, and
+// is written as it is, since an index of which this worker knows nothing may be on it.
+func nameToWrite(own, stored string) string {
+	if first, _ := utf8.DecodeRuneInString(own); unicode.IsUpper(first) {
+		return stored
+	}
+	return own
+}
+
+// storedNames returns a function that lists the members which are read into the field of some name. One that the type writes
+// itself is another field's, or a map's key.
+func storedNames(stored, known, next map[string]any) func(name string) []string {
+	others := map[string][]string{}
 	for other := range stored {
 		_, wasWritten := known[other]
-		_, isWritten := next[other]
-		if other == name || !wasWritten && !isWritten && strings.EqualFold(other, name) {
-			names = append(names, other)
+		if _, isWritten := next[other]; !wasWritten && !isWritten {
+			others[folded(other)] = append(others[folded(other)], other)
 		}
 	}
-	slices.Sort(names)
-	return names
+	return func(name string) []string {
+		names := slices.Clone(others[folded(name)])
+		if _, isStored := stored[name]; isStored {
+			names = append(names, name)
+		}
+		slices.Sort(names)
+		return names
+	}
 }
+
+func folded(name string) string { return strings.ToLower(strings.ToUpper(name)) }
+
+// within returns a member's path. Its name is quoted, since it may have a dot.
+func within(path, name string) string { return path + strconv.Quote(name) }
 
 // overlayList finds an unchanged item by its value, since it may have moved. Any other item is spelled as the stored ones are.
 func overlayList(stored, known, next []any, path string) (any, error) {
@@ -105,7 +133,7 @@ func overlayList(stored, known, next []any, path string) (any, error) {
 // spellings holds the stored names and times of a list's items, by their paths within an item.
 type spellings struct {
 	names   map[string]string
-	omitted map[string]string // the names that omitempty has left out, by their paths in lower case
+	omitted map[string]string // the names that omitempty has left out, by their paths with their case folded
 	times   map[string][]any  // of the items that have changed or gone, in their order
 }
 
@@ -113,9 +141,10 @@ func (s spellings) note(stored, known any, path string, isChanged bool) {
 	switch known := known.(type) {
 	case map[string]any:
 		stored, _ := stored.(map[string]any)
+		namesOf := storedNames(stored, known, nil)
 		for name, member := range known {
-			as, place := name, path+"."+name
-			if names := storedNames(stored, known, nil, name); len(names) > 0 {
+			as, place := name, within(path, name)
+			if names := namesOf(name); len(names) > 0 {
 				as = names[0]
 				if isChanged || s.names[place] == "" {
 					s.names[place] = as
@@ -125,7 +154,7 @@ func (s spellings) note(stored, known any, path string, isChanged bool) {
 		}
 		for name := range stored {
 			if !knows(known, name) {
-				s.omitted[strings.ToLower(path+"."+name)] = name
+				s.omitted[folded(within(path, name))] = name
 			}
 		}
 	case []any:
@@ -145,11 +174,11 @@ func (s spellings) apply(next any, path string) any {
 	case map[string]any:
 		document := map[string]any{}
 		for name, member := range next {
-			as := cmp.Or(s.names[path+"."+name], s.omitted[strings.ToLower(path+"."+name)])
+			as := cmp.Or(s.names[within(path, name)], s.omitted[folded(within(path, name))])
 			if _, isTaken := next[as]; isTaken || as == "" {
 				as = name
 			}
-			document[as] = s.apply(member, path+"."+name)
+			document[nameToWrite(name, as)] = s.apply(member, within(path, name))
 		}
 		return document
 	case []any:

@@ -137,7 +137,7 @@ func (r Records[T]) stored(ctx context.Context, tx *Tx, key string) ([]byte, err
 
 // Set adds or replaces a record. Its value must not be null in JSON, and must come back from JSON as it is.
 //
-// If the run has read the record, the members that T does not have are kept, and the others keep their stored names.
+// If the run has read the record, the members that T does not have are kept, and fields with no tag keep their stored names.
 // It is an error to change a nested object that has a member which T lacks, or to write back the zero value that a null was read as.
 func (r Records[T]) Set(ctx context.Context, tx *Tx, key string, value T) error {
 	resource := r.name + "/" + key

@@ -93,7 +93,7 @@ func documentOf(data []byte) (document any) {
 }
 
 // withUnknownMembers returns a record's new JSON, with the members of the stored JSON that T does not have.
-// A worker with a newer type has written them. The other members keep their stored names, and unchanged times their text.
+// A worker with a newer type has written them. Fields with no tag keep their stored names, and unchanged times their text.
 func withUnknownMembers[T any](stored, next []byte, path string) ([]byte, error) {
 	var value T
 	if decode(stored, &value) != nil {
@@ -243,8 +243,8 @@ func checkUnknown(stored, known, next any, path string, isRecord bool) error {
 		if !isObject || !isRecord && len(unknown) > 0 && !reflect.DeepEqual(next, known) {
 			break
 		}
-		for name, member := range next {
-			if err := checkUnknown(valueOf(stored, name), known[name], member, path+"."+name, false); err != nil {
+		for name, member := range known {
+			if err := checkUnknown(valueOf(stored, name), member, next[name], path+"."+name, false); err != nil {
 				return err
 			}
 		}

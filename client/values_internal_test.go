@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"encoding/json"
+	"strconv"
 	"testing"
 	"time"
 
@@ -170,5 +171,54 @@ func TestAnAbsentMemberIsWrittenOnlyIfItIsAssigned(t *testing.T) {
 	assigned, _ := writeBack(t, `{"crates":3}`, func(o *order) { o.Crates++; o.Insured = false })
 	if untouched != `{"crates":4}` || assigned != `{"crates":4,"insured":false}` {
 		t.Errorf("untouched it becomes %s, and assigned %s", untouched, assigned)
+	}
+}
+
+func TestATagRenamesTheMemberThatAFieldHadWithoutIt(t *testing.T) {
+	type order struct {
+		Customer string `json:"customer"`
+	}
+	if got, err := writeBack(t, `{"Customer":"ada"}`, func(o *order) { o.Customer = "bob" }); got != `{"customer":"bob"}` {
+		t.Errorf("it becomes %s, %v, which an index on the tag's name would miss", got, err)
+	}
+}
+
+func TestATagInAnotherCaseDoesNotHideAMemberFromItsOtherReaders(t *testing.T) {
+	if knownbug.Open(t, "go-set-renames-a-member") {
+		return
+	}
+	type order struct {
+		Crates int    `json:"crates"`
+		UserID string `json:"userID"`
+	}
+	if got, err := writeBack(t, `{"crates":3,"userId":"ada"}`, func(o *order) { o.Crates++ }); err == nil && got != `{"crates":4,"userId":"ada"}` {
+		t.Errorf("it becomes %s", got)
+	}
+}
+
+func TestAKeyWithADotIsNotTakenForAPath(t *testing.T) {
+	type event struct{ Data map[string]any }
+	got, err := writeBack(t, `[{"data":{"Address":{"City":"Oslo"}}}]`, func(events *[]event) {
+		*events = append(*events, event{map[string]any{"Address.City": "Moss"}})
+	})
+	if got != `[{"data":{"Address":{"City":"Oslo"}}},{"data":{"Address.City":"Moss"}}]` {
+		t.Errorf("it becomes %s, %v", got, err)
+	}
+}
+
+func TestAWriteOfALargeMapTakesLinearTime(t *testing.T) {
+	type item struct{ Count int }
+	stock := map[string]any{}
+	for i := range 20_000 {
+		stock[strconv.Itoa(i)] = map[string]int{"count": 5}
+	}
+	stored, start := textOf(stock), time.Now()
+	for range 10 {
+		documentOf([]byte(stored))
+	}
+	tenParses, start := time.Since(start), time.Now()
+	_, err := writeBack(t, stored, func(stock *map[string]item) { (*stock)["1"] = item{4} })
+	if took := time.Since(start); err != nil || took > 30*tenParses { // it takes about twenty parses, and thousands if it is quadratic
+		t.Errorf("the write took %v, and ten parses %v: %v", took, tenParses, err)
 	}
 }
