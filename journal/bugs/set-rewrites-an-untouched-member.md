@@ -4,7 +4,7 @@
 
 **Open.** A tester of the clients suspected the first case, and a developer confirmed it and found the second.
 
-1. An old record lacks `insured`, which Python's type takes to be true. Go reads false, changes another field, and stores `"insured": false`. Python and TypeScript store their own defaults in the same way.
+1. An old record lacks `insured`, which Python's type takes to be true. Go reads false, changes another field, and stores `"insured": false`. Python and TypeScript store their own defaults in the same way. If another worker's type refuses that default, that worker can no longer read the record.
 2. Python has stored an indexed time, and searches for its text. TypeScript reads the record and sets it. The time gets TypeScript's spelling, and Python's search misses it. Python's `set` does that to an indexed day, time with no zone, duration, UUID or `Decimal`. Go does it to any value but a time that its type spells in another way.
 
 ## Cause
@@ -23,7 +23,7 @@ The two functions cannot be told apart, and each rule that treats them alike fai
 
 ## Tests
 
-`TestAnAbsentMemberIsWrittenOnlyIfItIsAssigned` in client/values_internal_test.go, which is expected to fail. The test before it shows the pointer. The tests of [kept-time-undoes-a-set](kept-time-undoes-a-set.md) show the respelling.
+`TestAnAbsentMemberIsWrittenOnlyIfItIsAssigned` in client/values_internal_test.go, which is expected to fail. The test before it shows the pointer. `TestSetRespellsAnUntouchedDay` in internal/lab/repro shows the second case, and is expected to fail too.
 
 ## Cost
 
