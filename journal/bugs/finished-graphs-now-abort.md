@@ -9,7 +9,7 @@
 - A loop ends at a call that only the graph's code reads, or with an empty answer, and another model goes on.
 - A structured answer is a dict that shares no field with its call.
 
-The way round is to call `middleware.finish()` where the work is done.
+The way round is to call `middleware.finish()` where the work is done. In the last case a later node is too late for that, so make the answer's schema a Pydantic model, which is known by its name.
 
 ## Cause
 
