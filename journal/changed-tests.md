@@ -203,3 +203,7 @@ So those two tests say nothing of a venue that releases by seat and never ends a
 
 Since the fix of [slow-undo-releases-a-neighbours-seat](bugs/slow-undo-releases-a-neighbours-seat.md), the venue with carts in `internal/lab/stub` gets no undo at all, because its `timeout` is longer than its `lifetime`. Its tests are unchanged.
 They no longer show that an undo which would also name the new hold is withheld, so `TestAnUndoThatIsInTimeIsNotSentIfItWouldNameTheNewHoldToo` in `internal/gateway/relay` now does.
+
+**A second reader** of the latest of these changes reports as follows. The tester read both changes as a second reader, and did not run them against mutants. fd9271c7's test is as strict against wrong commits. It no longer demands that the search find the trigger's record, which the old test, expected to fail, did; it demands a final refusal with no order written, for nine workflows that include the old one, and nine that must commit. c13785be's withdrawn-setting tests are stricter: they allow one run and no retry, demand 49 where a refusal also passed, accept only "would undo that" beside a function, and read the stock afterwards. test_a_tool_that_is_not_listed_cannot_overtake_a_write is as strict: it demands a stock of 97 in place of an error, and keeps its (10, 7) with the tool unlisted.
+
+**A second reader** of the latest of these changes reports as follows. All of those tests pass at 5b327330, in Go, Python and TypeScript.

@@ -39,11 +39,8 @@ func (c *Catalog) parseTools(file *table) {
 // findRivals orders a held tool's effects if some other's could fail to commute with them.
 func (t *Tool) findRivals(tools []*Tool, in *table) {
 	for _, other := range tools {
-		rival := other.Held() && !t.Commutes(other) && slices.ContainsFunc(t.resources, func(resource *template.Text) bool {
-			return len(resource.Leading()) > 0 && other.namesUnder(resource.Leading()[0])
-		})
 		switch {
-		case !rival:
+		case !t.mayConflict(other):
 		case !t.InLane():
 			t.Ordered = true
 		case !other.InLane() || other.Service != t.Service:
@@ -51,6 +48,13 @@ func (t *Tool) findRivals(tools []*Tool, in *table) {
 				"give them different first segments, or declare commutes_with", other.Name)
 		}
 	}
+}
+
+// mayConflict reports whether another tool is held, could have one of this one's resources, and is not declared to commute with it.
+func (t *Tool) mayConflict(other *Tool) bool {
+	return other.Held() && !t.Commutes(other) && slices.ContainsFunc(t.resources, func(resource *template.Text) bool {
+		return len(resource.Leading()) > 0 && other.namesUnder(resource.Leading()[0])
+	})
 }
 
 // Commutes reports whether two tools are declared to leave the same state in either order.

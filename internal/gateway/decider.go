@@ -141,7 +141,7 @@ func (t *Attempt) sameNotification(c *Call) *Call {
 	}
 	own := params(c)
 	for _, earlier := range t.calls[:c.index] {
-		if earlier.Tool.Name == c.Tool.Name && earlier.stands() && slices.Equal(params(earlier), own) {
+		if earlier.stands() && earlier.Tool.Name == c.Tool.Name && slices.Equal(params(earlier), own) {
 			return earlier
 		}
 	}

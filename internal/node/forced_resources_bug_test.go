@@ -1,11 +1,14 @@
 package node_test
 
 import (
+	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"sluice/internal/lab/knownbug"
 	"sluice/internal/replica"
 )
 
@@ -156,4 +159,50 @@ request = { path = "/berths" }
 	must(t, c.apply(false, "17m", "34m"))
 	w.send("Abort", "")
 	c.await("the change is taken once the hold is undone", func() bool { return c.apply(false, "17m", "forever") == nil })
+}
+
+const (
+	tallyTool = "[tools.tally]\nservice = 'shop'\nresources = ['counter/{key}']\ncommutes_with = ['tally']\nmay_refuse = true\nrequest = { path = '/tally' }\n"
+	resetTool = "[tools.reset]\nservice = 'shop'\nresources = ['counter/{key}']\nmay_refuse = true\nrequest = { path = '/reset' }\n"
+)
+
+// oweTally returns a cluster that owes an effect of a tool which commutes with itself, and so has no ordering key.
+func oweTally(t *testing.T) *cluster {
+	c := prepare(t)
+	c.text += "\n" + tallyTool
+	c.configure()
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	c.shop.fail("/tally", http.StatusTooManyRequests)
+	c.once("first", "tally", "{'key':'7'}")
+	return c
+}
+
+func TestAToolIsNotReplacedByARivalWhileItsEffectIsOwed(t *testing.T) {
+	t.Parallel()
+	c := oweTally(t)
+	if err := c.apply(true, tallyTool, resetTool); err == nil || !strings.Contains(err.Error(), "resolve what is parked") {
+		t.Fatalf("got %v, so a reset could overtake the tally", err)
+	}
+	c.shop.fail("/tally", 0)
+	c.await("the change is taken once the effect is delivered", func() bool { return c.apply(false, tallyTool, resetTool) == nil })
+}
+
+func TestALaterRivalDoesNotOvertakeTheEffectOfADroppedTool(t *testing.T) {
+	if knownbug.Open(t, "dropped-tools-effect-is-overtaken") {
+		return
+	}
+	c := oweTally(t)
+	must(t, c.apply(true, tallyTool, ""))
+	c.await("the tally is parked", func() bool { return c.status().Get("parked").Int() == 1 })
+	if c.apply(false, tallyTool, resetTool) != nil {
+		return
+	}
+	arrived, release := c.shop.stall("/reset")
+	defer release()
+	c.once("second", "reset", "{'key':'7'}")
+	select {
+	case <-arrived:
+		t.Error("the reset has overtaken the tally")
+	case <-time.After(30 * time.Second):
+	}
 }

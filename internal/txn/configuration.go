@@ -217,6 +217,9 @@ func (m *Machine) checkResourcesStay(c *wire.Configure) *api.Error {
 			dropping[next.Name] = &wire.Route{Service: present[next.Name].GetService()} // with no Since, so that every version counts
 		}
 	}
+	for _, name := range c.OvertakenRoutes {
+		dropping[name] = &wire.Route{Service: present[name].GetService()}
+	}
 	if len(dropping) == 0 {
 		return nil
 	}

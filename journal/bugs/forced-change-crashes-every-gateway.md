@@ -19,3 +19,7 @@ Such an effect is parked at once. Its doubt still says until when a request may 
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A tester attacked the fix. The finder's script now parks all 30 effects, and no gateway dies.

@@ -20,3 +20,7 @@ That commit is undone. A search is refused after every bufferable statement that
 ## Cost
 
 A search is [again refused](spared-statement-still-blocks-a-search.md) after a statement that really leaves the records alone.
+
+## The attempt to break it
+
+A tester attacked the fix. The finder's script now has both searches refused, and its reads by key end rightly. Random workflows with statements and notifications before searches broke nothing in this fix, but showed an older crash (notify-after-an-invalid-call-crashes).

@@ -20,3 +20,8 @@ A read is listed as using each collection that its `resources` name. The functio
 ## Cost
 
 A function that writes and then makes such a read fails, and must read first. If the read names another key of the collection it is made, but the function's writes have then been sent, so its later error ends the workflow.
+A read that names two collections has the function's writes to every collection sent ahead.
+
+## The attempt to break it
+
+A tester attacked the fix. The finder's scripts are refused rightly in Python and TypeScript. The tester compared 14 Python functions with ac2fae30. Reads after a set, a change or a delete are refused, also for a collection that only the worker declares, and a record may still be changed after a read. One cost is not in the journal: a read that names two collections counts as "*", so it sends ahead the writes to a third. Then a caught Refused ends the workflow, and a half-changed record fails its type, and both worked at ac2fae30. The fix is better than its bug.

@@ -20,3 +20,7 @@ The script `withdrawn_commute_does_not_share` in internal/txn/testdata/scripts.
 ## Cost
 
 A new declaration does not let a call share a resource with one that was made before it.
+
+## The attempt to break it
+
+A tester attacked the fix. Both of the finder's cases now wait for the undo and end at 100. The tester did not try a cluster at level 2.

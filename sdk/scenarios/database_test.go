@@ -307,3 +307,14 @@ func TestASearchDoesNotMissItsOwnTrigger(t *testing.T) {
 		}
 	}
 }
+
+func TestANotificationMayFollowAnInvalidCall(t *testing.T) {
+	t.Parallel()
+	_, err := client.Run(t.Context(), dialWithOrders(t, pgtest.Start(t).URL), client.Workflow{ID: "1"}, func(ctx context.Context, tx *client.Tx) (any, error) {
+		if _, err := client.Call[any](ctx, tx, "anounce", client.Args{"to": "bob"}); err == nil {
+			t.Error("the call of a misspelt tool is taken")
+		}
+		return client.Call[any](ctx, tx, "announce", client.Args{"to": "bob"})
+	})
+	must(t, err)
+}

@@ -240,3 +240,18 @@ paths:
 		t.Errorf("got\n%s\nwant\n%s", got, want)
 	}
 }
+
+func TestAWordIsABooleanOnlyAmongASchemasValues(t *testing.T) {
+	text, err := importer.FromOpenAPI(importer.Service{Name: "s", URL: "http://example.com"}, []byte(`
+openapi: 3.1.0
+x-parts: [&type {type: [boolean, "null"]}, &status 200]
+paths: {/a: {get: {responses: {*status : {}}, parameters: [{name: g, in: query, schema: {type: [boolean, "null"], title: On, default: on}},
+  {name: h, in: query, schema: {<<: *type, <<: {title: merged}}}]}}}
+`))
+	must(t, err)
+	for _, want := range []string{`"title":"On"`, `"default":true`, `"title":"merged"`} {
+		if !strings.Contains(text, want) {
+			t.Errorf("the draft lacks %s:\n%s", want, text)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"regexp"
 	"slices"
@@ -16,6 +17,9 @@ var oldBoolean = regexp.MustCompile(`^(?i:y|n|yes|no|on|off)$`)
 // flags are the keys whose values are booleans. A document that was written for YAML 1.1 may say `required: yes`.
 var flags = []string{"required", "explode", "nullable", "deprecated", "readOnly", "writeOnly", "allowReserved", "allowEmptyValue",
 	"additionalProperties", "uniqueItems", "exclusiveMinimum", "exclusiveMaximum"}
+
+// valueKeys are the keys under which a schema has values of its own type.
+var valueKeys = []string{"default", "enum", "const", "example", "examples"}
 
 // decodeDocument reads JSON or YAML. Such a word is text, unless a boolean is expected there.
 func decodeDocument(document []byte) (root object, err error) {
@@ -47,7 +51,7 @@ func yamlToJSON(document []byte) ([]byte, error) {
 func retag(node *yaml.Node, expectsBoolean bool) {
 	switch {
 	case node.Kind == yaml.MappingNode:
-		retagMembers(node, expectsBoolean || isBooleanSchema(node))
+		retagMembers(node)
 	case node.Kind != yaml.ScalarNode:
 		for _, child := range node.Content {
 			retag(child, expectsBoolean)
@@ -63,23 +67,34 @@ func retag(node *yaml.Node, expectsBoolean bool) {
 	}
 }
 
-// retagMembers makes text of each key, such as a status, and keeps the last of those that are repeated.
-func retagMembers(mapping *yaml.Node, expectsBoolean bool) {
+// retagMembers makes text of each key, such as a status, and keeps the last of those that are repeated. It joins repeated merges.
+func retagMembers(mapping *yaml.Node) {
 	var members []*yaml.Node
-	places := map[string]int{}
+	places, isBoolean := map[string]int{}, isBooleanSchema(mapping)
 	for pair := range slices.Chunk(mapping.Content, 2) {
-		key, value := pair[0], pair[1]
+		key, value := *cmp.Or(pair[0].Alias, pair[0]), pair[1]
 		if key.Kind == yaml.ScalarNode && key.Tag != "!!merge" {
 			key.Tag = "!!str"
 		}
-		retag(value, expectsBoolean || value.Kind == yaml.ScalarNode && slices.Contains(flags, key.Value))
-		if at, repeated := places[key.Value]; repeated && key.Tag == "!!str" {
+		retag(value, isBoolean && slices.Contains(valueKeys, key.Value) || value.Kind == yaml.ScalarNode && slices.Contains(flags, key.Value))
+		switch at, repeated := places[key.Value]; {
+		case !repeated:
+			places[key.Value], members = len(members), append(members, &key, value)
+		case key.Tag == "!!merge":
+			members[at+1] = &yaml.Node{Kind: yaml.SequenceNode, Content: slices.Concat(merged(value), merged(members[at+1]))}
+		default:
 			members[at+1] = value
-			continue
 		}
-		places[key.Value], members = len(members), append(members, key, value)
 	}
 	mapping.Content = members
+}
+
+// merged returns the mappings that a merge names.
+func merged(value *yaml.Node) []*yaml.Node {
+	if value.Kind == yaml.SequenceNode {
+		return value.Content
+	}
+	return []*yaml.Node{value}
 }
 
 // isBooleanSchema reports whether a schema's type is boolean, or a list of that and null.

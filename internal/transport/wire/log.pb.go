@@ -5559,12 +5559,13 @@ func (x *Join) GetLevel() uint32 {
 
 // Configure replaces the configuration, and replies with the new one.
 type Configure struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Request        *api.ConfigureRequest  `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	Settings       *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`                                     // those of the request's text
-	EarlierSchemas []*EarlierSchema       `protobuf:"bytes,910,rep,name=earlier_schemas,json=earlierSchemas,proto3" json:"earlier_schemas,omitempty"` // those that the text changes, without their changed_in
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Request         *api.ConfigureRequest  `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Settings        *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`                                         // those of the request's text
+	EarlierSchemas  []*EarlierSchema       `protobuf:"bytes,910,rep,name=earlier_schemas,json=earlierSchemas,proto3" json:"earlier_schemas,omitempty"`     // those that the text changes, without their changed_in
+	OvertakenRoutes []string               `protobuf:"bytes,6510,rep,name=overtaken_routes,json=overtakenRoutes,proto3" json:"overtaken_routes,omitempty"` // from level 3, the routes that it drops for a tool whose effects would not queue behind theirs
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Configure) Reset() {
@@ -5614,6 +5615,13 @@ func (x *Configure) GetSettings() *Settings {
 func (x *Configure) GetEarlierSchemas() []*EarlierSchema {
 	if x != nil {
 		return x.EarlierSchemas
+	}
+	return nil
+}
+
+func (x *Configure) GetOvertakenRoutes() []string {
+	if x != nil {
+		return x.OvertakenRoutes
 	}
 	return nil
 }
@@ -9313,11 +9321,12 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\bsettings\x18\x01 \x01(\v2\x15.sluice.wire.SettingsR\bsettings\x121\n" +
 	"\bidentity\x18\x02 \x01(\v2\x15.sluice.wire.IdentityR\bidentity\x12\x12\n" +
 	"\x04text\x18d \x01(\tR\x04text\x12\x15\n" +
-	"\x05level\x18\xbc\x05 \x01(\rR\x05level\"\xbb\x01\n" +
+	"\x05level\x18\xbc\x05 \x01(\rR\x05level\"\xe7\x01\n" +
 	"\tConfigure\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.sluice.v1.ConfigureRequestR\arequest\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.sluice.wire.SettingsR\bsettings\x12D\n" +
-	"\x0fearlier_schemas\x18\x8e\a \x03(\v2\x1a.sluice.wire.EarlierSchemaR\x0eearlierSchemas\"\xb9\x01\n" +
+	"\x0fearlier_schemas\x18\x8e\a \x03(\v2\x1a.sluice.wire.EarlierSchemaR\x0eearlierSchemas\x12*\n" +
+	"\x10overtaken_routes\x18\xee2 \x03(\tR\x0fovertakenRoutes\"\xb9\x01\n" +
 	"\rEarlierSchema\x12\x12\n" +
 	"\x04tool\x18\x01 \x01(\tR\x04tool\x12\x1d\n" +
 	"\n" +

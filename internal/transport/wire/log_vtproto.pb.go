@@ -6120,6 +6120,19 @@ func (m *Configure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.OvertakenRoutes) > 0 {
+		for iNdEx := len(m.OvertakenRoutes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OvertakenRoutes[iNdEx])
+			copy(dAtA[i:], m.OvertakenRoutes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OvertakenRoutes[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0x96
+			i--
+			dAtA[i] = 0xf2
+		}
+	}
 	if len(m.EarlierSchemas) > 0 {
 		for iNdEx := len(m.EarlierSchemas) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.EarlierSchemas[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -11973,6 +11986,12 @@ func (m *Configure) SizeVT() (n int) {
 		for _, e := range m.EarlierSchemas {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.OvertakenRoutes) > 0 {
+		for _, s := range m.OvertakenRoutes {
+			l = len(s)
+			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	n += len(m.unknownFields)
@@ -27323,6 +27342,38 @@ func (m *Configure) UnmarshalVT(dAtA []byte) error {
 			if err := m.EarlierSchemas[len(m.EarlierSchemas)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 6510:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OvertakenRoutes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OvertakenRoutes = append(m.OvertakenRoutes, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

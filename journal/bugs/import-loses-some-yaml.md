@@ -1,0 +1,21 @@
+# import-loses-some-yaml: the importer failed on three rare kinds of YAML
+
+## How it showed
+
+A tester of recent fixes found it. `title: On` in a boolean's schema was drafted as `true`, and the draft did not load. A mapping with two merge keys, or with an alias of a number as a key, was rejected.
+
+## Cause
+
+It was a regression from [the fix of import-rewrites-a-document](import-rewrites-a-document.md), which expected a boolean in every member of such a schema, and left those keys to a stricter decoder.
+
+## Fix
+
+A boolean is expected only under `default`, `enum`, `const` and the examples. Repeated merges are joined, and an alias as a key is resolved.
+
+## Tests
+
+`TestAWordIsABooleanOnlyAmongASchemasValues` in internal/catalog/importer.
+
+## Cost
+
+None.

@@ -1,0 +1,21 @@
+# notify-after-an-invalid-call-crashes: a notification after an invalid call made the gateway panic
+
+## How it showed
+
+A tester of recent fixes found it, with no fault. A workflow made an invalid call, and later called a statement that only notifies. Its gateway panicked, and the SDK's retry ended the other gateway too.
+
+## Cause
+
+It was a regression from 5b66e23e. The search for an equal notification read the tool of each earlier call before it asked whether that call stands, and an invalid call has no tool.
+
+## Fix
+
+It asks that first. The other loops over a run's calls were read, and each already does.
+
+## Tests
+
+`TestANotificationMayFollowAnInvalidCall` in sdk/scenarios.
+
+## Cost
+
+None.
