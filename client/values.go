@@ -243,6 +243,12 @@ func checkUnknown(stored, known, next any, path string, isRecord bool) error {
 		if !isObject || !isRecord && len(unknown) > 0 && !reflect.DeepEqual(next, known) {
 			break
 		}
+		for _, name := range slices.Sorted(maps.Keys(unknown)) {
+			// The type has this one, but left it out as zero. Its object is still in stored because the type lacks a part of it.
+			if object, _ := unknown[name].(map[string]any); len(object) > 0 && knows(next, name) {
+				return losesMembers(path + "." + name)
+			}
+		}
 		for name, member := range known {
 			if err := checkUnknown(valueOf(stored, name), member, next[name], path+"."+name, false); err != nil {
 				return err
@@ -254,6 +260,10 @@ func checkUnknown(stored, known, next any, path string, isRecord bool) error {
 			return nil
 		}
 	}
+	return losesMembers(path)
+}
+
+func losesMembers(path string) error {
 	return fmt.Errorf("%s has members that its type here does not know, and this change would lose them: "+
 		"add them to the type, or delete the record before you set it", path)
 }

@@ -207,3 +207,5 @@ They no longer show that an undo which would also name the new hold is withheld,
 **A second reader** of the latest of these changes reports as follows. The tester read both changes as a second reader, and did not run them against mutants. fd9271c7's test is as strict against wrong commits. It no longer demands that the search find the trigger's record, which the old test, expected to fail, did; it demands a final refusal with no order written, for nine workflows that include the old one, and nine that must commit. c13785be's withdrawn-setting tests are stricter: they allow one run and no retry, demand 49 where a refusal also passed, accept only "would undo that" beside a function, and read the stock afterwards. test_a_tool_that_is_not_listed_cannot_overtake_a_write is as strict: it demands a stock of 97 in place of an error, and keeps its (10, 7) with the tool unlisted.
 
 **A second reader** of the latest of these changes reports as follows. All of those tests pass at 5b327330, in Go, Python and TypeScript.
+
+**A second reader** of the latest of these changes reports as follows. A second reader found the changes justified. 48db1046 marks test_only_an_indexed_time_that_is_assigned_is_respelled and the Python case equal_time_is_assigned as expected failures, with their assertions unchanged. Both came with the fix that it undoes, and the README lists the bug again. 15d449f0 replaces the test of a refused read and of a write to both names with one in which the name wins. That asserts less, but it is the behaviour of ac2fae30, the README lists it, and TestAliasIsAddedBesideAName keeps the bug as an expected failure. The other six commits only add tests, among them an expected failure for a Go tag in another case, which the README lists too.

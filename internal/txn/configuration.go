@@ -225,8 +225,8 @@ func (m *Machine) checkResourcesStay(c *wire.Configure) *api.Error {
 	}
 	err := m.checkNothingOwed(dropping)
 	if err.GetCode() == api.Error_INVALID {
-		err.Message += ". Not even --park-unroutable changes its resources or its order meanwhile, or adds a tool on those resources that " +
-			"does not commute with it: force the other changes first, resolve what is parked, and then make this one"
+		err.Message += ". Not even --park-unroutable changes its resources or its order meanwhile, or lets another tool on those resources " +
+			"overtake it. Keep the tool, and first force only a change of its request or other terms. Then resolve what is parked, and apply this file"
 	}
 	return err
 }

@@ -19,3 +19,7 @@ A model's or a dataclass's field that is None, and has that default, gets no mem
 ## Cost
 
 To assign None to such an absent member writes nothing. Any other default is still written, which is [set-rewrites-an-untouched-member](set-rewrites-an-untouched-member.md).
+
+## The attempt to break it
+
+A tester attacked the fix. The finder's script passes. A tester cleared, appended, removed and reversed items with and without an optional member, and cleared a renamed field. Absent members stayed absent, and each value read back rightly. The fix is better than its bug.

@@ -19,3 +19,7 @@ A date is always copied. So is any other plain value that the program's Zod woul
 ## Cost
 
 A tool gets a copy of the date in `.default(() => date)`, and with a Zod that does not copy them, of such a map or set. Use that object directly in the tool's function.
+
+## The attempt to break it
+
+A tester attacked the fix. The finder's script passes. A tester found that a literal date, a nested date, a prefault and a literal map are each call's own, and that an array, a map and an object with a date that a function's default names are still shared. No regression was found, and the fix is better than its bug.

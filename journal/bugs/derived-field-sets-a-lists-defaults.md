@@ -19,3 +19,7 @@ An item that cannot be found by its values is taken to be at its old place, unle
 ## Cost
 
 If only the worker's type both derives such a field and rearranges the list, the items are still marked by their places. That is listed in made-default-arrives-set.
+
+## The attempt to break it
+
+A tester attacked the fix. The finder's script passes. A tester sent 120 combinations of a worker's validators and an order of items to a separate worker. 24 were wrong at ac2fae30 and 15 of those are wrong now, and no right one became wrong. In each of the 15 the worker both changes the items and sorts or shortens the list. In three of them it only lowers a given string and sorts by a made default, which the list of open cases does not name. The fix is better than its bug.

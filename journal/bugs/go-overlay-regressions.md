@@ -19,3 +19,7 @@ JSON that is stored just as the type writes it is not overlaid. Other members ar
 ## Cost
 
 The earlier bug is open again for a tag that differs in case from the stored name. A capitalized name still yields to the stored one, so declare an index on such a name in every worker that sets the records.
+
+## The attempt to break it
+
+A tester attacked the fix. The finder's script passes, and a change in a map of 5,000 entries took 68 ms. A tester compared 20 cases of tags, map keys that differ in case, omitted members, times and large maps and lists with ac2fae30, and found no regression. A nested omitzero struct loses its unknown members, as it did at ac2fae30 (go-omitzero-object-loses-unknown-members). The fix is better than its bug.

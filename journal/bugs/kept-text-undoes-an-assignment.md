@@ -20,3 +20,7 @@ A string keeps another text only as it did before that fix: if it is a time whos
 ## Cost
 
 A type that normalizes a string rewrites it at any write of the record, as it did before. So does a validator that assigns an indexed day, UUID or the like again after it was loaded. Go is unchanged, since its `string` has the stored text unless a type unmarshals itself.
+
+## The attempt to break it
+
+A tester attacked the fix. The finder's scripts pass, apart from the renamed and indexed field that is a listed cost. A tester compared times in 13 kinds of Python container and 35 TypeScript combinations of a text and a schema with ac2fae30, and none lost digits or an offset that was kept there. Assigned UUIDs and decimals were respelled. An indexed UUID in an old spelling is no longer respelled by a write of another field, as it was at ac2fae30, so a migration must set the record. The fix is better than its bug.

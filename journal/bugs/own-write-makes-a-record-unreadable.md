@@ -19,3 +19,7 @@ That part is undone. No read is refused, and a write no longer copies a field to
 ## Cost
 
 The earlier bug is open again for a record that has both members.
+
+## The attempt to break it
+
+A tester attacked the fix. The finder's scripts pass. A tester ran 60 combinations of a camelCase record, dict or model, with and without extra members, and six changes, and each read back as at ac2fae30. No regression of this fix was found. A record that is stored only by aliases still refuses every write if the type has an index on another aliased field, even one that the record lacks and the function leaves alone, which is a listed cost of the earlier fix. The fix is better than its bug.

@@ -19,3 +19,7 @@ To watch a member again replaces its report.
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A tester attacked the fix. The finder's script passes, and a tester found that sets, deletions and new reads between calls still commit. If one object is set under a second key, only that record is watched now, and the old value can be assigned unseen to the first (one-object-in-two-records-is-watched-once). Before the fix only the first was watched, and at ac2fae30 neither. The fix is still better than its bug.

@@ -18,4 +18,8 @@ An assignment is not reported while Pydantic is running one of that object's own
 
 ## Cost
 
-An assignment to a watched model that has a validator walks the stack. If a validator assigns to another object, or is wrapped in a decorator that is no plain function, that still counts as the function's assignment. Read the record again after the tool's call.
+An assignment to a watched model that has a validator walks the stack. If a validator assigns to another object, is wrapped in a decorator that is no plain function, or runs inside an outer model's wrap validator, as a later tester found, that still counts as the function's assignment. Read the record again after the tool's call.
+
+## The attempt to break it
+
+A tester attacked the fix. The finder's script passes. A tester put the record into a model with its own __init__, a Pydantic dataclass, validate_call, a TypeAdapter, model_validate, a tool and a nested function, and all committed, while a real assignment of the old value was still refused. If the outer model has a wrap validator, the function is still refused, though it committed at ac2fae30 (wrap-validator-counts-as-an-old-assignment). The fix is still better than its bug.

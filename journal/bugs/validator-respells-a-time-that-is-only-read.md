@@ -19,3 +19,7 @@ That part of the fix is undone in Python, where an equal time is no change. Type
 ## Cost
 
 The second form of [equal-assignment-is-unseen](equal-assignment-is-unseen.md) is open again in Python. It is the lesser bug, since it takes a deliberate assignment, and a `set` does that job.
+
+## The attempt to break it
+
+A tester attacked the fix. The finder's script passes, so a function that only puts the record into another model leaves its time alone. A tester also saw that a UUID which is assigned beside another change is found by a search. No regression was found, and the fix is better than its bug.

@@ -246,10 +246,11 @@ func TestAWordIsABooleanOnlyAmongASchemasValues(t *testing.T) {
 openapi: 3.1.0
 x-parts: [&type {type: [boolean, "null"]}, &status 200]
 paths: {/a: {get: {responses: {*status : {}}, parameters: [{name: g, in: query, schema: {type: [boolean, "null"], title: On, default: on}},
-  {name: h, in: query, schema: {<<: *type, <<: {title: merged}}}]}}}
+  {name: h, in: query, schema: {<<: *type, <<: {title: merged}}},
+  {name: i, in: query, schema: {type: boolean, oneOf: [{const: no}]}}]}}}
 `))
 	must(t, err)
-	for _, want := range []string{`"title":"On"`, `"default":true`, `"title":"merged"`} {
+	for _, want := range []string{`"title":"On"`, `"default":true`, `"title":"merged"`, `"const":false`} {
 		if !strings.Contains(text, want) {
 			t.Errorf("the draft lacks %s:\n%s", want, text)
 		}

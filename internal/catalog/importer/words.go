@@ -18,8 +18,8 @@ var oldBoolean = regexp.MustCompile(`^(?i:y|n|yes|no|on|off)$`)
 var flags = []string{"required", "explode", "nullable", "deprecated", "readOnly", "writeOnly", "allowReserved", "allowEmptyValue",
 	"additionalProperties", "uniqueItems", "exclusiveMinimum", "exclusiveMaximum"}
 
-// valueKeys are the keys under which a schema has values of its own type.
-var valueKeys = []string{"default", "enum", "const", "example", "examples"}
+// valueKeys are the keys under which a schema has values of its own type, or schemas for the same value.
+var valueKeys = []string{"default", "enum", "const", "example", "examples", "oneOf", "anyOf", "allOf", "not", "if", "then", "else", "<<"}
 
 // decodeDocument reads JSON or YAML. Such a word is text, unless a boolean is expected there.
 func decodeDocument(document []byte) (root object, err error) {
@@ -51,7 +51,7 @@ func yamlToJSON(document []byte) ([]byte, error) {
 func retag(node *yaml.Node, expectsBoolean bool) {
 	switch {
 	case node.Kind == yaml.MappingNode:
-		retagMembers(node)
+		retagMembers(node, expectsBoolean || isBooleanSchema(node))
 	case node.Kind != yaml.ScalarNode:
 		for _, child := range node.Content {
 			retag(child, expectsBoolean)
@@ -68,9 +68,9 @@ func retag(node *yaml.Node, expectsBoolean bool) {
 }
 
 // retagMembers makes text of each key, such as a status, and keeps the last of those that are repeated. It joins repeated merges.
-func retagMembers(mapping *yaml.Node) {
+func retagMembers(mapping *yaml.Node, isBoolean bool) {
 	var members []*yaml.Node
-	places, isBoolean := map[string]int{}, isBooleanSchema(mapping)
+	places := map[string]int{}
 	for pair := range slices.Chunk(mapping.Content, 2) {
 		key, value := *cmp.Or(pair[0].Alias, pair[0]), pair[1]
 		if key.Kind == yaml.ScalarNode && key.Tag != "!!merge" {

@@ -359,7 +359,7 @@ export class Unit {
         this.#uses++;
         (slot.assigned ??= new Map()).set(JSON.stringify(path), path);
       };
-      if (covers(collection, slot.kind)) watchMembers(slot.value, report, this.#unwatch);
+      if (covers(collection, slot.kind)) watchMembers(slot.value, resource(slot.kind, slot.key), report, this.#unwatch);
     }
   }
 

@@ -301,3 +301,16 @@ test("a watched record that is frozen takes no assignment", async () => {
   });
   assert.deepEqual(await stored(sku), { stock: 10, buyer: "" });
 });
+
+for (const changed of [0, 1]) {
+  test(`an object that is in two records is watched for both: ${changed}`, async () => {
+    const skus = [await stocked(), await stocked()] as const;
+    const restock = async () => {
+      const product = (await products.get(skus[0]))!;
+      await products.set(skus[1], product);
+      await reserve(skus[changed]!, 6);
+      product.stock = 10;
+    };
+    await assert.rejects(inFunction(restock), readAgain);
+  });
+}

@@ -1,0 +1,21 @@
+# forced-drop-of-a-rival-is-refused: a forced drop was refused with advice that did not fit
+
+## How it showed
+
+A tester of recent fixes found it. A `cancel` was owed, and an operator forced a file that dropped that tool and kept `book`, which commutes with itself on the same resources. It was refused, and the error spoke of an added tool.
+
+## Cause
+
+Without its rival, `book` has no ordering keys, so a later booking would overtake the parked cancel. [The guard](dropped-tools-effect-is-overtaken.md) is right to refuse that, but its words covered only a successor.
+
+## Fix
+
+The error and the manual name this case, and the way that works: force a change of the tool's request, which parks its effects, resolve them, and then drop it.
+
+## Tests
+
+`TestAToolIsNotReplacedByARivalWhileItsEffectIsOwed` in internal/node checks the advice.
+
+## Cost
+
+Such a drop takes two steps, where it took one at ac2fae30.

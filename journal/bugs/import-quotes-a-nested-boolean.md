@@ -1,0 +1,21 @@
+# import-quotes-a-nested-boolean: yes and no under a boolean's oneOf were drafted as text
+
+## How it showed
+
+A tester of recent fixes found it. `{type: boolean, oneOf: [{const: yes}, {const: no}]}` was drafted with two strings, which no value passes.
+
+## Cause
+
+It was a regression from the fix of [import-loses-some-yaml](import-loses-some-yaml.md), which no longer told a boolean's subschemas what their type is.
+
+## Fix
+
+The subschemas and merges of a boolean's schema are read as booleans' too.
+
+## Tests
+
+`TestAWordIsABooleanOnlyAmongASchemasValues` in internal/catalog/importer.
+
+## Cost
+
+None.
