@@ -22,3 +22,7 @@ It goes by the longest lifetime that the purchase's renewals have reported, whic
 ## Cost
 
 The undo is still skipped, since the hold is counted on only for the old lifetime. So others wait for the whole of the new one after the purchase is given up. A home returns one more field, at level 3.
+
+## The attempt to break it
+
+A tester attacked the fix. The finder's script passed, and so did a variant in a cluster with a home, twice. But the raised lifetime is still not used for a workflow's own hold, if its call was being retried during the raise: after an abort its undo is skipped, and the next workflow is let in after the old lifetime and is refused the seat (pending-hold-forgets-raised-lifetime, 6 of 6). That came with d48cdb45, and not with this fix, which is incomplete and is still better than its bug.

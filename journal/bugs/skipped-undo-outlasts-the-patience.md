@@ -22,3 +22,7 @@ While a hold has not been undone, a refusal of the next proves nothing until tha
 ## Cost
 
 The latest end of a workflow's own hold is counted from the commit. So a purchase whose seat really is taken is parked later, by the time from the hold's first request to the commit.
+
+## The attempt to break it
+
+A tester attacked the fix. The finder's script passed in its one run. The hold ended at 440 s, and the purchase was made at 456 s, so the growing pauses left the seat free for 16 s. A purchase whose seat really was taken was still parked within about a lifetime of its hold's latest end with "skip" and "park", and as soon as before with "send". An operator's retry then sent it at once. The tester found no regression, and the fix is better than its bug.
