@@ -211,3 +211,9 @@ They no longer show that an undo which would also name the new hold is withheld,
 **A second reader** of the latest of these changes reports as follows. A second reader found the changes justified. 48db1046 marks test_only_an_indexed_time_that_is_assigned_is_respelled and the Python case equal_time_is_assigned as expected failures, with their assertions unchanged. Both came with the fix that it undoes, and the README lists the bug again. 15d449f0 replaces the test of a refused read and of a write to both names with one in which the name wins. That asserts less, but it is the behaviour of ac2fae30, the README lists it, and TestAliasIsAddedBesideAName keeps the bug as an expected failure. The other six commits only add tests, among them an expected failure for a Go tag in another case, which the README lists too.
 
 **A second reader** of the latest of these changes reports as follows. A second reader checked 1a07efd2, and found the tests as strict as before and no declaration false. No assertion, limit or timing has changed, and each of the five undos now names an id that its service gives to one hold only. The shop still refuses a second hold and never ends one, and it now also refuses an unknown or used id. The changed Go tests pass, as does all of internal/gateway, whose shared rig now answers every expiring hold with an id. Both TestKnownLimitAPurchaseIsNeverSentIfItsHoldExpires tests still fail half-applied with "skip", so they still depend on the late undo. clock_step.py was read and not run. The journal states the coverage that is lost, of a venue that releases by seat and of the venue with carts.
+
+## A simulated service took back its answer
+
+Seed 4163711204450 failed at 481e77b8, because a run was refused a call that no state refuses. A keyed service had accepted that call, and its answer was lost. The attempt aborted, and the call was listed as overdue while it was still being resent.
+The simulated operator then voided its key, and the service refused the next resend, although it is declared to repeat its first answer. The gateway passed that refusal on to the run, which could no longer commit.
+That service now repeats an answer that it has given, even for a void key. No check or limit has changed, and the seed is among `foundBugs`.

@@ -21,3 +21,7 @@ In `internal/gateway`, `TestAnotherFailureAfterAYesCostsNoOrder` and `TestAnAdop
 ## Cost
 
 The first bug is open again, and so is [buried-failure-outlives-a-yes](buried-failure-outlives-a-yes.md).
+
+## The attempt to break it
+
+A tester attacked the fix. A tester checked that the undo's code is the exact inverse of the change, and reran five of the finder's cases. Each asks once and keeps its order. A line of the changelog still had the undone promise, and has since been removed.

@@ -28,3 +28,7 @@ An attempt that was adopted after a wait loads the balance before any entry. Its
 ## Cost
 
 The service gets the repeat, as it does that of any other refusal. That is two requests, since the second has the account to itself.
+
+## The attempt to break it
+
+A tester attacked the fix. A tester compared 600 random lone declines with those of the commit before. 87 need fewer runs and 14 need more, and three now end with OVERLOADED in place of their own error (repeated-entry-meets-its-own-version). The fix is better than its bug if refusals carry no version, and worse for some workflows if they do. No money was lost.

@@ -26,3 +26,7 @@ Until then, resolve the parked effects before you add a tool on their resources.
 ## Cost
 
 The command that changes the configuration has a new field. An operator replaces such a tool in two steps, which the error names.
+
+## The attempt to break it
+
+A tester attacked the fix. A tester reran the finder's scripts. The replacement is now refused, and a tool that comes back under another order is still overtaken, as the entry says. A file that only drops a tool's last rival is refused too, with advice that does not fit (forced-drop-of-a-rival-is-refused). The fix is better than its bug.

@@ -20,3 +20,7 @@ In `internal/gateway`, `TestAFailureWithARequestIDCostsNoSecondYes` fails with t
 ## Cost
 
 The first bug is open again, and so is [buried-failure-outlives-a-yes](buried-failure-outlives-a-yes.md).
+
+## The attempt to break it
+
+A tester attacked the fix. A tester reran the finder's three cases. Each now needs one yes and sends one wire.

@@ -20,3 +20,7 @@ In `internal/gateway`, `TestAWorkflowThatGivesUpAfterThreeFailedReadsEndsInOneRu
 ## Cost
 
 The first bug is open again, and so is [buried-failure-outlives-a-yes](buried-failure-outlives-a-yes.md).
+
+## The attempt to break it
+
+A tester attacked the fix. A tester reran the finder's four cases. Each ends in one run with the error that it had at ac2fae30.

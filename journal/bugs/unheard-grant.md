@@ -30,3 +30,7 @@ One more command for a call whose send was refused.
 
 If an attempt is resumed on the same gateway while its old sender waits to log a send, the report takes the job from the new sender. A call without a key that is then under way is parked in doubt.
 The old sender's next `LogCall` already did the same, as a test without this fix showed.
+
+## The attempt to break it
+
+A tester attacked the fix. A tester ran about 1,450 workflows with reversible calls of each kind of dedupe, while the gateways' links lost replies and flapped and one gateway was paused. Every undo was made, nothing was parked or left owed, and the services agreed with the outcomes. The run did not show whether a send was ever refused, ac2fae30 passed it too, and level 2 was not tried. No harm was found.

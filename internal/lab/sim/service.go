@@ -166,7 +166,7 @@ func (c caller) Send(ctx context.Context, deadline time.Time, sent *driver.Call)
 		switch {
 		case sent.Tool.Tier == catalog.Read:
 			return c.perform(sent)
-		case c.void[sent.Key]:
+		case c.void[sent.Key] && !(c.Dedupe == catalog.DedupeKey && known): // it cannot take back an answer that it has given
 			return driver.Answer{Kind: driver.Refused, Reason: "the key is void"}
 		case c.Dedupe == catalog.DedupeLookup && w.timeOn(c.host).After(stated):
 			w.count("service: dropped a request that was past its deadline")
