@@ -10,7 +10,6 @@ import (
 	"sluice/api"
 	"sluice/internal/catalog"
 	"sluice/internal/transport/wire"
-	"sluice/internal/txn/record"
 )
 
 // The log cannot see other programs, so it cannot validate a declining run's opaque reads, or the refusals that no balance explains:
@@ -227,31 +226,11 @@ func (t *Attempt) makeAnew(ctx context.Context, c *Call) (tag, error) {
 	} else if err := t.withdraw(ctx, nil, func(p *wire.PendingCall) bool { return bytes.Equal(p.Name, name[:]) }); err != nil {
 		return 0, err
 	}
-	defer t.setBalanceAside(c)()
 	answer, err := t.resolve(ctx, c, true)
 	if failure, failed := errors.AsType[*api.Error](err); failed && c.reversible != nil && t.outcome == nil && failure.Code != api.Error_UNAVAILABLE {
 		return failedTag, nil // it is the workflow's to handle
 	}
 	return tag(answer.GetTag()), err
-}
-
-// setBalanceAside has the repeat of a refused entry go to its service, as the entry did, even if the run has since read a
-// balance that refuses it. The gateway would refuse it in other words, and the run would be repaired though nothing has changed.
-func (t *Attempt) setBalanceAside(c *Call) (restore func()) {
-	if c.Op == nil || !t.gateway.atLevel(3) || t.bases[c.Resources[0]] == nil {
-		return func() {}
-	}
-	b := t.bases[c.Resources[0]]
-	if _, refuses := record.Apply(t.valueBefore(c, b), c.Op); !refuses {
-		return func() {}
-	}
-	delete(t.bases, b.Resource)
-	return func() {
-		if t.bases[b.Resource] == nil {
-			b.confirmed = false // as after any entry that is made with the account to itself
-			t.bases[b.Resource] = b
-		}
-	}
 }
 
 // reloadOldBalances asks the service again about each balance that a declining run has seen before a record or a call that

@@ -342,6 +342,7 @@ type company struct {
 	frozenVersions bool  // as with a coarse timestamp
 	refuseRefunds  bool
 	numbersNoes    bool // each refusal of an entry has a request id
+	quotesVersions bool // each refusal of an entry has the account's version in its words, as over HTTP
 	down           bool // the profile tool is
 	raises         bool // as its function does in an outage
 	raisedIDs      int  // unless 0, each such error has a request id, which this counts
@@ -463,6 +464,9 @@ func (f *company) enter(c *driver.Call) driver.Answer {
 	answer := driver.Answer{Kind: driver.Refused, Reason: "the ledger says no"}
 	if f.numbersNoes {
 		answer.Reason += fmt.Sprint(" to request ", len(f.requests))
+	}
+	if f.quotesVersions {
+		answer.Reason += fmt.Sprint(" at version ", f.versions[c.Account])
 	}
 	if !overdraws && !overLimit && !(f.refuseRefunds && debited < 0) {
 		if debited > 0 {
