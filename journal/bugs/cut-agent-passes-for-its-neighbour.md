@@ -18,6 +18,10 @@ What still cannot be told from whole work is in [own-limit-then-a-writer](own-li
 
 `test_only_an_agent_with_its_tools_goes_on_for_one_at_its_limit` and `test_a_part_of_a_word_quotes_no_result` in `test_agent_limits.py`.
 
+## How it was attacked
+
+A tester ran the first cases again, plain and streamed, and none commits half of its work now. Submitted agents with approvals showed one regression, [denial-with-fewer-tools-aborts](denial-with-fewer-tools-aborts.md), which is a visible abort. The fix is still better than its bug.
+
 ## Cost
 
 If an agent stops without an answer, and the same node runs it again with fewer tools, the graph must call `finish`.

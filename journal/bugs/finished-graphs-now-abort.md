@@ -7,9 +7,11 @@
 - A model is shown a change's result, but rewritten, for example as indented JSON. Or a handoff in the same turn drops that result.
 - A node lets a model choose a call, and runs it or passes it on without a `ToolMessage`, while some `ToolNode` has a tool of that name.
 - A loop ends at a call that only the graph's code reads, or with an empty answer, and another model goes on.
-- A structured answer is a dict that shares no field with its call.
+- An agent that the graph reaches through a dict ends with another change beside its direct tool.
+- A node replaces the `structured_response`, or an outer graph does not keep it.
+- A structured answer is a dict that has a field which its call lacks.
 
-The way round is to call `middleware.finish()` where the work is done. In the last case a later node is too late for that, so make the answer's schema a Pydantic model, which is known by its name.
+The way round is to call `middleware.finish()` where the work is done. In the last two cases a later node can be too late for that. Leave the response as it is and keep it in the state, and make its schema a Pydantic model, which is known by its name.
 
 ## Cause
 
@@ -17,11 +19,12 @@ The adapter aborts a graph if one of its loops ends at a call that was never mad
 
 ## What was fixed
 
-The tester found three more kinds, for which the adapter does have evidence, and they commit again:
+Two more kinds commit again:
 
-- A later node replaces the `structured_response`. A call now stays the structured answer once a node has answered it and stored a matching response in the same update.
-- The response's class is in a `ToolNode` too. A Pydantic class no longer counts as a tool that had work to do.
-- An agent that the graph reaches through a dict ends at a `return_direct` tool. The adapter now notes such a tool when it runs.
+- The response's class is in a `ToolNode` too, and the final state's response is of that class.
+- An agent that the graph reaches through a dict ends at a `return_direct` tool, which succeeds, and no other change of that turn is unread.
+
+A first version of this fix was wider, and also let a later node replace the response. A tester ran the first graphs and 37 more against it, plain and streamed. The repaired kinds committed, but so did half of the work in [withdrawn-answer-commits](withdrawn-answer-commits.md) and [failed-direct-tool-commits](failed-direct-tool-commits.md). That was worse than this bug, so the fix was cut back to the above.
 
 ## Why the rest is not fixed
 
@@ -29,4 +32,4 @@ Each looks the same to the adapter as a loop that was cut off. A planner's call 
 
 ## Tests
 
-`TestFinishedGraphsNowAbort` in internal/lab/repro, which is expected to fail. The last three tests in `test_agent_limits.py` cover what was fixed.
+`TestFinishedGraphsNowAbort` in internal/lab/repro, which is expected to fail. `test_a_tool_node_may_list_the_answers_class` and `test_an_agent_that_the_graph_cannot_see_may_end_at_a_direct_tool` in `test_agent_limits.py` cover what was fixed.

@@ -22,6 +22,10 @@ Gemini's Interactions API says `requires_action` of each turn with calls, and th
 
 The tests of a second pause and of `requires_action` in `ai.test.ts`, and `test_a_shell_that_its_provider_has_run_waits_for_nobody` in `test_agent_pauses.py`.
 
+## How it was attacked
+
+A tester ran the first cases again, 9 streamed endings of Gemini's Interactions API, 14 streamed sequences of Anthropic's pauses, and hosted shells in LangChain, plain and streamed. Nothing had regressed. A scripted stream that says `requires_action` early, and is then cut in a second call, commits at a final tool, as it did at ac2fae30. No real provider is known to send that.
+
 ## Cost
 
 None. With the AI SDK, a pause that has nothing but text still aborts, even if the app goes on from it, and so does such a shell in Pydantic AI, which sees a stream's items one at a time. Neither is known to occur.

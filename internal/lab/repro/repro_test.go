@@ -334,6 +334,13 @@ func TestFinishedGraphsNowAbort(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE py_limits.py finished_graphs_now_abort")
 }
 
+func TestDenialWithFewerToolsAborts(t *testing.T) {
+	if knownbug.Open(t, "denial-with-fewer-tools-aborts") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE py_limits.py denial_with_fewer_tools_aborts")
+}
+
 func TestFixedDefaultArrivesSet(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py fixed_default_arrives_set")
 }

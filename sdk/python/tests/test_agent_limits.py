@@ -5,7 +5,7 @@ from langchain.agents import create_agent
 from langchain.agents.middleware import wrap_model_call
 from langchain.agents.structured_output import ToolStrategy
 from langchain_core.messages import AIMessage, ToolMessage
-from langchain_core.tools import tool
+from langchain_core.tools import ToolException, tool
 from langgraph.graph import START, MessagesState, StateGraph
 from langgraph.prebuilt import ToolNode, create_react_agent
 from pydantic import BaseModel
@@ -191,12 +191,13 @@ def test_an_agent_that_the_graph_cannot_see_may_end_at_a_direct_tool(app, add):
     assert count_of(app, add) == 1
 
 
-def test_a_later_node_may_replace_a_structured_answer(app, add):
+def test_a_withdrawn_structured_answer_does_not_commit(app, add):
     model = chat_model([ADD, [("Report", {"summary": "added"})]])
     agent = create_agent(model, [add], middleware=[middleware], response_format=ToolStrategy(Report))
-    graph = StateGraph(State).add_node("clerk", agent).add_node("render", lambda _: {"structured_response": "added"})
-    play(app, graph.add_edge(START, "clerk").add_edge("clerk", "render").compile())
-    assert count_of(app, add) == 1
+    graph = StateGraph(State).add_node("clerk", agent).add_node("review", lambda _: {"structured_response": None})
+    with pytest.raises(sluice.AbortedError, match="did not finish"):
+        play(app, graph.add_edge(START, "clerk").add_edge("clerk", "review").compile())
+    assert count_of(app, add) == 0
 
 
 @pytest.mark.parametrize("last", [("Report", {"summary": "added"}), ("add", {"summary": "added"})])
@@ -218,3 +219,59 @@ def test_a_tool_node_may_list_the_answers_class(app, add, last):
         with pytest.raises(sluice.AbortedError, match="did not finish"):
             play(app, graph.compile())
     assert count_of(app, add) == (last[0] == "Report")
+
+
+@pytest.mark.parametrize("dropped", ["credit", "Report"])
+def test_a_call_that_a_limit_has_dropped_is_no_structured_answer(app, add, dropped):
+    model = chat_model([ADD, [(dropped, {"summary": "the rest"})]])
+
+    def give_up(state):
+        (call,) = state["messages"][-1].tool_calls
+        result = ToolMessage("Not run.", tool_call_id=call["id"])
+        return {"structured_response": {**call["args"], "status": "gave up"}, "messages": [result]}
+
+    graph = StateGraph(State).add_node("model", lambda state: {"messages": [model.invoke(state["messages"])]})
+    graph.add_node("tools", ToolNode([add, Report], wrap_tool_call=middleware.wrap_tool_call)).add_node(give_up)
+    graph.add_conditional_edges("model", lambda state: "tools" if len(state["messages"]) == 2 else "give_up")
+    graph.add_edge(START, "model").add_edge("tools", "model")
+    with pytest.raises(sluice.AbortedError, match="did not finish"):
+        play(app, graph.compile())
+    assert count_of(app, add) == 0
+
+
+@pytest.mark.parametrize("private", [False, True])
+@pytest.mark.parametrize("same_turn", [False, True])
+@pytest.mark.parametrize("argument", ["account", "misnamed"])
+def test_a_failed_call_of_a_direct_tool_is_no_answer(app, add, argument, same_turn, private):
+    @tool(return_direct=True)
+    def credit(account: str) -> str:
+        """Credits an account."""
+        raise ToolException("The bank is down.")
+
+    credit.handle_tool_error = True
+    failing = [("credit", {argument: "bob"})]
+    model = chat_model([ADD + failing] if same_turn else [ADD, failing])
+    agent = create_react_agent(model, ToolNode([add, credit], wrap_tool_call=middleware.wrap_tool_call))
+    with pytest.raises(sluice.AbortedError, match="last turn failed"):
+        play(app, then_a_writer(agent, private))
+    assert count_of(app, add) == 0
+
+
+def test_a_direct_tool_of_an_unseen_loop_excuses_no_other_change(app, add):
+    @tool(return_direct=True)
+    def notify() -> str:
+        """Tells the customer."""
+        return "told"
+
+    model = chat_model([[*ADD, ("notify", {})], "Dear customer"])
+    loop = StateGraph(MessagesState).add_node("model", lambda state: {"messages": [model.invoke(state["messages"])]})
+    loop.add_node("tools", ToolNode([add, notify], wrap_tool_call=middleware.wrap_tool_call))
+    agents = {"clerk": loop.add_edge(START, "model").add_edge("model", "tools").compile()}
+
+    def delegate(state):
+        agents["clerk"].invoke(state)
+        return {"messages": [model.invoke("Write.")]}
+
+    with pytest.raises(sluice.AbortedError, match="no model was shown"):
+        play(app, StateGraph(MessagesState).add_node(delegate).add_edge(START, "delegate").compile())
+    assert count_of(app, add) == 0

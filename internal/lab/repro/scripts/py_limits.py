@@ -2,8 +2,11 @@
 
 import json
 
+from langchain.agents import create_agent
+from langchain.agents.middleware import HumanInTheLoopMiddleware, wrap_model_call
 from langchain_core.language_models.fake_chat_models import GenericFakeChatModel
 from langchain_core.messages import AIMessage
+from langchain_core.tools import tool
 from langgraph.graph import START, MessagesState, StateGraph
 from langgraph.prebuilt import ToolNode
 
@@ -63,6 +66,42 @@ def finished_graphs_now_abort():
         app.run(lambda: middleware.invoke(graph.compile(), {"messages": "Open one."}) and None)
     except sluice.AbortedError as error:
         return f"a graph whose work is whole has aborted: {error}"
+    return None
+
+
+@case
+def denial_with_fewer_tools_aborts():
+    app, middleware = sluice.App(), SluiceMiddleware()
+
+    class Model(GenericFakeChatModel):
+        def bind_tools(self, tools, **options):
+            return self.bind(tools=[{"name": one.name} for one in tools])
+
+    @tool
+    def mail() -> str:
+        """Sends a letter."""
+        return "sent"
+
+    @wrap_model_call
+    def withdraw_denied(request, handler):
+        denied = {message.name for message in request.messages if message.type == "tool"}
+        return handler(request.override(tools=[one for one in request.tools if one.name not in denied]))
+
+    model = Model(messages=iter([AIMessage("", tool_calls=[{"name": "mail", "args": {}, "id": "mail"}]), "Done."]))
+    stack = [HumanInTheLoopMiddleware({"mail": True}), withdraw_denied, middleware]
+    agent = create_agent(model, [mail], middleware=stack)
+
+    @app.workflow(name=name("write"))
+    def write() -> None:
+        middleware.invoke(agent, {"messages": "Write."})
+
+    with app:
+        handle = write.start()
+        app.answer(handle.status(60), False)
+        try:
+            handle.result()
+        except sluice.SluiceError as error:
+            return f"an agent that answered after a denial has failed: {error}"
     return None
 
 

@@ -11,7 +11,7 @@ import re
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from contextvars import ContextVar
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 from uuid import UUID
 from weakref import WeakKeyDictionary
@@ -73,6 +73,8 @@ class _Exchange:
     place: _Place
     turn: Turn
     response: AIMessage
+    failures: dict[str, str] = field(default_factory=dict)  # by call id, the text of each result that is an error
+    shown_failures: set[str] = field(default_factory=set)  # the ids of those that a model has read
 
     def goes_on_from(self, other: "_Exchange") -> bool:
         """Reports whether this request asks again in the loop and the conversation of an earlier one.
@@ -97,8 +99,8 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         self.direct_tools: set[str] = set()  # that end an agent's loop
         self.node_tools: set[str] = set()  # that a `ToolNode` of the graph would run
         self.direct_node_tools: set[str] = set()  # those of them that have `return_direct`
+        self.node_schemas: set[str] = set()  # those of them that are only a Pydantic class
         self.direct_calls: set[str] = set()  # the ids of the calls that have run a tool with `return_direct`
-        self._outputs: set[str] = set()  # the ids of the calls that a node has answered and stored as its output
         self._askers: dict[UUID, tuple[_Asker, _Place]] = {}  # for each model's task
         self._exchanges: list[_Exchange] = []
         self._answered: set[str] = set()  # the ids of the calls for which any node has given a result
@@ -143,11 +145,19 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         updates = list(outputs.values()) if isinstance(outputs, dict) else getattr(outputs, "messages", outputs)
         with suppress(ValueError, KeyError):  # a node's own data may only look like a message
             for result in _results_in(updates):
-                if self._is_new(result) and result.status != "error":
-                    self._answered.add(result.tool_call_id)
-                    call = self._requested.get(result.tool_call_id)
-                    if call and any(_matches(call, output) for output in _structured_responses(outputs)):
-                        self._outputs.add(result.tool_call_id)
+                if self._is_new(result):
+                    self.note_status(result)
+                    if result.status != "error":
+                        self._answered.add(result.tool_call_id)
+
+    def note_status(self, result: ToolMessage) -> None:
+        """Notes whether a call has failed. A hook may try it again, so its latest result counts."""
+        id = result.tool_call_id
+        if exchange := next((one for one in reversed(self._exchanges) if id in _call_ids([one.response])), None):
+            if result.status == "error":
+                exchange.failures[id] = result.text
+            else:
+                exchange.failures.pop(id, None)
 
     def _is_new(self, result: ToolMessage) -> bool:
         """A node may return all its messages, and some models reuse ids."""
@@ -206,6 +216,10 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         for id in self._returned.keys() - self._shown - self._quoted:
             if self._changed(id) and any(_quotes_whole(message.text, self._returned[id]) for message in prompt):
                 self._quoted.add(id)
+        for exchange in self._exchanges:
+            for id in exchange.failures.keys() - exchange.shown_failures:
+                if any(_quotes_whole(message.text, exchange.failures.get(id, "")) for message in prompt):
+                    exchange.shown_failures.add(id)
         latest = [result.tool_call_id for result in _latest_results(prompt)]
         self.note_shown(results, [message.text for message in prompt], latest)
 
@@ -226,7 +240,6 @@ class GraphRun(AgentRun, BaseCallbackHandler):
             self._shown.discard(id)
             self._quoted.discard(id)
             self._answered.discard(id)
-            self._outputs.discard(id)
             self.direct_calls.discard(id)
         if repeats_a_name(response):
             self._objection = "the arguments of a model's call have the same name twice, and LangChain keeps only one"
@@ -367,6 +380,8 @@ class GraphRun(AgentRun, BaseCallbackHandler):
             if any(later.goes_on_from(last) for later in self._exchanges[index + 1 :]):
                 continue
             if last.turn.begun:
+                if tool := self._failed_call(last):
+                    return f"the call of {tool} in a loop's last turn failed, and its model was not asked again"
                 if tool := self._unread_change(last):
                     return f"no model was shown the result of {tool}, and the one that asked for it was not asked again"
                 continue
@@ -388,21 +403,31 @@ class GraphRun(AgentRun, BaseCallbackHandler):
                     return f"the model's call of {call['name']} was never made, and the model was not asked again"
         return None
 
+    def _failed_call(self, last: _Exchange) -> str | None:
+        """Finds a failure that no model has heard of, or one in a turn with a direct tool, which is no answer."""
+        calls = {call["id"] or "": call["name"] for call in last.response.tool_calls}
+        is_direct = self.direct_calls.intersection(calls) or self.direct_node_tools.intersection(calls.values())
+        return next((calls[id] for id in sorted(last.failures) if is_direct or id not in last.shown_failures), None)
+
     def _unread_change(self, last: _Exchange) -> str | None:
         """Finds a change in a loop's last turn that no model has heard of, unless that turn was meant to end it."""
         calls = {call["id"] or "": call["name"] for call in last.response.tool_calls}
         answered_by_code = (calls.keys() & self._answered) - self._tool_tasks.keys()  # as a structured output is
-        direct_tools = self.direct_tools | self.direct_node_tools
-        if answered_by_code or direct_tools.intersection(calls.values()) or self.direct_calls.intersection(calls):
+        if answered_by_code or (self.direct_tools | self.direct_node_tools).intersection(calls.values()):
             return None
-        unread = (calls.keys() & self._returned.keys()) - self._shown - self._quoted
+        unread = (calls.keys() & self._returned.keys()) - self._shown - self._quoted - self.direct_calls
         return next((calls[id] for id in sorted(unread) if self.all.turns[id] is last.turn and self._changed(id)), None)
 
     def _is_output(self, call: ToolCall, state: Any) -> bool:
-        """Reports whether a call is a structured response. Another node may have written or replaced the state's."""
-        if call["id"] in self._tool_tasks or call["name"] in self.node_tools:
+        """Reports whether a call is the state's structured response. Another node may have put that there."""
+        output, name = state.get("structured_response"), call["name"]
+        if output is None or call["id"] in self._tool_tasks:
             return False
-        return call["id"] in self._outputs or _matches(call, state.get("structured_response"))
+        if name in self.node_tools:
+            return name in self.node_schemas and name == type(output).__name__
+        fields = set(output if isinstance(output, Mapping) else getattr(output, "__dict__", ()))
+        given = set(call["args"])
+        return name == type(output).__name__ or fields == given or (bool(fields) and fields < given)
 
     def _why_left_open(self, messages: Sequence[BaseMessage]) -> str | None:
         """Finds a loop that was cut off, after which another model, such as one that writes titles, spoke last.
@@ -461,28 +486,6 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         return None
 
 
-def _matches(call: ToolCall, output: object) -> bool:
-    """Reports whether a call has the name or the fields of a structured response."""
-    if output is None:
-        return False
-    fields = set(output if isinstance(output, Mapping) else getattr(output, "__dict__", ()))
-    given = set(call["args"])
-    return (
-        call["name"] == type(output).__name__
-        or fields == given
-        or (bool(fields & given) and (fields < given or given < fields))
-    )
-
-
-def _structured_responses(update: Any) -> list[object]:
-    """Returns those that a node has returned, directly or in a `Command`."""
-    if isinstance(update, list | tuple):
-        return [output for item in update for output in _structured_responses(item)]
-    if isinstance(update, Command):
-        return _structured_responses(update.update)
-    return [update.get("structured_response")] if isinstance(update, dict) else []
-
-
 def _tool_name(tool: object) -> str:
     """Takes a tool in its provider's format. One without a name, such as a hosted search, stands for itself."""
     return str(member_of(member_of(tool, "function") or tool, "name") or tool)
@@ -506,15 +509,15 @@ def _name_malformed_calls(response: AIMessage, prompt: Sequence[BaseMessage]) ->
 
 
 def has_ending(metadata: Mapping[str, Any]) -> bool:
-    return any(metadata.get(field) for field in (*ENDING_FIELDS, "normalized_finish_reason", "finish_state"))
+    return any(metadata.get(name) for name in (*ENDING_FIELDS, "normalized_finish_reason", "finish_state"))
 
 
 def _foreign_ending(response: AIMessage) -> str | None:
     """Says what ended a response, if its model did not."""
-    for field in ENDING_FIELDS:
-        ending = response.response_metadata.get(field)
+    for name in ENDING_FIELDS:
+        ending = response.response_metadata.get(name)
         if not is_own_ending(ending, bool(response.tool_calls or response.invalid_tool_calls)):
-            return f"{field} is {ending!r}"
+            return f"{name} is {ending!r}"
     return None
 
 

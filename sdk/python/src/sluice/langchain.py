@@ -196,6 +196,8 @@ async def _run_tool(style: Style, request: ToolCallRequest, handler: Callable[[T
         return ToolMessage(str(refusal), tool_call_id=id, name=call["name"], status="error")
     if isinstance(result, ParentCommand):
         raise result
+    if isinstance(result, ToolMessage):
+        run.note_status(result)
     if isinstance(result, ToolMessage) and _PLACEHOLDER.fullmatch(result.text):
         result = result.model_copy(update={"content": describe_answer(Placeholder(result.text))})
         run.note_result(result)
@@ -240,8 +242,9 @@ class _Invocation:
     async def _loop(self, tx: BaseTx) -> tuple[State, State]:
         run, store = GraphRun(tx), self._agent.checkpointer
         for tool in _node_tools(self._agent):
-            if not _is_schema(tool):
-                run.node_tools.add(tool.name)
+            run.node_tools.add(tool.name)
+            if _is_schema(tool):
+                run.node_schemas.add(tool.name)
             if tool.return_direct:
                 run.direct_node_tools.add(tool.name)
         config = merge_configs(self._config, {"callbacks": [run]})
