@@ -64,6 +64,9 @@ func (m *Machine) describeHold(e *wire.Effect, t *attempts.Attempt, held *wire.H
 	if e.Links.Hold != nil && m.log.Level() >= 3 {
 		e.Links.Hold.FreshForMs = t.PendingCall(held.Hold).FreshForMs // with which the outbox makes it again
 		e.Links.Hold.HasNeighbours = hasNeighbours(t, t.PendingCall(held.Hold))
+		if ms := t.PendingCall(held.Hold).Result.GetHoldLifetimeMs(); ms > 2*e.Links.Hold.FreshForMs+1 {
+			e.Links.RaisedLifetimeMs = ms
+		}
 	}
 }
 

@@ -152,3 +152,36 @@ func TestTheUndoOfAPurchaseThatIsGivenUpGoesByARaisedLifetime(t *testing.T) {
 		}
 	})
 }
+
+func TestTheUndoOfAWorkflowsOwnHoldGoesByARaisedLifetime(t *testing.T) {
+	for name, steps := range map[string][]string{
+		"answered before the abort": {"deliver e1 lifetime=1m", "a: abort"},
+		"answered after the abort":  {"a: abort", "deliver e1 lifetime=1m"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inEachHome(t, func(w *world, _ bool) {
+				w.playSeam("a: call hold seat/1 fresh=3s")
+				ends := w.machine.log.WallMs + time.Minute.Milliseconds()
+				w.playSeam(steps...)
+				if undo := w.named("e2").job.Effects[0]; !undo.Undo || undo.HoldOverByWallMs < ends {
+					w.t.Fatalf("the hold lasts until %d, and its undo is %v, after\n%s", ends, undo, &w.out)
+				}
+			})
+		})
+	}
+}
+
+func TestAPurchaseKnowsThatItsOwnHoldWasMadeWithARaisedLifetime(t *testing.T) {
+	inEachHome(t, func(w *world, withHome bool) {
+		w.playSeam("a: call hold seat/1 fresh=6s", "deliver e1 lifetime=1m")
+		ends := w.machine.log.WallMs + time.Minute.Milliseconds()
+		if withHome {
+			w.step("add-home")
+		}
+		w.playSeam("a: hold mail/a is=irreversible,chained", "a: hold seat/1 with=e1 is=irreversible,chained", "a: seal", "deliver e2", "refuse e3")
+		w.resolve(w.named("e3").id, api.ResolveRequest_GIVE_UP)
+		if undo := w.named("e4").job.Effects[0]; !undo.Undo || undo.HoldOverByWallMs < ends {
+			w.t.Fatalf("the hold lasts until %d, and its undo is %v, after\n%s", ends, undo, &w.out)
+		}
+	})
+}

@@ -206,7 +206,7 @@ func (m *Machine) answered(c *attempts.Call, result *wire.Result, at uint64) {
 	t := c.Attempt
 	m.attempts.Answer(c, result, at)
 	if c.FreshForMs != 0 && m.log.Level() >= 3 {
-		c.OverByUs = m.log.ClockUs + 2*c.FreshForMs*1000
+		c.OverByUs = m.log.ClockUs + max(2*c.FreshForMs, result.HoldLifetimeMs)*1000
 	}
 	if c.Account && result.Kind != wire.Result_DONE && !m.accounts.Refused(c) {
 		m.dropCall(c)

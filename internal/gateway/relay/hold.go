@@ -106,6 +106,11 @@ func (c *Relay) checkRenewal(renewal *wire.Effect, hold *catalog.Tool, result *w
 			return ended(wire.Result_IN_DOUBT, "its hold was made again, but %v", err)
 		}
 	}
-	result.HoldLifetimeMs = cmp.Or(tools[hold.Name], hold).Lifetime.Milliseconds()
+	result.HoldLifetimeMs = c.presentLifetimeMs(hold)
 	return result
+}
+
+// presentLifetimeMs is told with every hold that has been made, since an operator may have raised it after the call was logged.
+func (c *Relay) presentLifetimeMs(hold *catalog.Tool) int64 {
+	return cmp.Or(c.Catalog().Tools[hold.Name], hold).Lifetime.Milliseconds()
 }

@@ -8475,7 +8475,7 @@ type Result struct {
 	RunningUntilWallMs int64                  `protobuf:"varint,871,opt,name=running_until_wall_ms,json=runningUntilWallMs,proto3" json:"running_until_wall_ms,omitempty"` // from level 3, with IN_DOUBT: until when its service or its worker may be at work on it
 	Loaded             bool                   `protobuf:"varint,7,opt,name=loaded,proto3" json:"loaded,omitempty"`                                                         // with DONE, for a load: value and version are the record's
 	Status             uint32                 `protobuf:"varint,260,opt,name=status,proto3" json:"status,omitempty"`                                                       // of a refusal over HTTP
-	HoldLifetimeMs     int64                  `protobuf:"varint,910,opt,name=hold_lifetime_ms,json=holdLifetimeMs,proto3" json:"hold_lifetime_ms,omitempty"`               // with DONE, for a renewal: the lifetime that its tool has now, or 0 for ever
+	HoldLifetimeMs     int64                  `protobuf:"varint,910,opt,name=hold_lifetime_ms,json=holdLifetimeMs,proto3" json:"hold_lifetime_ms,omitempty"`               // with DONE, for a renewal, and from level 3 for any call that expires: the lifetime that its tool has now, or 0 for ever
 	Verdict            *Verdict               `protobuf:"bytes,130,opt,name=verdict,proto3" json:"verdict,omitempty"`                                                      // with DONE, from a store that decides
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache

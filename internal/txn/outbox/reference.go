@@ -35,7 +35,7 @@ func (o *Outbox) passResult(e *wire.Effect, result *wire.Result, successor *wire
 	done := result.Kind == wire.Result_DONE
 	successor.References = slices.Clone(e.References)
 	successor.Links.Noop = successor.Undo && !done
-	o.passHoldEnd(e, successor)
+	o.passHoldEnd(e, result, successor)
 	if !done || !e.Links.Referenced && !successor.Undo {
 		return
 	}

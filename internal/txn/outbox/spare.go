@@ -25,13 +25,13 @@ func (o *Outbox) copyHoldEnd(undo, e *wire.Effect) {
 }
 
 // passHoldEnd takes an effect that has finished. If an undo follows it, only now is it known how long the hold can last.
-func (o *Outbox) passHoldEnd(e, successor *wire.Effect) {
+func (o *Outbox) passHoldEnd(e *wire.Effect, result *wire.Result, successor *wire.Effect) {
 	switch {
 	case successor.Links.HoldLifetimeUs == 0:
 	case e.Links.StandIn:
 		o.copyHoldEnd(successor, e)
 	default:
-		successor.Links.HoldOverByUs = o.owner.ClockUs() + successor.Links.HoldLifetimeUs
+		successor.Links.HoldOverByUs = o.owner.ClockUs() + max(successor.Links.HoldLifetimeUs, result.HoldLifetimeMs*1000)
 	}
 }
 
