@@ -217,3 +217,5 @@ They no longer show that an undo which would also name the new hold is withheld,
 Seed 4163711204450 failed at 481e77b8, because a run was refused a call that no state refuses. A keyed service had accepted that call, and its answer was lost. The attempt aborted, and the call was listed as overdue while it was still being resent.
 The simulated operator then voided its key, and the service refused the next resend, although it is declared to repeat its first answer. The gateway passed that refusal on to the run, which could no longer commit.
 That service now repeats an answer that it has given, even for a void key. No check or limit has changed, and the seed is among `foundBugs`.
+
+**A second reader** of the latest of these changes reports as follows. A second reader found all four changes justified. In the trace behind ce9a35e9, the service accepted effect 46 at 1.217 s, and another attempt of the same workflow committed at 2.102 s, which ended the calling one. Only after 2.433 s did the operator void the key. The effect was resolved as done, its undo was granted at 2.469 s, and the refusal reached the ended run at 2.501 s. A keyed service that refuses a key which it has accepted breaks its declaration, so no bug of the system is hidden. A void key with no remembered answer is still refused, no check has changed, and the seeds of foundBugs pass. dfc407fa takes out two seeds and marks one test, all of which came with the fix that it undoes. That test's assertions are unchanged, the README lists the bug, and a new test guards against the regression. The suite is weaker by just those seeds and that test, and as strict as at ac2fae30. 1c39f482 replaces a test that came with the undone part of 43daf300, and the new one demands an abort with nothing committed. No test now shows that a replaced answer commits, which it did at ac2fae30 and which is a listed known issue. 0ee014e1, the only change to the stub's configuration, drops late_undo only from the file for the last release, which has no such key, and changes no assertion or limit.

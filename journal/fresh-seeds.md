@@ -18,3 +18,7 @@ The seed of the fixed bug failed just before its fix, passes with it, and is now
 With both fixes, before one was undone, the next 1,200 seeds were run, and one did not settle. Seed 4784694809789 fails at ac2fae30 too. It is like 4784694750102: requests that expire after 1 s, for effects that follow from a busy record.
 
 So about one fresh seed in 15,000 meets an open issue, and fails the test that drew it.
+
+## A second run, at 481e77b8
+
+49,471 seeds were run, until the code changed again. One failed, because of [a mistake in the simulated service](changed-tests.md#a-simulated-service-took-back-its-answer). That build had a fix which has since been undone.

@@ -127,7 +127,7 @@ func (m *Machine) backlogged(t *attempts.Attempt, service string) *api.Error {
 	return nil
 }
 
-func (m *Machine) resolve(r *api.ResolveRequest, timeoutsMs map[string]int64) *wire.Reply {
+func (m *Machine) resolve(r *api.ResolveRequest, timeoutsMs, lifetimesMs map[string]int64) *wire.Reply {
 	if r.Action == api.ResolveRequest_RESEND {
 		return m.resend(r)
 	}
@@ -165,6 +165,9 @@ func (m *Machine) resolve(r *api.ResolveRequest, timeoutsMs map[string]int64) *w
 		}
 		m.dispatch.Resolve(e, r, m.configurationVersion())
 	case retry && m.intents.RetryStopped(e):
+	case r.Action == api.ResolveRequest_DONE && !e.Undo && lifetimesMs[e.Route()] > 0 && m.log.Level() >= 3:
+		// As a relay's answer does, it says how long the hold may last, which may have been raised since the call was logged.
+		m.outbox.Settle(r.Effect, &wire.Result{Kind: wire.Result_DONE, Value: []byte(r.ResultJson), HoldLifetimeMs: lifetimesMs[e.Route()]})
 	default:
 		m.outbox.Resolve(r, m.configurationVersion())
 	}

@@ -185,3 +185,15 @@ func TestAPurchaseKnowsThatItsOwnHoldWasMadeWithARaisedLifetime(t *testing.T) {
 		}
 	})
 }
+
+func TestAHoldThatAnOperatorResolvesGoesByARaisedLifetime(t *testing.T) {
+	w := newWorld(t)
+	w.playSeam("a: call hold seat/1 fresh=3s payload=encoded", "doubt e1")
+	ends, hold := w.machine.log.WallMs+time.Minute.Milliseconds(), w.named("e1")
+	w.tainted, hold.result = true, nil
+	done := &api.ResolveRequest{Effect: hold.id, Round: 1, Action: api.ResolveRequest_DONE, ResultJson: "an operator's word"}
+	w.log(1, &wire.Command{Body: &wire.Command_Resolve{Resolve: done}, LifetimesMs: map[string]int64{"tools.hold": 60_000}}, func(*wire.Reply) {})
+	if undo := w.named("e2").job.Effects[0]; !undo.Undo || undo.HoldOverByWallMs < ends {
+		t.Fatalf("the hold lasts until %d, and its undo is %v, after\n%s", ends, undo, &w.out)
+	}
+}

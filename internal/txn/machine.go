@@ -182,7 +182,7 @@ func (m *Machine) execute(gateway uint64, command *wire.Command) *wire.Reply {
 		m.waitingLists.NoteRefusal(body.Refusal.Bound, body.Refusal.Workflow)
 		return m.blank()
 	case *wire.Command_Resolve:
-		return m.resolveOnce(gateway+command.Id, body.Resolve, command.TimeoutsMs)
+		return m.resolveOnce(gateway+command.Id, body.Resolve, command.TimeoutsMs, command.LifetimesMs)
 	case *wire.Command_ApprovalDecision:
 		return m.decideApproval(gateway+command.Id, body.ApprovalDecision)
 	case *wire.Command_Query:

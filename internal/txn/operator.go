@@ -14,11 +14,11 @@ const keptResolutions = cluster.MaxPage
 
 // resolveOnce gives a command that is sent again the answer of its first copy. The second would be refused,
 // and its operator would believe that a decision which has taken effect had not.
-func (m *Machine) resolveOnce(command uint64, r *api.ResolveRequest, timeoutsMs map[string]int64) *wire.Reply {
+func (m *Machine) resolveOnce(command uint64, r *api.ResolveRequest, timeoutsMs, lifetimesMs map[string]int64) *wire.Reply {
 	if slices.Contains(m.log.ResolveCommands, command) {
 		return &wire.Reply{}
 	}
-	reply := m.resolve(r, timeoutsMs)
+	reply := m.resolve(r, timeoutsMs, lifetimesMs)
 	if reply.Error == nil && m.log.Level() >= 3 {
 		m.log.ResolveCommands = cluster.KeepLast(m.log.ResolveCommands, command, keptResolutions)
 	}

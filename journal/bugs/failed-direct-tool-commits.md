@@ -20,3 +20,7 @@ A graph aborts if a call in the last turn of any loop has failed, and either tha
 ## Cost
 
 A graph must call `finish` if it makes up for such a failure elsewhere, or if an agent that it reaches through a dict ends with another change beside its direct tool.
+
+## The attempt to break it
+
+A tester attacked the fix. A tester reran the finder's graphs, plain and streamed, and each failed direct call now aborts. Of 28 graphs with errors, retries, reused ids and trimmed prompts, four whole ones that committed at ac2fae30 now abort, because a harmless read failed in a loop's last turn (failed-read-aborts-a-whole-graph). Three of them have no direct tool, and in one a model had read the error as escaped JSON. The abort names its way round, which worked in the two cases that were tried, so the fix is still better than its bug.

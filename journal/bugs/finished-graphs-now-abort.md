@@ -8,8 +8,9 @@
 - A node lets a model choose a call, and runs it or passes it on without a `ToolMessage`, while some `ToolNode` has a tool of that name.
 - A loop ends at a call that only the graph's code reads, or with an empty answer, and another model goes on.
 - An agent that the graph reaches through a dict ends with another change beside its direct tool.
+- [A call in a loop's last turn fails](failed-read-aborts-a-whole-graph.md), even a harmless read, and no model is shown that error in its own words, or its tool is a direct one.
 - A node replaces the `structured_response`, or an outer graph does not keep it.
-- A structured answer is a dict that has a field which its call lacks.
+- A structured answer is a dict that has a field which its call lacks, or whose class is in a `ToolNode`.
 
 The way round is to call `middleware.finish()` where the work is done. In the last two cases a later node can be too late for that. Leave the response as it is and keep it in the state, and make its schema a Pydantic model, which is known by its name.
 

@@ -19,3 +19,7 @@ The error and the manual name this case, and the way that works: force a change 
 ## Cost
 
 Such a drop takes two steps, where it took one at ac2fae30.
+
+## The attempt to break it
+
+A tester attacked the fix. A tester reran the finder's script and its control. The drop is still refused, and the error now names the case and a way round, which the tester did not walk through. The control is applied and parks its effect. Only words have changed, and the fix is better than its bug.

@@ -19,3 +19,7 @@ A write that would replace such an object is refused, as for any other nested ob
 ## Cost
 
 A type that unmarshals itself is also refused if it replaces an omitted object whose members it does know.
+
+## The attempt to break it
+
+A tester attacked the fix. The finder's script passes. A tester compared 14 more cases of zero, null, nested, listed and differently cased objects with ac2fae30. No member was lost. The only needless new refusal was for a record that unmarshals itself, which is the listed cost. The fix is better than its bug.

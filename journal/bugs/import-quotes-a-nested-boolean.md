@@ -19,3 +19,7 @@ The subschemas and merges of a boolean's schema are read as booleans' too.
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A tester attacked the fix. The finder's document now drafts booleans. A tester compared the finder's other documents and eight more with ac2fae30, and the words of a string's schema stay text, under additionalProperties and beside a boolean too. A yes in a boolean's map of named examples is drafted as text, where ac2fae30 made it true, but an example validates nothing. The fix is better than its bug.

@@ -19,3 +19,7 @@ A member has a report for each record.
 ## Cost
 
 None.
+
+## The attempt to break it
+
+A tester attacked the fix. The finder's script passes. A tester compared nine more programs that share, move or replace an object with ac2fae30. The old value is refused whichever record the tool has changed, and no rightful program was newly refused. The fix is better than its bug.

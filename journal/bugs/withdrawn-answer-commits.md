@@ -23,3 +23,7 @@ What still cannot be told from whole work is in [own-limit-then-a-writer](own-li
 ## Cost
 
 A graph that replaces its structured answer, or adds members to one that is a dict, must call `finish` in the node that does so, or leave the answer as it is and put its own value under another key.
+
+## The attempt to break it
+
+A tester attacked the fix. A tester reran the finder's 37 graphs, plain and streamed, and none commits half of its work. Of 15 whole graphs with a structured answer, four that committed at ac2fae30 now abort: two replace the answer, one adds a member to a dict, and one stores a dict for a class that is in its ToolNode. Those are the entry's stated costs, though the known issue does not list the last. The fix is better than its bug.

@@ -105,11 +105,16 @@ func (a admin) Resolve(ctx context.Context, r *api.ResolveRequest) (*api.Resolve
 	if err := a.gateway.PrepareResolution(ctx, r); err != nil {
 		return typed(&api.ResolveResponse{}, err)
 	}
-	timeoutsMs := map[string]int64{}
+	timeoutsMs, lifetimesMs := map[string]int64{}, map[string]int64{}
+	for name, tool := range a.gateway.Catalog().Tools {
+		if tool.Lifetime > 0 {
+			lifetimesMs[wire.ToolRoute(name)] = tool.Lifetime.Milliseconds()
+		}
+	}
 	for name, service := range a.gateway.Catalog().Services {
 		timeoutsMs[name] = service.Timeout.Milliseconds()
 	}
-	reply, err := a.gateway.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_Resolve{Resolve: r}, TimeoutsMs: timeoutsMs})
+	reply, err := a.gateway.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_Resolve{Resolve: r}, TimeoutsMs: timeoutsMs, LifetimesMs: lifetimesMs})
 	if reply.GetError() != nil {
 		return nil, reply.Error
 	}

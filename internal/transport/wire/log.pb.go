@@ -417,11 +417,12 @@ func (x *Batch) GetCommands() []*Command {
 // every unanswered one again, in the original order, before any new one. Its
 // reply may come with a much later entry, and there may be more than one.
 type Command struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Id         uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`                                                                                                               // unique for its gateway, and not 0
-	Attempt    *Attempt               `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"`                                                                                                      // for begin to abort
-	Lookup     *Lookup                `protobuf:"bytes,19,opt,name=lookup,proto3" json:"lookup,omitempty"`                                                                                                       // with attempt, unless the cluster has only its built-in home
-	TimeoutsMs map[string]int64       `protobuf:"bytes,870,rep,name=timeouts_ms,json=timeoutsMs,proto3" json:"timeouts_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // with resolve, by service. Ignored below level 3
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Id          uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`                                                                                                                   // unique for its gateway, and not 0
+	Attempt     *Attempt               `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"`                                                                                                          // for begin to abort
+	Lookup      *Lookup                `protobuf:"bytes,19,opt,name=lookup,proto3" json:"lookup,omitempty"`                                                                                                           // with attempt, unless the cluster has only its built-in home
+	TimeoutsMs  map[string]int64       `protobuf:"bytes,870,rep,name=timeouts_ms,json=timeoutsMs,proto3" json:"timeouts_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`     // with resolve, by service. Ignored below level 3
+	LifetimesMs map[string]int64       `protobuf:"bytes,6520,rep,name=lifetimes_ms,json=lifetimesMs,proto3" json:"lifetimes_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // with resolve, by route, for the tools whose calls expire. Ignored below level 3
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Command_Begin
@@ -518,6 +519,13 @@ func (x *Command) GetLookup() *Lookup {
 func (x *Command) GetTimeoutsMs() map[string]int64 {
 	if x != nil {
 		return x.TimeoutsMs
+	}
+	return nil
+}
+
+func (x *Command) GetLifetimesMs() map[string]int64 {
+	if x != nil {
+		return x.LifetimesMs
 	}
 	return nil
 }
@@ -8753,7 +8761,7 @@ type Standing_Call struct {
 
 func (x *Standing_Call) Reset() {
 	*x = Standing_Call{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8765,7 +8773,7 @@ func (x *Standing_Call) String() string {
 func (*Standing_Call) ProtoMessage() {}
 
 func (x *Standing_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8831,13 +8839,14 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"leadership\"S\n" +
 	"\x05Batch\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x120\n" +
-	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xed\x0f\n" +
+	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xf8\x10\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\aattempt\x18\x02 \x01(\v2\x14.sluice.wire.AttemptR\aattempt\x12+\n" +
 	"\x06lookup\x18\x13 \x01(\v2\x13.sluice.wire.LookupR\x06lookup\x12F\n" +
 	"\vtimeouts_ms\x18\xe6\x06 \x03(\v2$.sluice.wire.Command.TimeoutsMsEntryR\n" +
-	"timeoutsMs\x12*\n" +
+	"timeoutsMs\x12I\n" +
+	"\flifetimes_ms\x18\xf82 \x03(\v2%.sluice.wire.Command.LifetimesMsEntryR\vlifetimesMs\x12*\n" +
 	"\x05begin\x18\x03 \x01(\v2\x12.sluice.wire.BeginH\x00R\x05begin\x12'\n" +
 	"\x04read\x18\x04 \x01(\v2\x11.sluice.wire.ReadH\x00R\x04read\x12:\n" +
 	"\vopaque_read\x18\x05 \x01(\v2\x17.sluice.wire.OpaqueReadH\x00R\n" +
@@ -8878,6 +8887,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"raiseLevel\x12:\n" +
 	"\rpause_returns\x18\xae\x02 \x01(\v2\x12.sluice.wire.PauseH\x00R\fpauseReturns\x1a=\n" +
 	"\x0fTimeoutsMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a>\n" +
+	"\x10LifetimesMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x06\n" +
 	"\x04body\"\xe4\n" +
@@ -9662,7 +9674,7 @@ func file_internal_transport_wire_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
+var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 86)
 var file_internal_transport_wire_log_proto_goTypes = []any{
 	(Base_State)(0),                     // 0: sluice.wire.Base.State
 	(Op_Kind)(0),                        // 1: sluice.wire.Op.Kind
@@ -9753,41 +9765,42 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*Receipt)(nil),                     // 86: sluice.wire.Receipt
 	(*Digest)(nil),                      // 87: sluice.wire.Digest
 	nil,                                 // 88: sluice.wire.Command.TimeoutsMsEntry
-	(*Standing_Call)(nil),               // 89: sluice.wire.Standing.Call
-	(*api.GetSubmissionRequest)(nil),    // 90: sluice.v1.GetSubmissionRequest
-	(*api.SteerRequest)(nil),            // 91: sluice.v1.SteerRequest
-	(*api.RecordSteps)(nil),             // 92: sluice.v1.RecordSteps
-	(*api.Release)(nil),                 // 93: sluice.v1.Release
-	(*api.ResolveRequest)(nil),          // 94: sluice.v1.ResolveRequest
-	(*api.ApprovalDecision)(nil),        // 95: sluice.v1.ApprovalDecision
-	(*api.GetOutcomeRequest)(nil),       // 96: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 97: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 98: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 99: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 100: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 101: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 102: sluice.v1.ListSubmissionsRequest
-	(*api.ListResolutionsRequest)(nil),  // 103: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 104: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 105: sluice.v1.ListApprovalsRequest
-	(*api.Error)(nil),                   // 106: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 107: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 108: sluice.v1.Status
-	(*api.HotResource)(nil),             // 109: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 110: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 111: sluice.v1.ListWorkflowsResponse
-	(*api.Submission)(nil),              // 112: sluice.v1.Submission
-	(*api.Assignment)(nil),              // 113: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 114: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 115: sluice.v1.ListApprovalsResponse
-	(*api.Preview)(nil),                 // 116: sluice.v1.Preview
-	(*api.SubmitRequest)(nil),           // 117: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 118: sluice.v1.Take
-	(*api.ConfigureRequest)(nil),        // 119: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 120: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 121: sluice.v1.Declaration
-	(*api.Invocation)(nil),              // 122: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 123: sluice.v1.Return
+	nil,                                 // 89: sluice.wire.Command.LifetimesMsEntry
+	(*Standing_Call)(nil),               // 90: sluice.wire.Standing.Call
+	(*api.GetSubmissionRequest)(nil),    // 91: sluice.v1.GetSubmissionRequest
+	(*api.SteerRequest)(nil),            // 92: sluice.v1.SteerRequest
+	(*api.RecordSteps)(nil),             // 93: sluice.v1.RecordSteps
+	(*api.Release)(nil),                 // 94: sluice.v1.Release
+	(*api.ResolveRequest)(nil),          // 95: sluice.v1.ResolveRequest
+	(*api.ApprovalDecision)(nil),        // 96: sluice.v1.ApprovalDecision
+	(*api.GetOutcomeRequest)(nil),       // 97: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 98: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 99: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 100: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 101: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 102: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 103: sluice.v1.ListSubmissionsRequest
+	(*api.ListResolutionsRequest)(nil),  // 104: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 105: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 106: sluice.v1.ListApprovalsRequest
+	(*api.Error)(nil),                   // 107: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 108: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 109: sluice.v1.Status
+	(*api.HotResource)(nil),             // 110: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 111: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 112: sluice.v1.ListWorkflowsResponse
+	(*api.Submission)(nil),              // 113: sluice.v1.Submission
+	(*api.Assignment)(nil),              // 114: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 115: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 116: sluice.v1.ListApprovalsResponse
+	(*api.Preview)(nil),                 // 117: sluice.v1.Preview
+	(*api.SubmitRequest)(nil),           // 118: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 119: sluice.v1.Take
+	(*api.ConfigureRequest)(nil),        // 120: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 121: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 122: sluice.v1.Declaration
+	(*api.Invocation)(nil),              // 123: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 124: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	6,   // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
@@ -9795,177 +9808,178 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	20,  // 2: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
 	11,  // 3: sluice.wire.Command.lookup:type_name -> sluice.wire.Lookup
 	88,  // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
-	21,  // 5: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
-	24,  // 6: sluice.wire.Command.read:type_name -> sluice.wire.Read
-	25,  // 7: sluice.wire.Command.opaque_read:type_name -> sluice.wire.OpaqueRead
-	26,  // 8: sluice.wire.Command.log_call:type_name -> sluice.wire.LogCall
-	28,  // 9: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
-	29,  // 10: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
-	38,  // 11: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
-	39,  // 12: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
-	40,  // 13: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
-	90,  // 14: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
-	91,  // 15: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
-	44,  // 16: sluice.wire.Command.take:type_name -> sluice.wire.Take
-	92,  // 17: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
-	93,  // 18: sluice.wire.Command.release:type_name -> sluice.v1.Release
-	42,  // 19: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
-	41,  // 20: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
-	54,  // 21: sluice.wire.Command.join:type_name -> sluice.wire.Join
-	55,  // 22: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
-	60,  // 23: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
-	71,  // 24: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
-	68,  // 25: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
-	73,  // 26: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	81,  // 27: sluice.wire.Command.send:type_name -> sluice.wire.Send
-	82,  // 28: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	94,  // 29: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
-	8,   // 30: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	62,  // 31: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
-	37,  // 32: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
-	95,  // 33: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
-	49,  // 34: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
-	19,  // 35: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
-	12,  // 36: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
-	13,  // 37: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
-	20,  // 38: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
-	11,  // 39: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
-	18,  // 40: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
-	20,  // 41: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
-	23,  // 42: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
-	33,  // 43: sluice.wire.Query.search:type_name -> sluice.wire.Search
-	25,  // 44: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	80,  // 45: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	96,  // 46: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	97,  // 47: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	98,  // 48: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	99,  // 49: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	100, // 50: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	101, // 51: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	102, // 52: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	103, // 53: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	104, // 54: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	105, // 55: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	10,  // 56: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	106, // 57: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	107, // 58: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
-	22,  // 59: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
-	27,  // 60: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	79,  // 61: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
-	36,  // 62: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	43,  // 63: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
-	30,  // 64: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
-	63,  // 65: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	59,  // 66: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	108, // 67: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	109, // 68: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	110, // 69: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	111, // 70: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	75,  // 71: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	48,  // 72: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	112, // 73: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	112, // 74: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	113, // 75: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	114, // 76: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	115, // 77: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
-	11,  // 78: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
-	15,  // 79: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
-	19,  // 80: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
-	16,  // 81: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	87,  // 82: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
-	14,  // 83: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
-	12,  // 84: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
-	17,  // 85: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
-	16,  // 86: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
-	16,  // 87: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
-	0,   // 88: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	22,  // 89: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	22,  // 90: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	22,  // 91: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	20,  // 92: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
-	27,  // 93: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	85,  // 94: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
-	32,  // 95: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	25,  // 96: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
-	33,  // 97: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
-	35,  // 98: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	40,  // 99: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	106, // 100: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	31,  // 101: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	45,  // 102: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	43,  // 103: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
-	30,  // 104: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
-	89,  // 105: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	116, // 106: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	22,  // 107: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	34,  // 108: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	1,   // 109: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	52,  // 110: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	106, // 111: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	106, // 112: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
-	43,  // 113: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	117, // 114: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	93,  // 115: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	43,  // 116: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	25,  // 117: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	85,  // 118: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	118, // 119: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	2,   // 120: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	47,  // 121: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	52,  // 122: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	51,  // 123: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	34,  // 124: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	85,  // 125: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	3,   // 126: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	53,  // 127: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	64,  // 128: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	63,  // 129: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	119, // 130: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	64,  // 131: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	56,  // 132: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	57,  // 133: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	66,  // 134: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	120, // 135: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	61,  // 136: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	56,  // 137: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	58,  // 138: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	121, // 139: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	121, // 140: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	64,  // 141: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	67,  // 142: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	66,  // 143: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	65,  // 144: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	69,  // 145: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	87,  // 146: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	70,  // 147: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	122, // 148: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	123, // 149: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	82,  // 150: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	81,  // 151: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	77,  // 152: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	78,  // 153: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	85,  // 154: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	84,  // 155: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	76,  // 156: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	34,  // 157: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	27,  // 158: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	75,  // 159: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	46,  // 160: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	71,  // 161: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	85,  // 162: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	83,  // 163: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	84,  // 164: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	85,  // 165: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	4,   // 166: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	52,  // 167: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	22,  // 168: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	25,  // 169: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	85,  // 170: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	171, // [171:171] is the sub-list for method output_type
-	171, // [171:171] is the sub-list for method input_type
-	171, // [171:171] is the sub-list for extension type_name
-	171, // [171:171] is the sub-list for extension extendee
-	0,   // [0:171] is the sub-list for field type_name
+	89,  // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
+	21,  // 6: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
+	24,  // 7: sluice.wire.Command.read:type_name -> sluice.wire.Read
+	25,  // 8: sluice.wire.Command.opaque_read:type_name -> sluice.wire.OpaqueRead
+	26,  // 9: sluice.wire.Command.log_call:type_name -> sluice.wire.LogCall
+	28,  // 10: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
+	29,  // 11: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
+	38,  // 12: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
+	39,  // 13: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
+	40,  // 14: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
+	91,  // 15: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
+	92,  // 16: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
+	44,  // 17: sluice.wire.Command.take:type_name -> sluice.wire.Take
+	93,  // 18: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
+	94,  // 19: sluice.wire.Command.release:type_name -> sluice.v1.Release
+	42,  // 20: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
+	41,  // 21: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
+	54,  // 22: sluice.wire.Command.join:type_name -> sluice.wire.Join
+	55,  // 23: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
+	60,  // 24: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
+	71,  // 25: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
+	68,  // 26: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
+	73,  // 27: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	81,  // 28: sluice.wire.Command.send:type_name -> sluice.wire.Send
+	82,  // 29: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	95,  // 30: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	8,   // 31: sluice.wire.Command.query:type_name -> sluice.wire.Query
+	62,  // 32: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	37,  // 33: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
+	96,  // 34: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
+	49,  // 35: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
+	19,  // 36: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
+	12,  // 37: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
+	13,  // 38: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
+	20,  // 39: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
+	11,  // 40: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
+	18,  // 41: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
+	20,  // 42: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
+	23,  // 43: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
+	33,  // 44: sluice.wire.Query.search:type_name -> sluice.wire.Search
+	25,  // 45: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
+	80,  // 46: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	97,  // 47: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	98,  // 48: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	99,  // 49: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	100, // 50: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	101, // 51: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	102, // 52: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	103, // 53: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	104, // 54: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	105, // 55: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	106, // 56: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	10,  // 57: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
+	107, // 58: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	108, // 59: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	22,  // 60: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
+	27,  // 61: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
+	79,  // 62: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	36,  // 63: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
+	43,  // 64: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
+	30,  // 65: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
+	63,  // 66: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	59,  // 67: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	109, // 68: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	110, // 69: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	111, // 70: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	112, // 71: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	75,  // 72: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	48,  // 73: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
+	113, // 74: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	113, // 75: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	114, // 76: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	115, // 77: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	116, // 78: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	11,  // 79: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
+	15,  // 80: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
+	19,  // 81: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
+	16,  // 82: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
+	87,  // 83: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	14,  // 84: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
+	12,  // 85: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
+	17,  // 86: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
+	16,  // 87: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
+	16,  // 88: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
+	0,   // 89: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
+	22,  // 90: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	22,  // 91: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	22,  // 92: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	20,  // 93: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
+	27,  // 94: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
+	85,  // 95: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	32,  // 96: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	25,  // 97: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
+	33,  // 98: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
+	35,  // 99: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	40,  // 100: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	107, // 101: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	31,  // 102: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	45,  // 103: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	43,  // 104: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	30,  // 105: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
+	90,  // 106: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	117, // 107: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	22,  // 108: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	34,  // 109: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	1,   // 110: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	52,  // 111: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	107, // 112: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	107, // 113: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	43,  // 114: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
+	118, // 115: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	94,  // 116: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	43,  // 117: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	25,  // 118: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	85,  // 119: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	119, // 120: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	2,   // 121: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	47,  // 122: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	52,  // 123: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	51,  // 124: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	34,  // 125: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	85,  // 126: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	3,   // 127: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	53,  // 128: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	64,  // 129: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	63,  // 130: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	120, // 131: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	64,  // 132: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	56,  // 133: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	57,  // 134: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	66,  // 135: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	121, // 136: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	61,  // 137: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	56,  // 138: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	58,  // 139: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	122, // 140: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	122, // 141: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	64,  // 142: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	67,  // 143: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	66,  // 144: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	65,  // 145: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	69,  // 146: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	87,  // 147: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	70,  // 148: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	123, // 149: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	124, // 150: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	82,  // 151: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	81,  // 152: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	77,  // 153: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	78,  // 154: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	85,  // 155: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	84,  // 156: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	76,  // 157: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	34,  // 158: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	27,  // 159: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	75,  // 160: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	46,  // 161: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	71,  // 162: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	85,  // 163: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	83,  // 164: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	84,  // 165: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	85,  // 166: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	4,   // 167: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	52,  // 168: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	22,  // 169: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	25,  // 170: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	85,  // 171: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	172, // [172:172] is the sub-list for method output_type
+	172, // [172:172] is the sub-list for method input_type
+	172, // [172:172] is the sub-list for extension type_name
+	172, // [172:172] is the sub-list for extension extendee
+	0,   // [0:172] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -10045,7 +10059,7 @@ func file_internal_transport_wire_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_log_proto_rawDesc), len(file_internal_transport_wire_log_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   85,
+			NumMessages:   86,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
