@@ -5,47 +5,48 @@
 
 ## The last whole run
 
-It was made at ae6320c9, with `make outside ARGS="--seed 879312336 --jobs 6 --minutes 1.5"`, on 24 cores, while tests ran on the other 8. The machine's load reached about 210.
-Somebody who wrote none of the fixes ran it, once, with a fresh random seed. No trial was run again, and no rule or limit was changed.
-Its 60 trials had 613,163 workflows, of which 501,827 committed, and 719 faults. **It failed, with 5 violations, all in the trial `holds`. It printed 73 promises as held, 7 as broken, and 1 as not checked.**
-Its last line counts 10 violations, because the same five are counted again under "every rule holds with homes". The other 59 trials had none, and every trial under load drained, `database` among them.
+It was made at 82b8ebdf, with `make outside ARGS="--seed 535162 --jobs 6 --minutes 1.5"`, on 28 cores of a machine that other work shared. It took about 19 minutes, and the highest load that was seen was about 140.
+Somebody who wrote none of the code or the fixes ran it, once, with a fresh random seed. No trial was run again, and no rule or limit was changed.
+Its 60 trials had 665,413 workflows, of which 555,095 committed, and 756 faults. **It failed, with one violation, in the trial `wild_database`. It printed 79 promises as held, D40 as broken, and B4 as not checked.**
+The other 59 trials had none, and every trial under load drained. In `holds`, where the previous whole run had failed, none of the 3,940 holds broke a rule.
 
-**Each violation is a hold that was never undone,** which breaks the rule "what does not commit is undone once". The trial had made 4,449 holds, each with a lifetime of 6 s.
+The list of promises is still the frozen one. Since ac2fae30 the check has changed in two lines, and no rule is among them. Its tool `hold` now states `late_undo = "send"`, and that key is left out for the old release in `upgrade`.
+The statement is true, since the undo names its hold by an id that the check's venue never uses again.
 
-| workflow | its hold that was left | later holds | of those, undone | used by its purchase |
-| --- | --- | --- | --- | --- |
-| w5767-child | 14708 | 4 | 3 | the last |
-| w5893 | 14714 | 4 | 3 | the last |
-| w5923 | 14809 | 3 | 2 | the last |
-| w5930 | 14838 | 3 | 2 | the last |
-| w6244 | 15523 | 3 | 2 | the last |
+**The violation is a submitted workflow that failed for good,** which breaks the rule "a submitted workflow fails only for a stated cause". It was w5120, one of 645 that this rule judged in that trial.
+Its error says that it "gave up, its call of swap was undone when that was validated, and does not stand in its next run". The services' record shows this course:
 
-The services' record shows the same course for all five. The hold was its purchase's first, and the purchase then waited for 14 to 18 s, during an outage of a service. Each purchase was made once, with its last hold, so none was lost or doubled.
-The five holds were made within 2.6 s. While they stood, all the orderer's replicas were killed, a home was being added, and a gateway was down.
-Each was followed by its second hold after 5.3 s, where about 4 s is usual. It then had 0.7 s left, which is less than the venue's `clock_error` of 1 s.
+- The workflow called `swap` on the tally t20 in four runs within about 6 s, with fresh memos in each run. Those runs made two calls, one, two and one.
+- Between its last two runs, w5553 made three calls on that tally, and it committed.
+- Each of the six calls was undone once, so nothing was left half-done.
 
-That resembles the known issue [spare-holds-run-out](bugs/spare-holds-run-out.md), and also [the documented case](../docs/configuration.md#holds-that-expire) of a hold that an unanswered request may have used.
-**The cause was not established,** since the services' record does not show what Sluice knew of those requests. It is not put down to a busy machine.
-By reading, the likeliest cause is [spare-hold-outlives-its-undo](bugs/spare-hold-outlives-its-undo.md), a regression from 39154c70: since then a spare hold gets no undo once less than `clock_error` of it is left.
+That matches the known issue [decline-guard-fails-a-rightful-run](bugs/decline-guard-fails-a-rightful-run.md), since the error is that guard's own, and the last run made fewer calls than the one before it.
+Which of the issue's forms it was is not established. The record has no reads of a failed run, and the stored error is cut off before the workflow's own reason. It is not put down to a busy machine.
 
-The check also excused 31,537 direct runs that ended as `OVERLOADED`, 6,335 that passed their deadline, and 31 workflows that ended because a function without a key was in doubt.
+**The records also show two kinds of ending that the rules did not count.** They were found by searching the records for those errors, and the table below gives the verdicts as they were printed.
 
-Each of [the README's known issues](../README.md#known-issues) breaks a promise in a case that the check does not make, so some promises that are *held* here are not held in general.
+- Two direct runs, w9189 in `wild` and w7135 in `wild_database`, aborted because their effects had changed after each of four approvals. The second quoted a record that others kept writing, which is the known issue [approved-on-a-busy-record](bugs/approved-on-a-busy-record.md). The first was not traced.
+  The rule "a workflow that is approved is not starved" sees only final errors, and these were marked as retryable. Had it counted them, B8 would be broken too.
+- Three direct runs, one in `wild_database` and two in `recovery`, ended with the same guard's error as w5120. The error quotes the workflow's own reason, and the check excused each for that reason.
+
+The check also excused 28,207 direct runs that ended as `OVERLOADED`, 3,135 that passed their deadline, and 32 workflows that ended because a function without a key was in doubt.
+
+Most of [the README's known issues](../README.md#known-issues) break a promise in a case that the check does not make, so some promises that are *held* here are not held in general.
 
 | | verdict | limits of the check |
 | --- | --- | --- |
-| B1 | **broken**: in `holds` only | |
-| B2 | **broken**: in `holds` only | |
+| B1 | held | |
+| B2 | held | |
 | B3 | held | |
 | B4 | not checked | It needs the full load of `sluice bench`. |
 | B5 | held | |
-| B6 | **broken**: in `holds` only | |
+| B6 | held | |
 | B7 | held | It is checked at 400 workflows a second. |
-| B8 | held | A direct run that passes its 90 s deadline is excused, as 734 of 12,657 workflows did in `crowded`. |
+| B8 | held | A direct run that passes its 90 s deadline is excused, as 1,118 of 13,086 workflows did in `crowded`. The rules also passed over two runs that aborted after four approvals. |
 | B9 | held | |
 | B10 | held | |
 | B11 | held | |
-| B12 | **broken**: in `holds` only | |
+| B12 | held | |
 | B13 | held | |
 | B14 | held | |
 | B15 | held | |
@@ -54,21 +55,21 @@ Each of [the README's known issues](../README.md#known-issues) breaks a promise 
 | R1 | held | |
 | R2 | held | |
 | R3 | held | |
-| D1 | held | There were six power losses that dropped what was not synced. |
+| D1 | held | There were seven power losses that dropped what was not synced. |
 | D2 | held | One probe sets `outcome_memory` to 10 s. No run lasts as long as its default. |
 | D3 | held | |
 | D4 | held | |
 | D5 | held | |
 | D6 | held | |
 | D7 | held | |
-| D8 | **broken**: in `holds` only | The order of undos is checked in two probes, and under load only for runs that declined. |
+| D8 | held | The order of undos is checked in two probes, and under load only for runs that declined. |
 | D9 | held | |
 | D10 | held | It is checked for calls without a key, for calls that always fail, and for what a recovery parks. |
 | D11 | held | No effect was left owed. |
 | D12 | held | |
 | D13 | held | |
 | D14 | held | |
-| D15 | **broken**: in `holds` only | |
+| D15 | held | |
 | D16 | held | |
 | D17 | held | |
 | D18 | held | |
@@ -93,7 +94,7 @@ Each of [the README's known issues](../README.md#known-issues) breaks a promise 
 | D37 | held | One server is checked, over stdio. |
 | D38 | held | |
 | D39 | held | |
-| D40 | held | |
+| D40 | **broken**: once, in `wild_database` | |
 | D41 | held | |
 | D42 | held | |
 | D43 | held | |
@@ -102,7 +103,7 @@ Each of [the README's known issues](../README.md#known-issues) breaks a promise 
 | D46 | held | |
 | D47 | held | |
 | D48 | held | |
-| D49 | **broken**: in `holds` only | |
+| D49 | held | |
 | D50 | held | |
 | D51 | held | |
 | D52 | held | The orderer's recovery leaves out deciders, blind writes, functions and ids that run twice. |
@@ -115,6 +116,38 @@ Each of [the README's known issues](../README.md#known-issues) breaks a promise 
 | D59 | held | |
 | D60 | held | Paths, SQL and the stored configuration are checked. |
 | D61 | held | Only commits and `redact` are checked. |
+
+## A tester's partial run at ac2fae30
+
+Another tester ran 13 of the 26 load trials and all 34 probes, with seed 440917 and 30 to 36 s of faults. They had 4 saturated cores of a machine whose load was 110 to 140.
+The load trials had 223,845 workflows, of which 125,366 committed, and 129 faults. The probes had 71 faults. **The run did not pass.** Eight load trials and 32 probes had no violation.
+
+- `holds` left 15 holds that were never undone. By their times, 11 fit [spare-hold-outlives-its-undo](bugs/spare-hold-outlives-its-undo.md), and 4 fit [the documented case](../docs/configuration.md#holds-that-expire) of a purchase that was resent.
+- **`wild`, `crowded` and `database`, with 43,414 workflows, are void.** They did not drain in 150 s, though workflows were still ending, so the check read a cluster that was not at rest and printed many violations.
+  Those were not traced, the trials were not run again, and they count neither as held nor as broken.
+- In the probe `large` a worker lost its lease with no fault. It passed when it was run again. The tester put that down to starvation, which is not shown.
+- The check gave up on a new home three times, in `failing`, `crowded` and `power`, although each home had a leader at once. The cause is not established. `failing` passed when it was run again, and `power`, at a lowered rate, had no other violation.
+
+A separate fuzzer found no violation in 1,803 workflows with 62 faults. Directed cases gave four new finds, and showed known issues again on real processes.
+With those, the verdict was 56 promises held, B4, D1 and D30 not checked, and **22 broken by new and known bugs: B1, B2, B6, B8, B11, B12, B14, R1, D5, D8, D11, D17, D20, D23, D32, D33, D35, D36, D41, D43, D55 and D56.** It leaves out other testers' finds.
+
+| new bug | the promises that it broke |
+| --- | --- |
+| [call-that-commutes-with-a-purchase-blocks-its-hold](bugs/call-that-commutes-with-a-purchase-blocks-its-hold.md) | B1, B2, B11, B14, D5 |
+| [held-call-overtakes-a-spare-hold](bugs/held-call-overtakes-a-spare-hold.md) | B14, D17 |
+| [rename-passes-a-lingering-purchase](bugs/rename-passes-a-lingering-purchase.md) | B14, D17, D55, D56 |
+| [forced-change-crashes-every-gateway](bugs/forced-change-crashes-every-gateway.md) | R1, D55, D56 |
+
+These four have since been fixed, and so has `spare-hold-outlives-its-undo`. The other bugs that the tester showed were among the README's known issues at 82b8ebdf.
+
+## The whole run at ae6320c9
+
+It was made with `make outside ARGS="--seed 879312336 --jobs 6 --minutes 1.5"`, on 24 cores of a machine whose load reached about 210. Somebody who wrote none of the fixes ran it, once.
+Its 60 trials had 613,163 workflows, of which 501,827 committed, and 719 faults. **It failed, with 5 violations, all in the trial `holds`. It printed 73 promises as held, 7 as broken, and 1 as not checked.**
+The broken promises were B1, B2, B6, B12, D8, D15 and D49.
+
+Each violation was a hold that was never undone, among the 4,449 that the trial made. Each was replaced during an outage when it had 0.7 s left, which is less than the venue's `clock_error` of 1 s. No purchase was lost or doubled.
+The cause has since been established and fixed. It was [spare-hold-outlives-its-undo](bugs/spare-hold-outlives-its-undo.md), a regression from 39154c70.
 
 ## A developer's run at about d48cdb45
 

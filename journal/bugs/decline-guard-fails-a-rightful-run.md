@@ -9,7 +9,7 @@ A tester of recent fixes found it. A function read a price, added a line, read i
 Another tester found a third form, which is the cost of [decline-guard-same-prefix](decline-guard-same-prefix.md). A function read the stock, reserved an item and raised "your card has expired". Another program took the last item,
 so the next run reserved nothing and raised the same, true error. Its caller got `SERVICE_FAILED`, which quotes that error.
 
-The [outside check](../outside-check.md) has met the first form once, in `wild_waits` with seed 2990826398.
+The [outside check](../outside-check.md) has met the first form once, in `wild_waits` with seed 2990826398. It met the same error in `wild_database` with seed 535162, where the form was not established.
 
 ## Cause
 

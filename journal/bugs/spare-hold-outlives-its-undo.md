@@ -7,7 +7,7 @@ It was a regression from 39154c70.
 A venue kept holds for 60 s, and their declared `lifetime` was 6 s. A spare hold was never undone, and a later workflow committed on "sold out" with a place unsold. Nothing was parked or logged.
 It took releases that failed for 3 s, or a renewal that took 2.5 s, or only a `clock_error` of over a third of the lifetime. It showed in four of four runs at 1a568505, and in none of four at 31b9ab33. A run with an exact `lifetime` passed.
 
-It also explains the five holds that [the outside check](../outside-check.md) found without an undo. Each had less than `clock_error` left when it was replaced.
+It also explains the five holds that [the outside check](../outside-check.md#the-whole-run-at-ae6320c9) found without an undo. Each had less than `clock_error` left when it was replaced.
 
 ## Cause
 
