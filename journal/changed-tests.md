@@ -204,13 +204,13 @@ So those two tests say nothing of a venue that releases by seat and never ends a
 Since the fix of [slow-undo-releases-a-neighbours-seat](bugs/slow-undo-releases-a-neighbours-seat.md), the venue with carts in `internal/lab/stub` gets no undo at all, because its `timeout` is longer than its `lifetime`. Its tests are unchanged.
 They no longer show that an undo which would also name the new hold is withheld, so `TestAnUndoThatIsInTimeIsNotSentIfItWouldNameTheNewHoldToo` in `internal/gateway/relay` now does.
 
-**A second reader** of the latest of these changes reports as follows. The tester read both changes as a second reader, and did not run them against mutants. fd9271c7's test is as strict against wrong commits. It no longer demands that the search find the trigger's record, which the old test, expected to fail, did; it demands a final refusal with no order written, for nine workflows that include the old one, and nine that must commit. c13785be's withdrawn-setting tests are stricter: they allow one run and no retry, demand 49 where a refusal also passed, accept only "would undo that" beside a function, and read the stock afterwards. test_a_tool_that_is_not_listed_cannot_overtake_a_write is as strict: it demands a stock of 97 in place of an error, and keeps its (10, 7) with the tool unlisted.
+**A second reader** read both changes as a second reader, and did not run them against mutants. fd9271c7's test is as strict against wrong commits. It no longer demands that the search find the trigger's record, which the old test, expected to fail, did; it demands a final refusal with no order written, for nine workflows that include the old one, and nine that must commit. c13785be's withdrawn-setting tests are stricter: they allow one run and no retry, demand 49 where a refusal also passed, accept only "would undo that" beside a function, and read the stock afterwards. test_a_tool_that_is_not_listed_cannot_overtake_a_write is as strict: it demands a stock of 97 in place of an error, and keeps its (10, 7) with the tool unlisted.
 
 **A second reader** of the latest of these changes reports as follows. All of those tests pass at 5b327330, in Go, Python and TypeScript.
 
-**A second reader** of the latest of these changes reports as follows. A second reader found the changes justified. 48db1046 marks test_only_an_indexed_time_that_is_assigned_is_respelled and the Python case equal_time_is_assigned as expected failures, with their assertions unchanged. Both came with the fix that it undoes, and the README lists the bug again. 15d449f0 replaces the test of a refused read and of a write to both names with one in which the name wins. That asserts less, but it is the behaviour of ac2fae30, the README lists it, and TestAliasIsAddedBesideAName keeps the bug as an expected failure. The other six commits only add tests, among them an expected failure for a Go tag in another case, which the README lists too.
+**A second reader** found the changes justified. 48db1046 marks test_only_an_indexed_time_that_is_assigned_is_respelled and the Python case equal_time_is_assigned as expected failures, with their assertions unchanged. Both came with the fix that it undoes, and the README lists the bug again. 15d449f0 replaces the test of a refused read and of a write to both names with one in which the name wins. That asserts less, but it is the behaviour of ac2fae30, the README lists it, and TestAliasIsAddedBesideAName keeps the bug as an expected failure. The other six commits only add tests, among them an expected failure for a Go tag in another case, which the README lists too.
 
-**A second reader** of the latest of these changes reports as follows. A second reader checked 1a07efd2, and found the tests as strict as before and no declaration false. No assertion, limit or timing has changed, and each of the five undos now names an id that its service gives to one hold only. The shop still refuses a second hold and never ends one, and it now also refuses an unknown or used id. The changed Go tests pass, as does all of internal/gateway, whose shared rig now answers every expiring hold with an id. Both TestKnownLimitAPurchaseIsNeverSentIfItsHoldExpires tests still fail half-applied with "skip", so they still depend on the late undo. clock_step.py was read and not run. The journal states the coverage that is lost, of a venue that releases by seat and of the venue with carts.
+**A second reader** checked 1a07efd2, and found the tests as strict as before and no declaration false. No assertion, limit or timing has changed, and each of the five undos now names an id that its service gives to one hold only. The shop still refuses a second hold and never ends one, and it now also refuses an unknown or used id. The changed Go tests pass, as does all of internal/gateway, whose shared rig now answers every expiring hold with an id. Both TestKnownLimitAPurchaseIsNeverSentIfItsHoldExpires tests still fail half-applied with "skip", so they still depend on the late undo. clock_step.py was read and not run. The journal states the coverage that is lost, of a venue that releases by seat and of the venue with carts.
 
 ## A simulated service took back its answer
 
@@ -218,4 +218,4 @@ Seed 4163711204450 failed at 481e77b8, because a run was refused a call that no 
 The simulated operator then voided its key, and the service refused the next resend, although it is declared to repeat its first answer. The gateway passed that refusal on to the run, which could no longer commit.
 That service now repeats an answer that it has given, even for a void key. No check or limit has changed, and the seed is among `foundBugs`.
 
-**A second reader** of the latest of these changes reports as follows. A second reader found all four changes justified. In the trace behind ce9a35e9, the service accepted effect 46 at 1.217 s, and another attempt of the same workflow committed at 2.102 s, which ended the calling one. Only after 2.433 s did the operator void the key. The effect was resolved as done, its undo was granted at 2.469 s, and the refusal reached the ended run at 2.501 s. A keyed service that refuses a key which it has accepted breaks its declaration, so no bug of the system is hidden. A void key with no remembered answer is still refused, no check has changed, and the seeds of foundBugs pass. dfc407fa takes out two seeds and marks one test, all of which came with the fix that it undoes. That test's assertions are unchanged, the README lists the bug, and a new test guards against the regression. The suite is weaker by just those seeds and that test, and as strict as at ac2fae30. 1c39f482 replaces a test that came with the undone part of 43daf300, and the new one demands an abort with nothing committed. No test now shows that a replaced answer commits, which it did at ac2fae30 and which is a listed known issue. 0ee014e1, the only change to the stub's configuration, drops late_undo only from the file for the last release, which has no such key, and changes no assertion or limit.
+**A second reader** found all four changes justified. In the trace behind ce9a35e9, the service accepted effect 46 at 1.217 s, and another attempt of the same workflow committed at 2.102 s, which ended the calling one. Only after 2.433 s did the operator void the key. The effect was resolved as done, its undo was granted at 2.469 s, and the refusal reached the ended run at 2.501 s. A keyed service that refuses a key which it has accepted breaks its declaration, so no bug of the system is hidden. A void key with no remembered answer is still refused, no check has changed, and the seeds of foundBugs pass. dfc407fa takes out two seeds and marks one test, all of which came with the fix that it undoes. That test's assertions are unchanged, the README lists the bug, and a new test guards against the regression. The suite is weaker by just those seeds and that test, and as strict as at ac2fae30. 1c39f482 replaces a test that came with the undone part of 43daf300, and the new one demands an abort with nothing committed. No test now shows that a replaced answer commits, which it did at ac2fae30 and which is a listed known issue. 0ee014e1, the only change to the stub's configuration, drops late_undo only from the file for the last release, which has no such key, and changes no assertion or limit.

@@ -24,4 +24,4 @@ The first bug is open again, and so is [buried-failure-outlives-a-yes](buried-fa
 
 ## The attempt to break it
 
-A tester attacked the fix. A tester checked that the undo's code is the exact inverse of the change, and reran five of the finder's cases. Each asks once and keeps its order. A line of the changelog still had the undone promise, and has since been removed.
+A tester checked that the undo's code is the exact inverse of the change, and reran five of the finder's cases. Each asks once and keeps its order. A line of the changelog still had the undone promise, and has since been removed.

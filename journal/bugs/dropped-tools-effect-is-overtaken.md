@@ -29,4 +29,4 @@ The command that changes the configuration has a new field. An operator replaces
 
 ## The attempt to break it
 
-A tester attacked the fix. A tester reran the finder's scripts. The replacement is now refused, and a tool that comes back under another order is still overtaken, as the entry says. A file that only drops a tool's last rival is refused too, with advice that does not fit (forced-drop-of-a-rival-is-refused). The fix is better than its bug.
+A tester reran the finder's scripts. The replacement is now refused, and a tool that comes back under another order is still overtaken, as the entry says. A file that only drops a tool's last rival is refused too, with advice that does not fit (forced-drop-of-a-rival-is-refused). The fix is better than its bug.

@@ -23,4 +23,4 @@ A graph must call `finish` if it makes up for such a failure elsewhere, or if an
 
 ## The attempt to break it
 
-A tester attacked the fix. A tester reran the finder's graphs, plain and streamed, and each failed direct call now aborts. Of 28 graphs with errors, retries, reused ids and trimmed prompts, four whole ones that committed at ac2fae30 now abort, because a harmless read failed in a loop's last turn (failed-read-aborts-a-whole-graph). Three of them have no direct tool, and in one a model had read the error as escaped JSON. The abort names its way round, which worked in the two cases that were tried, so the fix is still better than its bug.
+A tester reran the finder's graphs, plain and streamed, and each failed direct call now aborts. Of 28 graphs with errors, retries, reused ids and trimmed prompts, four whole ones that committed at ac2fae30 now abort, because a harmless read failed in a loop's last turn (failed-read-aborts-a-whole-graph). Three of them have no direct tool, and in one a model had read the error as escaped JSON. The abort names its way round, which worked in the two cases that were tried, so the fix is still better than its bug.

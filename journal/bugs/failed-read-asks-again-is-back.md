@@ -23,4 +23,4 @@ The first bug is open again, and so is [buried-failure-outlives-a-yes](buried-fa
 
 ## The attempt to break it
 
-A tester attacked the fix. A tester reran the finder's three cases. Each now needs one yes and sends one wire.
+A tester reran the finder's three cases. Each now needs one yes and sends one wire.

@@ -23,4 +23,4 @@ An operator makes such a change in two steps, which the error names. A tool may 
 
 ## The attempt to break it
 
-A tester attacked the fix. The tester followed the error's advice for a rival and for a renamed order. The change is refused while the effect is owed or parked, is taken after its retry, and the counter ends at 100. Withdrawing commutes_with is refused too. Dropping the tool by force still lets its successor overtake (dropped-tools-effect-is-overtaken), as at ac2fae30. The fix is better than its bug.
+A tester followed the error's advice for a rival and for a renamed order. The change is refused while the effect is owed or parked, is taken after its retry, and the counter ends at 100. Withdrawing commutes_with is refused too. Dropping the tool by force still lets its successor overtake (dropped-tools-effect-is-overtaken), as at ac2fae30. The fix is better than its bug.

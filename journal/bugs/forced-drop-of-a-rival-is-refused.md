@@ -22,4 +22,6 @@ Such a drop takes two steps, where it took one at ac2fae30.
 
 ## The attempt to break it
 
-A tester attacked the fix. A tester reran the finder's script and its control. The drop is still refused, and the error now names the case and a way round, which the tester did not walk through. The control is applied and parks its effect. Only words have changed, and the fix is better than its bug.
+A tester reran the finder's script and its control. The drop is still refused, and the error now names the case and a way round, which the tester did not walk through. The control is applied and parks its effect. Only words have changed, and the fix is better than its bug.
+
+A tester followed the error's advice to its end with done, with give-up, and with retry on a cluster with a home. The forced change of the request parked the cancel, a later booking waited behind it, and the drop was refused until the cancel was resolved. The drop was then applied without force, each booking was sent once, a retried cancel went first, and nothing stayed parked. The advice works, and the fix is better than its bug.

@@ -22,4 +22,4 @@ A record that is only sealed after a tool's call can refuse an assignment too, s
 
 ## The attempt to break it
 
-A tester attacked the fix. A tester found that a record which was sealed before the call, one that is not extensible, a nested object of a frozen record and a record whose copy was frozen all take an assignment and commit it. A record that is sealed after the call refuses one that committed at ac2fae30, which is the listed cost. The fix is still better than its bug, since that error is loud and says what to do.
+A tester found that a record which was sealed before the call, one that is not extensible, a nested object of a frozen record and a record whose copy was frozen all take an assignment and commit it. A record that is sealed after the call refuses one that committed at ac2fae30, which is the listed cost. The fix is still better than its bug, since that error is loud and says what to do.

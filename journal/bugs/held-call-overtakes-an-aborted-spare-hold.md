@@ -23,4 +23,4 @@ Such a commit waits until the spare hold is undone or has run out.
 
 ## The attempt to break it
 
-A tester attacked the fix. A tester reran the finder's script, and it passed. So did variants with "skip" and "park", with a held call on the parent resource, with the call in the aborted workflow's own next attempt, and with every process killed and restarted while the spare hold lasted. A call on another hall did not wait. The tester found no regression, and the fix is better than its bug.
+A tester reran the finder's script, and it passed. So did variants with "skip" and "park", with a held call on the parent resource, with the call in the aborted workflow's own next attempt, and with every process killed and restarted while the spare hold lasted. A call on another hall did not wait. The tester found no regression, and the fix is better than its bug.

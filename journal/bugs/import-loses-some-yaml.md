@@ -22,4 +22,4 @@ None.
 
 ## The attempt to break it
 
-A tester attacked the fix. A tester reran the finder's documents and 27 more against ac2fae30. All three forms import again. A yes or no in a subschema of a boolean had become a string, which 201a292e has fixed. With that, the fix is better than its bug.
+A tester reran the finder's documents and 27 more against ac2fae30. All three forms import again. A yes or no in a subschema of a boolean had become a string, which 201a292e has fixed. With that, the fix is better than its bug.

@@ -23,4 +23,4 @@ None.
 
 ## The attempt to break it
 
-A tester attacked the fix. The tester compared the drafts of 38 documents with those of ac2fae30. Merge precedence, keys such as 1.10 and large numbers are better now. Three rare forms of YAML have regressed, and fail loudly (import-loses-some-yaml). The fix is better than its bug.
+A tester compared the drafts of 38 documents with those of ac2fae30. Merge precedence, keys such as 1.10 and large numbers are better now. Three rare forms of YAML have regressed, and fail loudly (import-loses-some-yaml). The fix is better than its bug.

@@ -22,4 +22,4 @@ None.
 
 ## The attempt to break it
 
-A tester attacked the fix. A tester reran two of the finder's cases, which now commit. About 60,000 random workflows then mixed invalid, refused and misnumbered calls of records, accounts, SQL statements and opaque tools, half of them while the configuration kept changing. No process panicked. Hosted functions, MCP and SMTP were not among the tools. The fix is better than its bug.
+A tester reran two of the finder's cases, which now commit. About 60,000 random workflows then mixed invalid, refused and misnumbered calls of records, accounts, SQL statements and opaque tools, half of them while the configuration kept changing. No process panicked. Hosted functions, MCP and SMTP were not among the tools. The fix is better than its bug.

@@ -26,4 +26,4 @@ The undo is still skipped, since the hold is counted on only for the old lifetim
 
 ## The attempt to break it
 
-A tester attacked the fix. A tester reran four of the finder's cases, which pass, and six more with a raised, a lowered and an unchanged lifetime, an abort and a purchase. The next workflow waited until the hold had run out and no longer, and no regression was found. If the hold's answer is lost and an operator resolves it as done, the old lifetime still counts, and the next workflow can commit on a false refusal (resolved-hold-forgets-raised-lifetime). The fix is better than its bug.
+A tester reran four of the finder's cases, which pass, and six more with a raised, a lowered and an unchanged lifetime, an abort and a purchase. The next workflow waited until the hold had run out and no longer, and no regression was found. If the hold's answer is lost and an operator resolves it as done, the old lifetime still counts, and the next workflow can commit on a false refusal (resolved-hold-forgets-raised-lifetime). The fix is better than its bug.

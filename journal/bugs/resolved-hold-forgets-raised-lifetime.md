@@ -19,4 +19,8 @@ From level 3 an operator's `done` says it too.
 
 ## Cost
 
-The command that resolves an effect has a new field.
+The command that resolves an effect has a new field. If the lifetime is raised after the hold was made and before it is resolved, others wait for the whole new one.
+
+## The attempt to break it
+
+A tester rebuilt the finder's case and compared it with the parent, for parked and overdue calls, with and without a home. The next workflow now waits for the raised lifetime and gets the seat, also after all replicas restart. An unchanged or lowered lifetime, an undo that is sent, and a renewed purchase that is resolved as done behave as before. If the lifetime is raised only after the hold was made, others now wait for the new one, which was 20 s where 6 s would do. If it is raised and then lowered again before the operator resolves the call, the next workflow can still commit on a false refusal, as at the parent (resolved-hold-forgets-a-lifetime-raised-and-lowered). The fix is better than its bug.

@@ -23,4 +23,4 @@ The first bug is open again, and so is [buried-failure-outlives-a-yes](buried-fa
 
 ## The attempt to break it
 
-A tester attacked the fix. A tester reran the finder's four cases. Each ends in one run with the error that it had at ac2fae30.
+A tester reran the finder's four cases. Each ends in one run with the error that it had at ac2fae30.

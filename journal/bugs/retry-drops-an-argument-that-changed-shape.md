@@ -28,7 +28,7 @@ A retry on new terms is held back for such an argument even if the old request d
 A tester retried sixteen effects after a forced change at 1a568505. A change of shape was held back at the top, in a nested member and in a list's item. A null, an empty list, an object that now goes whole, and schemas with `$ref`, `anyOf` or a reference to their own root were sent.
 One rename still gets through. After `{to.zip}` became `{to.postcode}`, the retry went out with an empty body, because an `anyOf` in the schema listed both names. A member that any branch of the schema lists counts as known, as one in its own `properties` does.
 
-A tester attacked the latest change. The tester retried six effects after two forced changes and a kill of every process. A rename in one step or in two is held back, where ac2fae30 sent an empty body. A rename that was taken back, a new optional argument, all arguments taken in parts and a list taken whole are sent as before.
+A tester retried six effects after two forced changes and a kill of every process. A rename in one step or in two is held back, where ac2fae30 sent an empty body. A rename that was taken back, a new optional argument, all arguments taken in parts and a list taken whole are sent as before.
 
 ## The rename that a schema still lists
 

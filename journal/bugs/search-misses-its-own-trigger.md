@@ -36,4 +36,4 @@ The refusal of a search after a statement stays too, since it comes at the call,
 
 ## The attempt to break it
 
-A tester attacked the fix. The tester ran 500 random workflows (a third of them declining), 370 cases of odd JSON on json and jsonb tables with updated_at and audit triggers, runs of 256 calls, and 25 s of load with eight rivals, a foreign key and another program. All 438 commits of that load agreed with the audit log, and a cascade is now refused where it committed. Three things were right at ac2fae30 and are refused now: a search of another program's busy queue after slow writes (queue-search-is-refused-for-good, about 1%), a decline after a write that breaks a foreign key (a stated cost), and the number 1e-400 in a jsonb column. Under load the new code committed 438 against 650, in one run on shared cores. The fix is better than its bug.
+A tester ran 500 random workflows (a third of them declining), 370 cases of odd JSON on json and jsonb tables with updated_at and audit triggers, runs of 256 calls, and 25 s of load with eight rivals, a foreign key and another program. All 438 commits of that load agreed with the audit log, and a cascade is now refused where it committed. Three things were right at ac2fae30 and are refused now: a search of another program's busy queue after slow writes (queue-search-is-refused-for-good, about 1%), a decline after a write that breaks a foreign key (a stated cost), and the number 1e-400 in a jsonb column. Under load the new code committed 438 against 650, in one run on shared cores. The fix is better than its bug.

@@ -25,4 +25,4 @@ To add the key to a busy tool, or to remove it, an operator must first retire th
 
 ## The attempt to break it
 
-A tester attacked the fix. A tester reran the finder's script, and the file that adds the key is now refused while the call stands. Such a tool was also called in random workflows while the configuration kept changing, with no crash. The fix is better than its bug.
+A tester reran the finder's script, and the file that adds the key is now refused while the call stands. Such a tool was also called in random workflows while the configuration kept changing, with no crash. The fix is better than its bug.

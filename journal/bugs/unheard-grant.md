@@ -33,4 +33,4 @@ The old sender's next `LogCall` already did the same, as a test without this fix
 
 ## The attempt to break it
 
-A tester attacked the fix. A tester ran about 1,450 workflows with reversible calls of each kind of dedupe, while the gateways' links lost replies and flapped and one gateway was paused. Every undo was made, nothing was parked or left owed, and the services agreed with the outcomes. The run did not show whether a send was ever refused, ac2fae30 passed it too, and level 2 was not tried. No harm was found.
+A tester ran about 1,450 workflows with reversible calls of each kind of dedupe, while the gateways' links lost replies and flapped and one gateway was paused. Every undo was made, nothing was parked or left owed, and the services agreed with the outcomes. The run did not show whether a send was ever refused, ac2fae30 passed it too, and level 2 was not tried. No harm was found.

@@ -26,4 +26,4 @@ A graph that replaces its structured answer, or adds members to one that is a di
 
 ## The attempt to break it
 
-A tester attacked the fix. A tester reran the finder's 37 graphs, plain and streamed, and none commits half of its work. Of 15 whole graphs with a structured answer, four that committed at ac2fae30 now abort: two replace the answer, one adds a member to a dict, and one stores a dict for a class that is in its ToolNode. Those are the entry's stated costs, though the known issue does not list the last. The fix is better than its bug.
+A tester reran the finder's 37 graphs, plain and streamed, and none commits half of its work. Of 15 whole graphs with a structured answer, four that committed at ac2fae30 now abort: two replace the answer, one adds a member to a dict, and one stores a dict for a class that is in its ToolNode. Those are the entry's stated costs, though the known issue does not list the last. The fix is better than its bug.

@@ -45,4 +45,4 @@ The tests again allow one run, and now read the stock. With the present fix, 12 
 
 A tester attacked the fix. (1bf7647a) the tester removed the setting under a running Python worker and a running TypeScript worker, and ran 9 and 7 workflows: a set or a change in place before the call, a call before and after the set, a nested function's call, parallel calls, a listed statement after it, and a search. Each that would have lost the statement's change failed, and the one that read after the call committed the right value. The tester did not run the part that is known to be open. Neither this check nor the sending ahead covers read statements, which is an older gap: see sql-read-misses-its-functions-write.
 
-A tester attacked the latest change. The tester withdrew the setting while one run was open, one waited for approval, and one submitted workflow was paused for approval. Each was run once more, the last two asked again with their effects in the new order, and all left 49. The tester found no regression. My own runs were in Python only.
+A tester withdrew the setting while one run was open, one waited for approval, and one submitted workflow was paused for approval. Each was run once more, the last two asked again with their effects in the new order, and all left 49. The tester found no regression. My own runs were in Python only.

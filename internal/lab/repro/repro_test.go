@@ -341,6 +341,13 @@ func TestDenialWithFewerToolsAborts(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE py_limits.py denial_with_fewer_tools_aborts")
 }
 
+func TestALifetimeThatIsRaisedAndLowered(t *testing.T) {
+	if knownbug.Sometimes(t, "resolved-hold-forgets-a-lifetime-raised-and-lowered") {
+		return
+	}
+	play(t, "python3 $SCRIPTS/lowered_lifetime.py $SLUICE")
+}
+
 func TestFixedDefaultArrivesSet(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py fixed_default_arrives_set")
 }
