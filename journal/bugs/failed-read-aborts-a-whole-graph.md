@@ -14,4 +14,4 @@ Its bug committed half of a transfer in silence. This is an abort that keeps not
 
 ## Tests
 
-`TestFinishedGraphsNowAbort` in internal/lab/repro shows other forms of that issue, and is expected to fail. This form has no test of its own.
+`TestFailedReadAbortsAWholeGraph` in internal/lab/repro is expected to fail.

@@ -334,6 +334,13 @@ func TestFinishedGraphsNowAbort(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE py_limits.py finished_graphs_now_abort")
 }
 
+func TestFailedReadAbortsAWholeGraph(t *testing.T) {
+	if knownbug.Open(t, "finished-graphs-now-abort") {
+		return
+	}
+	play(t, "$SCRIPTS/run.sh $SLUICE py_limits.py failed_read_aborts_a_whole_graph")
+}
+
 func TestDenialWithFewerToolsAborts(t *testing.T) {
 	if knownbug.Open(t, "denial-with-fewer-tools-aborts") {
 		return

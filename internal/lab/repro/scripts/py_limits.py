@@ -6,7 +6,7 @@ from langchain.agents import create_agent
 from langchain.agents.middleware import HumanInTheLoopMiddleware, wrap_model_call
 from langchain_core.language_models.fake_chat_models import GenericFakeChatModel
 from langchain_core.messages import AIMessage
-from langchain_core.tools import tool
+from langchain_core.tools import ToolException, tool
 from langgraph.graph import START, MessagesState, StateGraph
 from langgraph.prebuilt import ToolNode
 
@@ -66,6 +66,29 @@ def finished_graphs_now_abort():
         app.run(lambda: middleware.invoke(graph.compile(), {"messages": "Open one."}) and None)
     except sluice.AbortedError as error:
         return f"a graph whose work is whole has aborted: {error}"
+    return None
+
+
+@case
+def failed_read_aborts_a_whole_graph():
+    app, middleware = sluice.App(), SluiceMiddleware()
+
+    @tool
+    def look_up(customer: str) -> str:
+        """Finds a customer's title."""
+        raise ToolException("There is no title.")
+
+    look_up.handle_tool_error = True
+    call = {"name": "look_up", "args": {"customer": "ada"}, "id": "ada"}
+    model = GenericFakeChatModel(messages=iter([AIMessage("", tool_calls=[call]), "Dear Ada"]))
+    graph = StateGraph(MessagesState).add_node("clerk", lambda state: {"messages": [model.invoke(state["messages"])]})
+    graph.add_node("tools", ToolNode([look_up], wrap_tool_call=middleware.wrap_tool_call))
+    graph.add_node("write", lambda state: {"messages": [model.invoke("Write to Ada.")]})
+    graph.add_edge(START, "clerk").add_edge("clerk", "tools").add_edge("tools", "write")
+    try:
+        app.run(lambda: middleware.invoke(graph.compile(), {"messages": "Find her title."}) and None)
+    except sluice.AbortedError as error:
+        return f"a graph whose only failure was a lookup has aborted: {error}"
     return None
 
 
