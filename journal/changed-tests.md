@@ -219,3 +219,13 @@ The simulated operator then voided its key, and the service refused the next res
 That service now repeats an answer that it has given, even for a void key. No check or limit has changed, and the seed is among `foundBugs`.
 
 **A second reader** found all four changes justified. In the trace behind ce9a35e9, the service accepted effect 46 at 1.217 s, and another attempt of the same workflow committed at 2.102 s, which ended the calling one. Only after 2.433 s did the operator void the key. The effect was resolved as done, its undo was granted at 2.469 s, and the refusal reached the ended run at 2.501 s. A keyed service that refuses a key which it has accepted breaks its declaration, so no bug of the system is hidden. A void key with no remembered answer is still refused, no check has changed, and the seeds of foundBugs pass. dfc407fa takes out two seeds and marks one test, all of which came with the fix that it undoes. That test's assertions are unchanged, the README lists the bug, and a new test guards against the regression. The suite is weaker by just those seeds and that test, and as strict as at ac2fae30. 1c39f482 replaces a test that came with the undone part of 43daf300, and the new one demands an abort with nothing committed. No test now shows that a replaced answer commits, which it did at ac2fae30 and which is a listed known issue. 0ee014e1, the only change to the stub's configuration, drops late_undo only from the file for the last release, which has no such key, and changes no assertion or limit.
+
+## Two checks that failed now and then
+
+**`TestRecords` in internal/gateway/driver/httpdriver** once failed in `make test`, because its service saw two HTTP/2 connections. net/http hands out a new connection before it pools it, so the next request can dial a spare one.
+On one core that happened in 86 runs within 40 s. Over HTTP/2 the test now counts the connections that carried a request, and it then failed in no run within the same time. Over HTTP/1.1 it still counts every dial.
+
+**The simulator's `checkLapse`** failed for seeds 2833583228111 and 2833583303266, as it does at ac2fae30. An attempt that had lost its lease was told its submitted workflow's last word, that a later attempt's request had expired.
+The check timed that from the stale attempt's own commit. It now times it from the later attempt's request, and its limit is the same.
+
+**A second reader** found both old checks wrong, and no bug of the system hidden, from the code and the first seed's trace. An early expiry is still caught. The test of HTTP/2 no longer bounds the dials that go unused.

@@ -22,3 +22,8 @@ So about one fresh seed in 15,000 meets an open issue, and fails the test that d
 ## A second run, at 481e77b8
 
 49,471 seeds were run, until the code changed again. One failed, because of [a mistake in the simulated service](changed-tests.md#a-simulated-service-took-back-its-answer). That build had a fix which has since been undone.
+
+## A third run, on the final code
+
+100,000 fresh seeds were run at 318455be, which is the last change of the runtime. **Two failed,** 2833583228111 and 2833583303266, both because of [a mistake in a check](changed-tests.md#two-checks-that-failed-now-and-then). They pass with the corrected check, and are among `foundBugs`.
+Every seed settled. The open issues that the first run met are still there, so a fresh seed can still meet one.

@@ -126,7 +126,7 @@ func (p *promises) checkLapse(t *attempt, outcome *api.Outcome) {
 	w := p.world
 	if outcome.Attempt == 0 { // a submitted workflow's last word, which its other attempts hear too, is about its last request
 		for _, other := range w.attempts {
-			if other.flow == t.flow && other.consent.asked && other.consent.since > t.consent.since {
+			if other.flow == t.flow && other.consent.asked && (other.consent.since > t.consent.since || other.number > t.number) {
 				t = other
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -75,6 +76,7 @@ type rig struct {
 	handler     atomic.Pointer[http.HandlerFunc]
 	requests    chan string
 	connections atomic.Int32
+	senders     sync.Map // the addresses from which requests have come
 }
 
 func overEachProtocol(t *testing.T, test func(*rig)) {
@@ -110,6 +112,7 @@ func (r *rig) startServer(secure bool) {
 				line += " " + name + "=" + value
 			}
 		}
+		r.senders.Store(request.RemoteAddr, true)
 		r.requests <- line
 		(*r.handler.Load())(w, request)
 	}))
@@ -184,8 +187,13 @@ func TestRecords(t *testing.T) {
 		r.expect(store(204, ``), driver.Done, ``, 0)
 		r.expect(store(409, `{"key":"a","version":2,"value":7}`), driver.Mismatch, `7`, 2)
 		r.expect(store(409, `busy`), driver.NoAnswer, ``, 0)
-		if n := r.connections.Load(); n != 1 {
-			r.Errorf("used %d connections", n)
+		// net/http may dial a second time before it has pooled its first HTTP/2 connection. It then closes the spare one unused.
+		used := 0
+		for range r.senders.Range {
+			used++
+		}
+		if _, multiplexes := r.transport.(*http2); used != 1 || !multiplexes && r.connections.Load() != 1 {
+			r.Errorf("used %d of %d connections", used, r.connections.Load())
 		}
 	})
 }
