@@ -523,3 +523,21 @@ That run's record was not examined, but the case was forced on 17a5210e: a worke
 
 An undo [waits for a live worker](../docs/functions.md), so the race was the probe's. Its worker now stays until the probe has judged, and the rules and their 10 s are unchanged.
 The probe then passed with seeds 771403 and 145590. With one undo made to do nothing, it failed on just that workflow, as it should.
+
+## At the full rate, on the final code
+
+These runs were made at 318455be, on one machine of 32 cores. Every run is listed.
+
+| workload | how | seed | workflows | failed | p99 of the added wait | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| `postgres --for 60s` | beside a compiler and a stress test on one of its cores | 3163271744 | 119,859 | 0 | **7.75 s** | 0 |
+| `postgres --for 60s` | beside that test for a part of the run | 2787270186 | 120,035 | 0 | 167 ms | 0 |
+| `postgres --for 60s` | alone | 2575897851 | 119,385 | 0 | 366 ms | 0 |
+| `postgres --for 35s` | alone | 77 | 44,477 | 0 | 65 ms | 0 |
+| `postgres --for 35s`, at ac2fae30 | alone | 77 | 44,477 | 0 | 272 ms | 0 |
+| `disaster --homes 2` | on 16 cores, beside the next run and the fuzz tests | 1955272628 | 390,254 | **235,218** | | 0 |
+| `failover --durable` | on the other 16 | | | | | not checked |
+
+The first run misses the limit of one second that `TestPostgresBacklog` sets for an idle machine. Its cause was not established, and the three runs on an idle machine that the test asks for were not repeated. The pair with one seed shows no loss since ac2fae30.
+Half of the machine did not carry `disaster` at its full rate, so most of its workflows failed, and 2,087 went with killed workers. Its check found no violation and no effect in doubt. `failover` was stopped after 260 s, before its check.
+Runs of `stalls` and `postgres-faults` were stopped within their warm-up. The other workloads, the power loss in an overload and the audit were not run on this code.
