@@ -4,6 +4,7 @@ package pgdriver_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"sluice/internal/gateway/driver/pgdriver/pgtest"
@@ -22,7 +23,8 @@ func TestAPassingFailureIsNoFinalRefusal(t *testing.T) {
 		"a limit on temporary files": failureInAStep(
 			"SET LOCAL temp_file_limit = 0; SET LOCAL work_mem = 64; PERFORM FROM generate_series(1, 10000)", true),
 		"but the application's own code is final": failureInAStep("RAISE disk_full", false),
-		"too many connections":                    noSecondSession,
+		"too many connections":                    noSecondSession("0"),
+		"too many connections, and a slow write":  noSecondSession("0.3"),
 		"a migration of many steps":               longMigration,
 	})
 }
@@ -102,18 +104,27 @@ func failureInAStep(body string, passing bool) func(*lab) {
 	}
 }
 
-// A workflow with a SQL read and a write has its read checked in a second session.
-func noSecondSession(l *lab) {
-	l.start(stockSchema, stockConfig, statement("look", "read", "SELECT n FROM stock WHERE k = 'b'", ""))
-	intent := steps{l.read("look"), l.add("stock/a", 1)}
-	l.asRole("GRANT ALL ON stock TO who")
-	l.one("accepted", l.add("stock/a", 1))
-	limit := "ALTER ROLE " + l.db.Text(l, "SELECT current_database()") + " CONNECTION LIMIT "
-	l.db.Run(l, limit+"1")
-	l.wantIn(l.one("busy", intent...).Reason, "53300")
-	l.db.Run(l, limit+"-1")
-	l.one("accepted", intent...)
-	l.want("SELECT n FROM stock WHERE k = 'a'", "102")
+// A workflow with a SQL read and a write has its read checked in a second session. The canceller cannot connect either.
+// So a write that runs out of time, as any may on a busy machine, is taken for locked until a probe has found it free.
+func noSecondSession(seconds string) func(*lab) {
+	return func(l *lab) {
+		l.start(stockSchema, stockConfig, statement("look", "read", "SELECT n FROM stock WHERE k = 'b'", ""))
+		intent := steps{l.read("look"), l.add("stock/a", 1)}
+		l.asRole("GRANT ALL ON stock TO who")
+		l.one("accepted", l.add("stock/a", 1))
+		l.db.Run(l, "ALTER TABLE stock ADD CHECK (pg_sleep("+seconds+")::text = '') NOT VALID")
+		limit := "ALTER ROLE " + l.db.Text(l, "SELECT current_database()") + " CONNECTION LIMIT "
+		l.db.Run(l, limit+"1")
+		l.wantIn(l.one("busy", intent...).Reason, "53300")
+		l.db.Run(l, limit+"-1")
+		var verdicts []*wire.Verdict
+		l.await(func() bool {
+			verdicts = l.finish(l.batch(intent))
+			return kinds(verdicts) != "busy" || !isRationed(verdicts[0]) && !strings.Contains(verdicts[0].Reason, "a lock")
+		})
+		l.wantVerdicts(verdicts, "accepted")
+		l.want("SELECT n FROM stock WHERE k = 'a'", "102")
+	}
 }
 
 // In each of eight transactions, another session changes the table after it has been described.

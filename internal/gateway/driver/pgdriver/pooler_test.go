@@ -119,7 +119,7 @@ func (l *lab) reusingPooler(version string) string {
 			return
 		}
 		server, err := take()
-		if err != nil {
+		if err != nil || server.SyncConn(ctx) != nil { // after a slow write, pgconn reads in the background, and would take an answer
 			return
 		}
 		context.AfterFunc(ctx, func() { server.Conn().Close() })

@@ -329,8 +329,9 @@ func generatedColumns(l *lab) {
 	l.start(`CREATE TABLE things (k text PRIMARY KEY, n int, id int GENERATED ALWAYS AS IDENTITY, twice int GENERATED ALWAYS AS (2 * n) STORED)`,
 		collection("things", "n", "id", "twice"))
 	l.one("accepted", l.put("things/a", `{"n":1}`))
-	l.one("accepted", l.get("things/a"), l.put("things/a", `{"n":2,"id":1,"twice":2}`), l.put("things/a", `{"n":3}`))
-	l.wantRecord("things/a", `{"n":3,"id":1,"twice":6}`)
+	id := l.db.Text(l, "SELECT id FROM things") // a try that ran out of time has used up a number
+	l.one("accepted", l.get("things/a"), l.put("things/a", `{"n":2,"id":`+id+`,"twice":2}`), l.put("things/a", `{"n":3}`))
+	l.wantRecord("things/a", `{"n":3,"id":`+id+`,"twice":6}`)
 }
 
 func hugeRow(l *lab) {
