@@ -17,10 +17,11 @@ type Catalog struct {
 	Declarations []*api.Declaration
 	// DeclaredBy has the owner of each, or is empty: see wire.Configuration.
 	DeclaredBy []string
-	// These four are a cluster's, and zero until At has set them.
+	// These are a cluster's, and zero until At has set them.
 	Version          uint64
 	termsSince       map[string]uint64
 	earlierLifetimes []*wire.EarlierLifetime
+	loweredLifetimes []*wire.LoweredLifetime
 	earlierSchemas   map[string][]earlierSchema // by tool, the oldest first
 	earlierRequests  []*wire.EarlierSchema      // those that tell of requests, the oldest first
 

@@ -210,6 +210,7 @@ func (c *Catalog) At(configuration *wire.Configuration) *Catalog {
 		versioned.termsSince[route.Name] = route.Since
 	}
 	versioned.earlierLifetimes, versioned.DeclaredBy = configuration.EarlierLifetimes, configuration.Owners
+	versioned.loweredLifetimes = configuration.LoweredLifetimes
 	versioned.earlierSchemas = indexEarlierSchemas(configuration.EarlierSchemas)
 	versioned.earlierRequests = slices.DeleteFunc(slices.Clone(configuration.EarlierSchemas), func(e *wire.EarlierSchema) bool { return e.Requests == nil })
 	return &versioned
@@ -225,6 +226,21 @@ func (c *Catalog) KeyLifetime(service *Service, version uint64) time.Duration {
 		}
 	}
 	return lifetime
+}
+
+// LifetimesLoweredBy lists the lifetimes that next lowers. A tool that it drops counts too, since that may return with a shorter one.
+func (c *Catalog) LifetimesLoweredBy(next *Catalog) (lowered []*wire.LoweredLifetime) {
+	for _, tool := range inOrder(c.Tools) {
+		if now := next.Tools[tool.Name]; tool.Lifetime > 0 && (now == nil || now.Lifetime < tool.Lifetime) {
+			lowered = append(lowered, &wire.LoweredLifetime{Route: wire.ToolRoute(tool.Name), Ms: tool.Lifetime.Milliseconds()})
+		}
+	}
+	return lowered
+}
+
+// LoweredLifetimeMs returns the longest lifetime of a tool that has been lowered since a version, or 0.
+func (c *Catalog) LoweredLifetimeMs(tool string, version uint64) int64 {
+	return wire.LoweredLifetimeMs(c.loweredLifetimes, wire.ToolRoute(tool), version)
 }
 
 // Honors reports whether a route still has the terms that it had at an earlier version.

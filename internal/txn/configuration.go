@@ -28,6 +28,8 @@ const (
 	maxScanned = 200_000
 	// maxEarlierSchemaBytes bounds the schemas that are kept for effects from before a change. The oldest go first.
 	maxEarlierSchemaBytes = 1 << 20
+	// maxLoweredLifetimes bounds the earlier lifetimes that are kept for one tool.
+	maxLoweredLifetimes = 8
 )
 
 // configuration returns nil until a gateway has brought one.
@@ -57,6 +59,7 @@ func (m *Machine) configure(command uint64, c *wire.Configure) *wire.Reply {
 	}
 	if m.log.Level() >= 3 {
 		noteEarlierSchemas(row, c.EarlierSchemas)
+		noteLoweredLifetimes(row, c.LoweredLifetimes)
 		m.noteRaisedOutcomeMemory(row, c.Settings)
 	}
 	m.replace(row, changed, r.Text, c.Settings, r.By)
@@ -101,6 +104,24 @@ func (m *Machine) noteRaisedLifetimes(row *wire.Configuration, next *wire.Settin
 			earlier := &wire.EarlierLifetime{Service: old.Name, RaisedIn: row.Version, Ms: old.KeyLifetimeMs}
 			row.EarlierLifetimes = append(row.EarlierLifetimes, earlier)
 		}
+	}
+}
+
+// noteLoweredLifetimes keeps each lifetime that the next version lowers, for the calls that are older. Otherwise:
+//
+//	A's hold is logged for 3 s, and made after a raise to 20 s     the answer is lost, and the lifetime is lowered to 3 s again
+//	an operator resolves the hold, and its undo is skipped         B is let in after 3 s, and commits on "taken"
+//
+// At the bound a tool's two oldest become one, by which the calls between them count as lasting longer than they can.
+func noteLoweredLifetimes(row *wire.Configuration, lowered []*wire.LoweredLifetime) {
+	for _, next := range lowered {
+		kept := append(slices.Clone(row.LoweredLifetimes), &wire.LoweredLifetime{Route: next.Route, LoweredIn: row.Version + 1, Ms: next.Ms})
+		own := slices.DeleteFunc(slices.Clone(kept), func(l *wire.LoweredLifetime) bool { return l.Route != next.Route })
+		if len(own) > maxLoweredLifetimes {
+			kept[slices.Index(kept, own[1])] = &wire.LoweredLifetime{Route: next.Route, LoweredIn: own[1].LoweredIn, Ms: max(own[0].Ms, own[1].Ms)}
+			kept = slices.DeleteFunc(kept, func(l *wire.LoweredLifetime) bool { return l == own[0] })
+		}
+		row.LoweredLifetimes = kept
 	}
 }
 

@@ -165,14 +165,19 @@ func (m *Machine) resolve(r *api.ResolveRequest, timeoutsMs, lifetimesMs map[str
 		}
 		m.dispatch.Resolve(e, r, m.configurationVersion())
 	case retry && m.intents.RetryStopped(e):
-	case r.Action == api.ResolveRequest_DONE && !e.Undo && lifetimesMs[e.Route()] > 0 && m.log.Level() >= 3:
+	case r.Action == api.ResolveRequest_DONE && !e.Undo && m.longestLifetimeMs(e, lifetimesMs) > 0 && m.log.Level() >= 3:
 		// As a relay's answer does, it says how long the hold may last, which may have been raised since the call was logged.
-		m.outbox.Settle(r.Effect, &wire.Result{Kind: wire.Result_DONE, Value: []byte(r.ResultJson), HoldLifetimeMs: lifetimesMs[e.Route()]})
+		m.outbox.Settle(r.Effect, &wire.Result{Kind: wire.Result_DONE, Value: []byte(r.ResultJson), HoldLifetimeMs: m.longestLifetimeMs(e, lifetimesMs)})
 	default:
 		m.outbox.Resolve(r, m.configurationVersion())
 	}
 	m.recordResolution(e, r)
 	return &wire.Reply{}
+}
+
+// longestLifetimeMs returns the longest lifetime that an effect's tool has had since its version, given the present ones by route.
+func (m *Machine) longestLifetimeMs(e *wire.Effect, presentMs map[string]int64) int64 {
+	return max(presentMs[e.Route()], wire.LoweredLifetimeMs(m.configuration().GetLoweredLifetimes(), e.Route(), e.ConfigurationVersion))
 }
 
 // runningUntil returns until what time of day it is too early to say that a parked call had no effect. Otherwise:

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -153,6 +154,22 @@ func TestTheUndoOfAPurchaseThatIsGivenUpGoesByARaisedLifetime(t *testing.T) {
 	})
 }
 
+func TestTheUndoOfAPurchaseThatIsGivenUpGoesByALifetimeThatWasLoweredSince(t *testing.T) {
+	inEachHome(t, func(w *world, withHome bool) {
+		w.playSeam("a: has timeout=1h", "a: call hold seat/1 fresh=6s", "deliver e1")
+		if withHome {
+			w.step("add-home")
+		}
+		w.playSeam("a: hold mail/a is=irreversible,chained", "a: hold seat/1 with=e1 is=irreversible,chained", "a: seal",
+			"tick 9s", "deliver e3 lifetime=12s lowered=1m", "deliver e3", "deliver e2", "refuse e4")
+		ends := w.machine.log.WallMs + time.Minute.Milliseconds()
+		w.resolve(w.named("e4").id, api.ResolveRequest_GIVE_UP)
+		if undo := w.named("e5").job.Effects[0]; !undo.Undo || undo.HoldOverByWallMs < ends {
+			w.t.Fatalf("the hold lasts until %d, and its undo is %v, after\n%s", ends, undo, &w.out)
+		}
+	})
+}
+
 func TestTheUndoOfAWorkflowsOwnHoldGoesByARaisedLifetime(t *testing.T) {
 	for name, steps := range map[string][]string{
 		"answered before the abort": {"deliver e1 lifetime=1m", "a: abort"},
@@ -195,5 +212,51 @@ func TestAHoldThatAnOperatorResolvesGoesByARaisedLifetime(t *testing.T) {
 	w.log(1, &wire.Command{Body: &wire.Command_Resolve{Resolve: done}, LifetimesMs: map[string]int64{"tools.hold": 60_000}}, func(*wire.Reply) {})
 	if undo := w.named("e2").job.Effects[0]; !undo.Undo || undo.HoldOverByWallMs < ends {
 		t.Fatalf("the hold lasts until %d, and its undo is %v, after\n%s", ends, undo, &w.out)
+	}
+}
+
+// lowerLifetime applies a version that lowers the lifetime of tools.hold from some length.
+func (w *world) lowerLifetime(from time.Duration) {
+	command := w.configureCommand(arguments{})
+	c := command.GetConfigure()
+	c.Request.Text = fmt.Sprint("after version ", c.Request.Replaces)
+	c.LoweredLifetimes = []*wire.LoweredLifetime{{Route: "tools.hold", Ms: from.Milliseconds()}}
+	w.log(1, command, func(r *wire.Reply) {
+		if r.Error != nil {
+			w.t.Fatal(r.Error)
+		}
+	})
+}
+
+func TestAHoldThatAnOperatorResolvesGoesByALifetimeThatWasLoweredSince(t *testing.T) {
+	w := newWorld(t)
+	w.lowerLifetime(time.Hour) // before the call, so it does not count
+	w.playSeam("hear-configuration", "a: call hold seat/1 fresh=3s payload=encoded", "doubt e1")
+	w.lowerLifetime(time.Minute)
+	ends, hold := w.machine.log.WallMs+time.Minute.Milliseconds(), w.named("e1")
+	w.tainted, hold.result = true, nil
+	done := &api.ResolveRequest{Effect: hold.id, Round: 1, Action: api.ResolveRequest_DONE, ResultJson: "an operator's word"}
+	w.log(1, &wire.Command{Body: &wire.Command_Resolve{Resolve: done}, LifetimesMs: map[string]int64{"tools.hold": 6000}}, func(*wire.Reply) {})
+	if undo := w.named("e2").job.Effects[0]; !undo.Undo || undo.HoldOverByWallMs < ends || undo.HoldOverByWallMs > ends+60_000 {
+		t.Fatalf("the hold lasts until %d, and its undo is %v, after\n%s", ends, undo, &w.out)
+	}
+}
+
+func TestTheBoundOnLoweredLifetimesNeverShortensOne(t *testing.T) {
+	w := newWorld(t)
+	const versions = 3 * maxLoweredLifetimes
+	first := w.machine.configurationVersion()
+	for i := range versions {
+		w.lowerLifetime(time.Duration(versions-i) * time.Minute)
+	}
+	kept := w.machine.configuration().LoweredLifetimes
+	if len(kept) != maxLoweredLifetimes {
+		t.Errorf("%d lifetimes are kept", len(kept))
+	}
+	for i := range versions + 1 {
+		got, want := wire.LoweredLifetimeMs(kept, "tools.hold", first+uint64(i)), int64(versions-i)*60_000
+		if got < want || got > want && i > versions-maxLoweredLifetimes {
+			t.Errorf("a call after %d changes lasts for %d ms, and not %d", i, got, want)
+		}
 	}
 }

@@ -154,6 +154,9 @@ func (w *world) stepRelay(verb string, a arguments) bool {
 			if lifetime, err := time.ParseDuration(a.named["lifetime"]); err == nil {
 				result.HoldLifetimeMs = lifetime.Milliseconds()
 			}
+			if lifetime, err := time.ParseDuration(a.named["lowered"]); err == nil {
+				result.LoweredLifetimeMs = lifetime.Milliseconds()
+			}
 			w.report(e, result)
 		}
 	case "refuse", "doubt":

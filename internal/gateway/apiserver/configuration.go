@@ -57,6 +57,7 @@ func (a admin) Configure(ctx context.Context, r *api.ConfigureRequest) (*api.Con
 			return nil, api.Errorf(api.Error_INVALID, "%s", validText(err.Error()))
 		}
 		configure.EarlierSchemas = append(before.SchemasChangedBy(tools), before.RequestsChangedBy(tools)...)
+		configure.LoweredLifetimes = before.LifetimesLoweredBy(tools)
 		tools.MarkRestated(configure.Settings.Routes, before)
 		tools.MarkInheritance(configure.Settings.Routes, before)
 		tools.MarkDroppedResources(configure.Settings.Routes, before)

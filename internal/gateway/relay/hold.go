@@ -106,11 +106,13 @@ func (c *Relay) checkRenewal(renewal *wire.Effect, hold *catalog.Tool, result *w
 			return ended(wire.Result_IN_DOUBT, "its hold was made again, but %v", err)
 		}
 	}
-	result.HoldLifetimeMs = c.presentLifetimeMs(hold)
+	result.HoldLifetimeMs, result.LoweredLifetimeMs = c.lifetimesMs(renewal, hold)
 	return result
 }
 
-// presentLifetimeMs is told with every hold that has been made, since an operator may have raised it after the call was logged.
-func (c *Relay) presentLifetimeMs(hold *catalog.Tool) int64 {
-	return cmp.Or(c.Catalog().Tools[hold.Name], hold).Lifetime.Milliseconds()
+// lifetimesMs are told with every hold that has been made, since an operator may have raised its lifetime after the call was logged,
+// and even lowered it again. The answer may repeat one that the service gave at any time in between.
+func (c *Relay) lifetimesMs(effect *wire.Effect, hold *catalog.Tool) (present, lowered int64) {
+	tools := c.Catalog()
+	return cmp.Or(tools.Tools[hold.Name], hold).Lifetime.Milliseconds(), tools.LoweredLifetimeMs(hold.Name, effect.ConfigurationVersion)
 }

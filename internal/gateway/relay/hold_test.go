@@ -100,6 +100,28 @@ func TestTheAnswerToAWorkflowsOwnHoldTellsItsLifetime(t *testing.T) {
 	}
 }
 
+func TestTheAnswerToAHoldTellsALifetimeThatWasLoweredSinceItsVersion(t *testing.T) {
+	hold := "tier = 'reversible'\nlifetime = '1m'\nlate_undo = 'skip'\nundo = { path = '/release' }\n[tools.ask]"
+	tools := parse(t, strings.Replace(fmt.Sprintf(configuration, "key", true), "[tools.ask]", hold, 1))
+	tools = tools.At(&wire.Configuration{
+		Version: 2, Routes: tools.Settings().Routes,
+		LoweredLifetimes: []*wire.LoweredLifetime{{Route: "tools.act", LoweredIn: 2, Ms: 600_000}},
+	})
+	for _, test := range []struct {
+		bit, version      uint64
+		lifetime, lowered int64
+	}{{0, 0, 600_000, 0}, {0, 2, 60_000, 0}, {wire.RenewalBit, 0, 60_000, 600_000}, {wire.RenewalBit, 2, 60_000, 0}} {
+		w := worldOf(tools)
+		w.job.Effects[0].Id |= test.bit
+		w.job.Effects[0].ConfigurationVersion = test.version
+		c := w.relay()
+		c.config.AtLevel = func(uint32) bool { return true }
+		if result, _, err := c.Deliver(t.Context(), w.job); err != nil || result.HoldLifetimeMs != test.lifetime || result.LoweredLifetimeMs != test.lowered {
+			t.Errorf("%+v: got %v, %v", test, result, err)
+		}
+	}
+}
+
 // Every copy of a renewal is the same request. Were its refusal doubted, a purchase that waits for it again would be parked, and not ask anew.
 func TestARefusedResendOfARenewalIsNotInDoubt(t *testing.T) {
 	hold := "tier = 'reversible'\nundo = { path = '/release/{@result.id}' }\n[tools.ask]"

@@ -66,7 +66,8 @@ func (e *retryLoop) send(ctx context.Context, job *wire.Job) (*wire.Result, erro
 	if effect.Id&wire.RenewalBit != 0 && !effect.Undo && err == nil && result.Kind == wire.Result_DONE {
 		result = e.checkRenewal(effect, call.Tool, result)
 	} else if !effect.Undo && err == nil && result.GetKind() == wire.Result_DONE && call.Tool.Lifetime > 0 && e.atLevel(3) {
-		result.HoldLifetimeMs = e.presentLifetimeMs(call.Tool)
+		present, lowered := e.lifetimesMs(effect, call.Tool)
+		result.HoldLifetimeMs = max(present, lowered)
 	}
 	if effect.FirstWallMs == wire.BeforeAnyKey && result.GetKind() == wire.Result_IN_DOUBT {
 		result.Reason = "the cluster was restored, and its workflow may have committed, or this been sent, in the history that was lost"

@@ -349,9 +349,6 @@ func TestDenialWithFewerToolsAborts(t *testing.T) {
 }
 
 func TestALifetimeThatIsRaisedAndLowered(t *testing.T) {
-	if knownbug.Sometimes(t, "resolved-hold-forgets-a-lifetime-raised-and-lowered") {
-		return
-	}
 	play(t, "python3 $SCRIPTS/lowered_lifetime.py $SLUICE")
 }
 

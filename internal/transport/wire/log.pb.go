@@ -284,7 +284,7 @@ func (x Result_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Kind.Descriptor instead.
 func (Result_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81, 0}
 }
 
 // Entry is the payload of one Raft entry, and the only way that time reaches
@@ -5567,13 +5567,14 @@ func (x *Join) GetLevel() uint32 {
 
 // Configure replaces the configuration, and replies with the new one.
 type Configure struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Request         *api.ConfigureRequest  `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	Settings        *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`                                         // those of the request's text
-	EarlierSchemas  []*EarlierSchema       `protobuf:"bytes,910,rep,name=earlier_schemas,json=earlierSchemas,proto3" json:"earlier_schemas,omitempty"`     // those that the text changes, without their changed_in
-	OvertakenRoutes []string               `protobuf:"bytes,6510,rep,name=overtaken_routes,json=overtakenRoutes,proto3" json:"overtaken_routes,omitempty"` // from level 3, the routes that it drops for a tool whose effects would not queue behind theirs
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Request          *api.ConfigureRequest  `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Settings         *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`                                            // those of the request's text
+	EarlierSchemas   []*EarlierSchema       `protobuf:"bytes,910,rep,name=earlier_schemas,json=earlierSchemas,proto3" json:"earlier_schemas,omitempty"`        // those that the text changes, without their changed_in
+	LoweredLifetimes []*LoweredLifetime     `protobuf:"bytes,6530,rep,name=lowered_lifetimes,json=loweredLifetimes,proto3" json:"lowered_lifetimes,omitempty"` // from level 3, those that the text lowers or drops, without their lowered_in
+	OvertakenRoutes  []string               `protobuf:"bytes,6510,rep,name=overtaken_routes,json=overtakenRoutes,proto3" json:"overtaken_routes,omitempty"`    // from level 3, the routes that it drops for a tool whose effects would not queue behind theirs
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Configure) Reset() {
@@ -5623,6 +5624,13 @@ func (x *Configure) GetSettings() *Settings {
 func (x *Configure) GetEarlierSchemas() []*EarlierSchema {
 	if x != nil {
 		return x.EarlierSchemas
+	}
+	return nil
+}
+
+func (x *Configure) GetLoweredLifetimes() []*LoweredLifetime {
+	if x != nil {
+		return x.LoweredLifetimes
 	}
 	return nil
 }
@@ -5826,7 +5834,8 @@ type Configuration struct {
 	History                []*api.Revision         `protobuf:"bytes,4,rep,name=history,proto3" json:"history,omitempty"`   // the latest, oldest first
 	Refused                uint64                  `protobuf:"fixed64,5,opt,name=refused,proto3" json:"refused,omitempty"` // the gateway plus the id of the last Configure that was refused
 	EarlierLifetimes       []*EarlierLifetime      `protobuf:"bytes,205,rep,name=earlier_lifetimes,json=earlierLifetimes,proto3" json:"earlier_lifetimes,omitempty"`
-	EarlierSchemas         []*EarlierSchema        `protobuf:"bytes,910,rep,name=earlier_schemas,json=earlierSchemas,proto3" json:"earlier_schemas,omitempty"` // the oldest first
+	LoweredLifetimes       []*LoweredLifetime      `protobuf:"bytes,6530,rep,name=lowered_lifetimes,json=loweredLifetimes,proto3" json:"lowered_lifetimes,omitempty"` // the oldest first
+	EarlierSchemas         []*EarlierSchema        `protobuf:"bytes,910,rep,name=earlier_schemas,json=earlierSchemas,proto3" json:"earlier_schemas,omitempty"`        // the oldest first
 	EarlierOutcomeMemories []*EarlierOutcomeMemory `protobuf:"bytes,911,rep,name=earlier_outcome_memories,json=earlierOutcomeMemories,proto3" json:"earlier_outcome_memories,omitempty"`
 	Declarations           []*api.Declaration      `protobuf:"bytes,260,rep,name=declarations,proto3" json:"declarations,omitempty"` // what workers have added to the text
 	Owners                 []string                `protobuf:"bytes,870,rep,name=owners,proto3" json:"owners,omitempty"`             // who has last changed each of those, as in Grant. It is empty if no token has since level 3
@@ -5902,6 +5911,13 @@ func (x *Configuration) GetRefused() uint64 {
 func (x *Configuration) GetEarlierLifetimes() []*EarlierLifetime {
 	if x != nil {
 		return x.EarlierLifetimes
+	}
+	return nil
+}
+
+func (x *Configuration) GetLoweredLifetimes() []*LoweredLifetime {
+	if x != nil {
+		return x.LoweredLifetimes
 	}
 	return nil
 }
@@ -6081,6 +6097,67 @@ func (x *EarlierLifetime) GetMs() int64 {
 	return 0
 }
 
+// LoweredLifetime is a tool's lifetime before a version lowered it. A call from before that version may have made a hold that lasts so long.
+type LoweredLifetime struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Route         string                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
+	LoweredIn     uint64                 `protobuf:"varint,2,opt,name=lowered_in,json=loweredIn,proto3" json:"lowered_in,omitempty"` // that version
+	Ms            int64                  `protobuf:"varint,3,opt,name=ms,proto3" json:"ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoweredLifetime) Reset() {
+	*x = LoweredLifetime{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoweredLifetime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoweredLifetime) ProtoMessage() {}
+
+func (x *LoweredLifetime) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoweredLifetime.ProtoReflect.Descriptor instead.
+func (*LoweredLifetime) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *LoweredLifetime) GetRoute() string {
+	if x != nil {
+		return x.Route
+	}
+	return ""
+}
+
+func (x *LoweredLifetime) GetLoweredIn() uint64 {
+	if x != nil {
+		return x.LoweredIn
+	}
+	return 0
+}
+
+func (x *LoweredLifetime) GetMs() int64 {
+	if x != nil {
+		return x.Ms
+	}
+	return 0
+}
+
 // Leave asks that its gateway be pushed no more jobs, and replies with how many it has left.
 type Leave struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -6090,7 +6167,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6102,7 +6179,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6115,7 +6192,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
 }
 
 type Identity struct {
@@ -6128,7 +6205,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6140,7 +6217,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6153,7 +6230,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Identity) GetCluster() string {
@@ -6193,7 +6270,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6205,7 +6282,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6218,7 +6295,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Settings) GetLeaseUs() int64 {
@@ -6337,7 +6414,7 @@ type EmbeddedCollection struct {
 
 func (x *EmbeddedCollection) Reset() {
 	*x = EmbeddedCollection{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6349,7 +6426,7 @@ func (x *EmbeddedCollection) String() string {
 func (*EmbeddedCollection) ProtoMessage() {}
 
 func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6362,7 +6439,7 @@ func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmbeddedCollection.ProtoReflect.Descriptor instead.
 func (*EmbeddedCollection) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *EmbeddedCollection) GetName() string {
@@ -6395,7 +6472,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6407,7 +6484,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6420,7 +6497,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Route) GetName() string {
@@ -6486,7 +6563,7 @@ type ServiceLimits struct {
 
 func (x *ServiceLimits) Reset() {
 	*x = ServiceLimits{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6498,7 +6575,7 @@ func (x *ServiceLimits) String() string {
 func (*ServiceLimits) ProtoMessage() {}
 
 func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6511,7 +6588,7 @@ func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLimits.ProtoReflect.Descriptor instead.
 func (*ServiceLimits) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ServiceLimits) GetName() string {
@@ -6573,7 +6650,7 @@ type HeartbeatBatch struct {
 
 func (x *HeartbeatBatch) Reset() {
 	*x = HeartbeatBatch{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6585,7 +6662,7 @@ func (x *HeartbeatBatch) String() string {
 func (*HeartbeatBatch) ProtoMessage() {}
 
 func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6598,7 +6675,7 @@ func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatBatch.ProtoReflect.Descriptor instead.
 func (*HeartbeatBatch) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *HeartbeatBatch) GetLeases() []uint64 {
@@ -6661,7 +6738,7 @@ type Offers struct {
 
 func (x *Offers) Reset() {
 	*x = Offers{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6673,7 +6750,7 @@ func (x *Offers) String() string {
 func (*Offers) ProtoMessage() {}
 
 func (x *Offers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6686,7 +6763,7 @@ func (x *Offers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offers.ProtoReflect.Descriptor instead.
 func (*Offers) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Offers) GetNumber() uint64 {
@@ -6713,7 +6790,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6725,7 +6802,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6738,7 +6815,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Offer) GetService() string {
@@ -6772,7 +6849,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6784,7 +6861,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6797,7 +6874,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Forward) GetFrom() uint64 {
@@ -6860,7 +6937,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6872,7 +6949,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6885,7 +6962,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Ticket) GetReport() *Report {
@@ -6913,7 +6990,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6925,7 +7002,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6938,7 +7015,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Grant) GetWorker() string {
@@ -6967,7 +7044,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6979,7 +7056,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6992,7 +7069,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Payload) GetTool() string {
@@ -7060,7 +7137,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7072,7 +7149,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7085,7 +7162,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Effect) GetId() uint64 {
@@ -7387,7 +7464,7 @@ type Links struct {
 
 func (x *Links) Reset() {
 	*x = Links{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7399,7 +7476,7 @@ func (x *Links) String() string {
 func (*Links) ProtoMessage() {}
 
 func (x *Links) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7412,7 +7489,7 @@ func (x *Links) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Links.ProtoReflect.Descriptor instead.
 func (*Links) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Links) GetInherited() bool {
@@ -7840,7 +7917,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7852,7 +7929,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7865,7 +7942,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Write) GetResource() string {
@@ -7901,7 +7978,7 @@ type Reference struct {
 
 func (x *Reference) Reset() {
 	*x = Reference{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7913,7 +7990,7 @@ func (x *Reference) String() string {
 func (*Reference) ProtoMessage() {}
 
 func (x *Reference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7926,7 +8003,7 @@ func (x *Reference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reference.ProtoReflect.Descriptor instead.
 func (*Reference) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Reference) GetIndex() uint32 {
@@ -7972,7 +8049,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7984,7 +8061,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7997,7 +8074,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Job) GetGrant() uint64 {
@@ -8047,7 +8124,7 @@ type Assigned struct {
 
 func (x *Assigned) Reset() {
 	*x = Assigned{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8059,7 +8136,7 @@ func (x *Assigned) String() string {
 func (*Assigned) ProtoMessage() {}
 
 func (x *Assigned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8072,7 +8149,7 @@ func (x *Assigned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assigned.ProtoReflect.Descriptor instead.
 func (*Assigned) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Assigned) GetGateway() uint64 {
@@ -8112,7 +8189,7 @@ type Send struct {
 
 func (x *Send) Reset() {
 	*x = Send{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8124,7 +8201,7 @@ func (x *Send) String() string {
 func (*Send) ProtoMessage() {}
 
 func (x *Send) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8137,7 +8214,7 @@ func (x *Send) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Send.ProtoReflect.Descriptor instead.
 func (*Send) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Send) GetEffect() uint64 {
@@ -8198,7 +8275,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8210,7 +8287,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8223,7 +8300,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Report) GetEffect() uint64 {
@@ -8291,7 +8368,7 @@ type Postponement struct {
 
 func (x *Postponement) Reset() {
 	*x = Postponement{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8303,7 +8380,7 @@ func (x *Postponement) String() string {
 func (*Postponement) ProtoMessage() {}
 
 func (x *Postponement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8316,7 +8393,7 @@ func (x *Postponement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
 func (*Postponement) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Postponement) GetPauseUs() int64 {
@@ -8386,7 +8463,7 @@ type Failing struct {
 
 func (x *Failing) Reset() {
 	*x = Failing{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8398,7 +8475,7 @@ func (x *Failing) String() string {
 func (*Failing) ProtoMessage() {}
 
 func (x *Failing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8411,7 +8488,7 @@ func (x *Failing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failing.ProtoReflect.Descriptor instead.
 func (*Failing) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Failing) GetCount() uint32 {
@@ -8483,15 +8560,18 @@ type Result struct {
 	RunningUntilWallMs int64                  `protobuf:"varint,871,opt,name=running_until_wall_ms,json=runningUntilWallMs,proto3" json:"running_until_wall_ms,omitempty"` // from level 3, with IN_DOUBT: until when its service or its worker may be at work on it
 	Loaded             bool                   `protobuf:"varint,7,opt,name=loaded,proto3" json:"loaded,omitempty"`                                                         // with DONE, for a load: value and version are the record's
 	Status             uint32                 `protobuf:"varint,260,opt,name=status,proto3" json:"status,omitempty"`                                                       // of a refusal over HTTP
-	HoldLifetimeMs     int64                  `protobuf:"varint,910,opt,name=hold_lifetime_ms,json=holdLifetimeMs,proto3" json:"hold_lifetime_ms,omitempty"`               // with DONE, for a renewal, and from level 3 for any call that expires: the lifetime that its tool has now, or 0 for ever
-	Verdict            *Verdict               `protobuf:"bytes,130,opt,name=verdict,proto3" json:"verdict,omitempty"`                                                      // with DONE, from a store that decides
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// With DONE. For a renewal, the lifetime that its tool has now, or 0 for ever. From level 3, for any other call
+	// that expires, the longest that its tool has had since the call's version.
+	HoldLifetimeMs    int64    `protobuf:"varint,910,opt,name=hold_lifetime_ms,json=holdLifetimeMs,proto3" json:"hold_lifetime_ms,omitempty"`
+	LoweredLifetimeMs int64    `protobuf:"varint,6530,opt,name=lowered_lifetime_ms,json=loweredLifetimeMs,proto3" json:"lowered_lifetime_ms,omitempty"` // with DONE, for a renewal: the longest lifetime that has been lowered since its version, if any
+	Verdict           *Verdict `protobuf:"bytes,130,opt,name=verdict,proto3" json:"verdict,omitempty"`                                                  // with DONE, from a store that decides
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8503,7 +8583,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8516,7 +8596,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Result) GetKind() Result_Kind {
@@ -8603,6 +8683,13 @@ func (x *Result) GetHoldLifetimeMs() int64 {
 	return 0
 }
 
+func (x *Result) GetLoweredLifetimeMs() int64 {
+	if x != nil {
+		return x.LoweredLifetimeMs
+	}
+	return 0
+}
+
 func (x *Result) GetVerdict() *Verdict {
 	if x != nil {
 		return x.Verdict
@@ -8624,7 +8711,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8636,7 +8723,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8649,7 +8736,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Receipt) GetBase() *Base {
@@ -8699,7 +8786,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8711,7 +8798,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8724,7 +8811,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Digest) GetLeadership() uint64 {
@@ -8761,7 +8848,7 @@ type Standing_Call struct {
 
 func (x *Standing_Call) Reset() {
 	*x = Standing_Call{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8773,7 +8860,7 @@ func (x *Standing_Call) String() string {
 func (*Standing_Call) ProtoMessage() {}
 
 func (x *Standing_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9333,11 +9420,12 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\bsettings\x18\x01 \x01(\v2\x15.sluice.wire.SettingsR\bsettings\x121\n" +
 	"\bidentity\x18\x02 \x01(\v2\x15.sluice.wire.IdentityR\bidentity\x12\x12\n" +
 	"\x04text\x18d \x01(\tR\x04text\x12\x15\n" +
-	"\x05level\x18\xbc\x05 \x01(\rR\x05level\"\xe7\x01\n" +
+	"\x05level\x18\xbc\x05 \x01(\rR\x05level\"\xb3\x02\n" +
 	"\tConfigure\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.sluice.v1.ConfigureRequestR\arequest\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.sluice.wire.SettingsR\bsettings\x12D\n" +
-	"\x0fearlier_schemas\x18\x8e\a \x03(\v2\x1a.sluice.wire.EarlierSchemaR\x0eearlierSchemas\x12*\n" +
+	"\x0fearlier_schemas\x18\x8e\a \x03(\v2\x1a.sluice.wire.EarlierSchemaR\x0eearlierSchemas\x12J\n" +
+	"\x11lowered_lifetimes\x18\x823 \x03(\v2\x1c.sluice.wire.LoweredLifetimeR\x10loweredLifetimes\x12*\n" +
 	"\x10overtaken_routes\x18\xee2 \x03(\tR\x0fovertakenRoutes\"\xb9\x01\n" +
 	"\rEarlierSchema\x12\x12\n" +
 	"\x04tool\x18\x01 \x01(\tR\x04tool\x12\x1d\n" +
@@ -9351,14 +9439,15 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04undo\x18\x02 \x03(\tR\x04undo\"L\n" +
 	"\x14EarlierOutcomeMemory\x12$\n" +
 	"\x0eraised_wall_ms\x18\x01 \x01(\x03R\fraisedWallMs\x12\x0e\n" +
-	"\x02us\x18\x02 \x01(\x03R\x02us\"\xf8\x03\n" +
+	"\x02us\x18\x02 \x01(\x03R\x02us\"\xc4\x04\n" +
 	"\rConfiguration\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12*\n" +
 	"\x06routes\x18\x03 \x03(\v2\x12.sluice.wire.RouteR\x06routes\x12-\n" +
 	"\ahistory\x18\x04 \x03(\v2\x13.sluice.v1.RevisionR\ahistory\x12\x18\n" +
 	"\arefused\x18\x05 \x01(\x06R\arefused\x12J\n" +
-	"\x11earlier_lifetimes\x18\xcd\x01 \x03(\v2\x1c.sluice.wire.EarlierLifetimeR\x10earlierLifetimes\x12D\n" +
+	"\x11earlier_lifetimes\x18\xcd\x01 \x03(\v2\x1c.sluice.wire.EarlierLifetimeR\x10earlierLifetimes\x12J\n" +
+	"\x11lowered_lifetimes\x18\x823 \x03(\v2\x1c.sluice.wire.LoweredLifetimeR\x10loweredLifetimes\x12D\n" +
 	"\x0fearlier_schemas\x18\x8e\a \x03(\v2\x1a.sluice.wire.EarlierSchemaR\x0eearlierSchemas\x12\\\n" +
 	"\x18earlier_outcome_memories\x18\x8f\a \x03(\v2!.sluice.wire.EarlierOutcomeMemoryR\x16earlierOutcomeMemories\x12;\n" +
 	"\fdeclarations\x18\x84\x02 \x03(\v2\x16.sluice.v1.DeclarationR\fdeclarations\x12\x17\n" +
@@ -9373,7 +9462,12 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x0fEarlierLifetime\x12\x19\n" +
 	"\aservice\x18\xcd\x01 \x01(\tR\aservice\x12\x1c\n" +
 	"\traised_in\x18\xce\x01 \x01(\x04R\braisedIn\x12\x0f\n" +
-	"\x02ms\x18\xcf\x01 \x01(\x03R\x02ms\"\a\n" +
+	"\x02ms\x18\xcf\x01 \x01(\x03R\x02ms\"V\n" +
+	"\x0fLoweredLifetime\x12\x14\n" +
+	"\x05route\x18\x01 \x01(\tR\x05route\x12\x1d\n" +
+	"\n" +
+	"lowered_in\x18\x02 \x01(\x04R\tloweredIn\x12\x0e\n" +
+	"\x02ms\x18\x03 \x01(\x03R\x02ms\"\a\n" +
 	"\x05Leave\"<\n" +
 	"\bIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
@@ -9624,7 +9718,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04sent\x18\xd7\x01 \x01(\bR\x04sent\x122\n" +
 	"\x15running_until_wall_ms\x18\xe6\x06 \x01(\x03R\x12runningUntilWallMs\x12\x17\n" +
 	"\x06grants\x18\xe7\x06 \x01(\rR\x06grants\x12*\n" +
-	"\x05doubt\x18\xe8\x06 \x01(\v2\x13.sluice.wire.ResultR\x05doubt\"\x96\x04\n" +
+	"\x05doubt\x18\xe8\x06 \x01(\v2\x13.sluice.wire.ResultR\x05doubt\"\xc7\x04\n" +
 	"\x06Result\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.sluice.wire.Result.KindR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
@@ -9639,6 +9733,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06loaded\x18\a \x01(\bR\x06loaded\x12\x17\n" +
 	"\x06status\x18\x84\x02 \x01(\rR\x06status\x12)\n" +
 	"\x10hold_lifetime_ms\x18\x8e\a \x01(\x03R\x0eholdLifetimeMs\x12/\n" +
+	"\x13lowered_lifetime_ms\x18\x823 \x01(\x03R\x11loweredLifetimeMs\x12/\n" +
 	"\averdict\x18\x82\x01 \x01(\v2\x14.sluice.wire.VerdictR\averdict\"?\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04DONE\x10\x00\x12\v\n" +
@@ -9674,7 +9769,7 @@ func file_internal_transport_wire_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 86)
+var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 87)
 var file_internal_transport_wire_log_proto_goTypes = []any{
 	(Base_State)(0),                     // 0: sluice.wire.Base.State
 	(Op_Kind)(0),                        // 1: sluice.wire.Op.Kind
@@ -9738,77 +9833,78 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*Configuration)(nil),               // 59: sluice.wire.Configuration
 	(*Declare)(nil),                     // 60: sluice.wire.Declare
 	(*EarlierLifetime)(nil),             // 61: sluice.wire.EarlierLifetime
-	(*Leave)(nil),                       // 62: sluice.wire.Leave
-	(*Identity)(nil),                    // 63: sluice.wire.Identity
-	(*Settings)(nil),                    // 64: sluice.wire.Settings
-	(*EmbeddedCollection)(nil),          // 65: sluice.wire.EmbeddedCollection
-	(*Route)(nil),                       // 66: sluice.wire.Route
-	(*ServiceLimits)(nil),               // 67: sluice.wire.ServiceLimits
-	(*HeartbeatBatch)(nil),              // 68: sluice.wire.HeartbeatBatch
-	(*Offers)(nil),                      // 69: sluice.wire.Offers
-	(*Offer)(nil),                       // 70: sluice.wire.Offer
-	(*Forward)(nil),                     // 71: sluice.wire.Forward
-	(*Ticket)(nil),                      // 72: sluice.wire.Ticket
-	(*Grant)(nil),                       // 73: sluice.wire.Grant
-	(*Payload)(nil),                     // 74: sluice.wire.Payload
-	(*Effect)(nil),                      // 75: sluice.wire.Effect
-	(*Links)(nil),                       // 76: sluice.wire.Links
-	(*Write)(nil),                       // 77: sluice.wire.Write
-	(*Reference)(nil),                   // 78: sluice.wire.Reference
-	(*Job)(nil),                         // 79: sluice.wire.Job
-	(*Assigned)(nil),                    // 80: sluice.wire.Assigned
-	(*Send)(nil),                        // 81: sluice.wire.Send
-	(*Report)(nil),                      // 82: sluice.wire.Report
-	(*Postponement)(nil),                // 83: sluice.wire.Postponement
-	(*Failing)(nil),                     // 84: sluice.wire.Failing
-	(*Result)(nil),                      // 85: sluice.wire.Result
-	(*Receipt)(nil),                     // 86: sluice.wire.Receipt
-	(*Digest)(nil),                      // 87: sluice.wire.Digest
-	nil,                                 // 88: sluice.wire.Command.TimeoutsMsEntry
-	nil,                                 // 89: sluice.wire.Command.LifetimesMsEntry
-	(*Standing_Call)(nil),               // 90: sluice.wire.Standing.Call
-	(*api.GetSubmissionRequest)(nil),    // 91: sluice.v1.GetSubmissionRequest
-	(*api.SteerRequest)(nil),            // 92: sluice.v1.SteerRequest
-	(*api.RecordSteps)(nil),             // 93: sluice.v1.RecordSteps
-	(*api.Release)(nil),                 // 94: sluice.v1.Release
-	(*api.ResolveRequest)(nil),          // 95: sluice.v1.ResolveRequest
-	(*api.ApprovalDecision)(nil),        // 96: sluice.v1.ApprovalDecision
-	(*api.GetOutcomeRequest)(nil),       // 97: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 98: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 99: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 100: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 101: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 102: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 103: sluice.v1.ListSubmissionsRequest
-	(*api.ListResolutionsRequest)(nil),  // 104: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 105: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 106: sluice.v1.ListApprovalsRequest
-	(*api.Error)(nil),                   // 107: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 108: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 109: sluice.v1.Status
-	(*api.HotResource)(nil),             // 110: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 111: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 112: sluice.v1.ListWorkflowsResponse
-	(*api.Submission)(nil),              // 113: sluice.v1.Submission
-	(*api.Assignment)(nil),              // 114: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 115: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 116: sluice.v1.ListApprovalsResponse
-	(*api.Preview)(nil),                 // 117: sluice.v1.Preview
-	(*api.SubmitRequest)(nil),           // 118: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 119: sluice.v1.Take
-	(*api.ConfigureRequest)(nil),        // 120: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 121: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 122: sluice.v1.Declaration
-	(*api.Invocation)(nil),              // 123: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 124: sluice.v1.Return
+	(*LoweredLifetime)(nil),             // 62: sluice.wire.LoweredLifetime
+	(*Leave)(nil),                       // 63: sluice.wire.Leave
+	(*Identity)(nil),                    // 64: sluice.wire.Identity
+	(*Settings)(nil),                    // 65: sluice.wire.Settings
+	(*EmbeddedCollection)(nil),          // 66: sluice.wire.EmbeddedCollection
+	(*Route)(nil),                       // 67: sluice.wire.Route
+	(*ServiceLimits)(nil),               // 68: sluice.wire.ServiceLimits
+	(*HeartbeatBatch)(nil),              // 69: sluice.wire.HeartbeatBatch
+	(*Offers)(nil),                      // 70: sluice.wire.Offers
+	(*Offer)(nil),                       // 71: sluice.wire.Offer
+	(*Forward)(nil),                     // 72: sluice.wire.Forward
+	(*Ticket)(nil),                      // 73: sluice.wire.Ticket
+	(*Grant)(nil),                       // 74: sluice.wire.Grant
+	(*Payload)(nil),                     // 75: sluice.wire.Payload
+	(*Effect)(nil),                      // 76: sluice.wire.Effect
+	(*Links)(nil),                       // 77: sluice.wire.Links
+	(*Write)(nil),                       // 78: sluice.wire.Write
+	(*Reference)(nil),                   // 79: sluice.wire.Reference
+	(*Job)(nil),                         // 80: sluice.wire.Job
+	(*Assigned)(nil),                    // 81: sluice.wire.Assigned
+	(*Send)(nil),                        // 82: sluice.wire.Send
+	(*Report)(nil),                      // 83: sluice.wire.Report
+	(*Postponement)(nil),                // 84: sluice.wire.Postponement
+	(*Failing)(nil),                     // 85: sluice.wire.Failing
+	(*Result)(nil),                      // 86: sluice.wire.Result
+	(*Receipt)(nil),                     // 87: sluice.wire.Receipt
+	(*Digest)(nil),                      // 88: sluice.wire.Digest
+	nil,                                 // 89: sluice.wire.Command.TimeoutsMsEntry
+	nil,                                 // 90: sluice.wire.Command.LifetimesMsEntry
+	(*Standing_Call)(nil),               // 91: sluice.wire.Standing.Call
+	(*api.GetSubmissionRequest)(nil),    // 92: sluice.v1.GetSubmissionRequest
+	(*api.SteerRequest)(nil),            // 93: sluice.v1.SteerRequest
+	(*api.RecordSteps)(nil),             // 94: sluice.v1.RecordSteps
+	(*api.Release)(nil),                 // 95: sluice.v1.Release
+	(*api.ResolveRequest)(nil),          // 96: sluice.v1.ResolveRequest
+	(*api.ApprovalDecision)(nil),        // 97: sluice.v1.ApprovalDecision
+	(*api.GetOutcomeRequest)(nil),       // 98: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 99: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 100: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 101: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 102: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 103: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 104: sluice.v1.ListSubmissionsRequest
+	(*api.ListResolutionsRequest)(nil),  // 105: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 106: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 107: sluice.v1.ListApprovalsRequest
+	(*api.Error)(nil),                   // 108: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 109: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 110: sluice.v1.Status
+	(*api.HotResource)(nil),             // 111: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 112: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 113: sluice.v1.ListWorkflowsResponse
+	(*api.Submission)(nil),              // 114: sluice.v1.Submission
+	(*api.Assignment)(nil),              // 115: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 116: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 117: sluice.v1.ListApprovalsResponse
+	(*api.Preview)(nil),                 // 118: sluice.v1.Preview
+	(*api.SubmitRequest)(nil),           // 119: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 120: sluice.v1.Take
+	(*api.ConfigureRequest)(nil),        // 121: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 122: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 123: sluice.v1.Declaration
+	(*api.Invocation)(nil),              // 124: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 125: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	6,   // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
 	7,   // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
 	20,  // 2: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
 	11,  // 3: sluice.wire.Command.lookup:type_name -> sluice.wire.Lookup
-	88,  // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
-	89,  // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
+	89,  // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
+	90,  // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
 	21,  // 6: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
 	24,  // 7: sluice.wire.Command.read:type_name -> sluice.wire.Read
 	25,  // 8: sluice.wire.Command.opaque_read:type_name -> sluice.wire.OpaqueRead
@@ -9818,26 +9914,26 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	38,  // 12: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
 	39,  // 13: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
 	40,  // 14: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
-	91,  // 15: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
-	92,  // 16: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
+	92,  // 15: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
+	93,  // 16: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
 	44,  // 17: sluice.wire.Command.take:type_name -> sluice.wire.Take
-	93,  // 18: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
-	94,  // 19: sluice.wire.Command.release:type_name -> sluice.v1.Release
+	94,  // 18: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
+	95,  // 19: sluice.wire.Command.release:type_name -> sluice.v1.Release
 	42,  // 20: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
 	41,  // 21: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
 	54,  // 22: sluice.wire.Command.join:type_name -> sluice.wire.Join
 	55,  // 23: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
 	60,  // 24: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
-	71,  // 25: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
-	68,  // 26: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
-	73,  // 27: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	81,  // 28: sluice.wire.Command.send:type_name -> sluice.wire.Send
-	82,  // 29: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	95,  // 30: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	72,  // 25: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
+	69,  // 26: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
+	74,  // 27: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	82,  // 28: sluice.wire.Command.send:type_name -> sluice.wire.Send
+	83,  // 29: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	96,  // 30: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
 	8,   // 31: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	62,  // 32: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	63,  // 32: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
 	37,  // 33: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
-	96,  // 34: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
+	97,  // 34: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
 	49,  // 35: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
 	19,  // 36: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
 	12,  // 37: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
@@ -9849,44 +9945,44 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	23,  // 43: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
 	33,  // 44: sluice.wire.Query.search:type_name -> sluice.wire.Search
 	25,  // 45: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	80,  // 46: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	97,  // 47: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	98,  // 48: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	99,  // 49: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	100, // 50: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	101, // 51: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	102, // 52: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	103, // 53: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	104, // 54: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	105, // 55: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	106, // 56: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	81,  // 46: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	98,  // 47: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	99,  // 48: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	100, // 49: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	101, // 50: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	102, // 51: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	103, // 52: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	104, // 53: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	105, // 54: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	106, // 55: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	107, // 56: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
 	10,  // 57: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	107, // 58: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	108, // 59: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	108, // 58: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	109, // 59: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
 	22,  // 60: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
 	27,  // 61: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	79,  // 62: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	80,  // 62: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
 	36,  // 63: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
 	43,  // 64: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
 	30,  // 65: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
-	63,  // 66: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	64,  // 66: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
 	59,  // 67: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	109, // 68: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	110, // 69: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	111, // 70: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	112, // 71: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	75,  // 72: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	110, // 68: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	111, // 69: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	112, // 70: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	113, // 71: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	76,  // 72: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
 	48,  // 73: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	113, // 74: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	113, // 75: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	114, // 76: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	115, // 77: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	116, // 78: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	114, // 74: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	114, // 75: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	115, // 76: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	116, // 77: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	117, // 78: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
 	11,  // 79: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
 	15,  // 80: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
 	19,  // 81: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
 	16,  // 82: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	87,  // 83: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	88,  // 83: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
 	14,  // 84: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
 	12,  // 85: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
 	17,  // 86: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
@@ -9898,88 +9994,90 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	22,  // 92: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
 	20,  // 93: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
 	27,  // 94: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	85,  // 95: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	86,  // 95: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
 	32,  // 96: sluice.wire.Seal.records:type_name -> sluice.wire.Access
 	25,  // 97: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
 	33,  // 98: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
 	35,  // 99: sluice.wire.Seal.held:type_name -> sluice.wire.Held
 	40,  // 100: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	107, // 101: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	108, // 101: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
 	31,  // 102: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
 	45,  // 103: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
 	43,  // 104: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
 	30,  // 105: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
-	90,  // 106: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	117, // 107: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	91,  // 106: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	118, // 107: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
 	22,  // 108: sluice.wire.Access.base:type_name -> sluice.wire.Base
 	34,  // 109: sluice.wire.Access.ops:type_name -> sluice.wire.Op
 	1,   // 110: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
 	52,  // 111: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	107, // 112: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	107, // 113: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	108, // 112: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	108, // 113: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
 	43,  // 114: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	118, // 115: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	94,  // 116: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	119, // 115: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	95,  // 116: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
 	43,  // 117: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
 	25,  // 118: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	85,  // 119: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	119, // 120: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	86,  // 119: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	120, // 120: sluice.wire.Take.request:type_name -> sluice.v1.Take
 	2,   // 121: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
 	47,  // 122: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
 	52,  // 123: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
 	51,  // 124: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
 	34,  // 125: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	85,  // 126: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	86,  // 126: sluice.wire.Step.result:type_name -> sluice.wire.Result
 	3,   // 127: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
 	53,  // 128: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	64,  // 129: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	63,  // 130: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	120, // 131: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	64,  // 132: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	65,  // 129: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	64,  // 130: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	121, // 131: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	65,  // 132: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
 	56,  // 133: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	57,  // 134: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	66,  // 135: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	121, // 136: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	61,  // 137: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	56,  // 138: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	58,  // 139: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	122, // 140: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	122, // 141: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	64,  // 142: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	67,  // 143: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	66,  // 144: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	65,  // 145: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	69,  // 146: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	87,  // 147: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	70,  // 148: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	123, // 149: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	124, // 150: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	82,  // 151: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	81,  // 152: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	77,  // 153: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	78,  // 154: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	85,  // 155: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	84,  // 156: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	76,  // 157: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	34,  // 158: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	27,  // 159: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	75,  // 160: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	46,  // 161: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	71,  // 162: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	85,  // 163: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	83,  // 164: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	84,  // 165: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	85,  // 166: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	4,   // 167: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	52,  // 168: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	22,  // 169: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	25,  // 170: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	85,  // 171: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	172, // [172:172] is the sub-list for method output_type
-	172, // [172:172] is the sub-list for method input_type
-	172, // [172:172] is the sub-list for extension type_name
-	172, // [172:172] is the sub-list for extension extendee
-	0,   // [0:172] is the sub-list for field type_name
+	62,  // 134: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	57,  // 135: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	67,  // 136: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	122, // 137: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	61,  // 138: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	62,  // 139: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	56,  // 140: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	58,  // 141: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	123, // 142: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	123, // 143: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	65,  // 144: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	68,  // 145: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	67,  // 146: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	66,  // 147: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	70,  // 148: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	88,  // 149: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	71,  // 150: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	124, // 151: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	125, // 152: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	83,  // 153: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	82,  // 154: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	78,  // 155: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	79,  // 156: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	86,  // 157: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	85,  // 158: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	77,  // 159: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	34,  // 160: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	27,  // 161: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	76,  // 162: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	46,  // 163: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	72,  // 164: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	86,  // 165: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	84,  // 166: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	85,  // 167: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	86,  // 168: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	4,   // 169: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	52,  // 170: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	22,  // 171: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	25,  // 172: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	86,  // 173: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	174, // [174:174] is the sub-list for method output_type
+	174, // [174:174] is the sub-list for method input_type
+	174, // [174:174] is the sub-list for extension type_name
+	174, // [174:174] is the sub-list for extension extendee
+	0,   // [0:174] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -10049,17 +10147,17 @@ func file_internal_transport_wire_log_proto_init() {
 	file_internal_transport_wire_log_proto_msgTypes[22].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[24].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[29].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[70].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[71].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[77].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[80].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[72].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[78].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[81].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_log_proto_rawDesc), len(file_internal_transport_wire_log_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   86,
+			NumMessages:   87,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

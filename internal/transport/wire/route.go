@@ -93,3 +93,13 @@ func IsHosted(service string) bool { return strings.HasPrefix(service, hostedPre
 func (r *Report) IsFor(leadership uint64) bool {
 	return r.Leadership == nil || *r.Leadership == leadership
 }
+
+// LoweredLifetimeMs returns the longest lifetime of a route that has been lowered since a version, or 0.
+func LoweredLifetimeMs(lowered []*LoweredLifetime, route string, version uint64) (ms int64) {
+	for _, l := range lowered {
+		if l.Route == route && version < l.LoweredIn {
+			ms = max(ms, l.Ms)
+		}
+	}
+	return ms
+}

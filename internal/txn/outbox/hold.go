@@ -338,8 +338,9 @@ func (o *Outbox) finishRenewal(r *wire.Effect, result *wire.Result) {
 		e.Links.Hold.FreshForMs = max(1, now/2)
 	}
 	// A raised one may not hold for this answer, so the hold is not counted on for longer. But it may be in the way for longer.
-	if p := o.purchaseOrLingering(r); p != nil && result.HoldLifetimeMs > 2*p.Links.Hold.GetFreshForMs()+1 {
-		p.Links.RaisedLifetimeMs = max(p.Links.RaisedLifetimeMs, result.HoldLifetimeMs)
+	longest := max(result.HoldLifetimeMs, result.LoweredLifetimeMs)
+	if p := o.purchaseOrLingering(r); p != nil && longest > 2*p.Links.Hold.GetFreshForMs()+1 {
+		p.Links.RaisedLifetimeMs = max(p.Links.RaisedLifetimeMs, longest)
 	}
 	if r.Links.Loose {
 		o.finishLoose(e, r, result)

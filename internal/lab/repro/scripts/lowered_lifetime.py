@@ -2,7 +2,7 @@
 """A hold is made while its lifetime is raised, and its answer is lost. The lifetime is lowered again before an operator resolves it.
 
 usage: lowered_lifetime.py SLUICE [--stays-raised]
-It exits with 1 if the next workflow is refused the seat. --stays-raised is the control, which passes.
+It exits with 1 if the next workflow is refused the seat. --stays-raised is the control.
 """
 
 import sys
@@ -40,7 +40,7 @@ def config(lifetime):
 [services.venue]
 url = "{url}"
 dedupe = "none"
-timeout = "1s"
+timeout = "30s"
 clock_error = "100ms"
 done = {{ has = ["id"] }}
 refused = {{ status = [422], has = ["error"] }}
@@ -71,6 +71,6 @@ with Cluster(sys.argv[1], config(BRIEF)) as c:
     time.sleep(BRIEF)  # its undo is now late
     apply(c, LONG if "--stays-raised" in sys.argv else BRIEF, 1)
     must(c.cli("resolve", f"{parked['effect']}.{parked['round']}", "done", "--result", '{"id":1}').returncode == 0, "resolving the hold")
-    answer = must(c.begin("second").call("hold").get("answer"), "the second hold has no answer")
+    answer = must(c.begin("second", timeout=180, timeout_ms=170_000).call("hold").get("answer"), "the second hold has no answer")
     print("the second workflow's hold is", answer["kind"])
     sys.exit(answer["kind"] != "OK")
