@@ -22,6 +22,7 @@ type Catalog struct {
 	termsSince       map[string]uint64
 	earlierLifetimes []*wire.EarlierLifetime
 	loweredLifetimes []*wire.LoweredLifetime
+	droppedTools     []*wire.DroppedTool
 	earlierSchemas   map[string][]earlierSchema // by tool, the oldest first
 	earlierRequests  []*wire.EarlierSchema      // those that tell of requests, the oldest first
 

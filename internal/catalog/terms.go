@@ -155,19 +155,6 @@ func (t *Tool) overtakes(earlier *Tool) bool {
 	return losesOrder || t.Ordered && !earlier.Ordered && len(earlier.resources) > 0
 }
 
-// Overtaken returns the routes of the held tools that have been dropped since an earlier catalog, and have a successor
-// on their resources whose effects would not queue behind theirs, because only one of the two has ordering keys there.
-func (c *Catalog) Overtaken(earlier *Catalog) (routes []string) {
-	tools := inOrder(c.Tools)
-	for _, old := range inOrder(earlier.Tools) {
-		overtakes := func(next *Tool) bool { return next.Ordered != old.Ordered && old.mayConflict(next) }
-		if c.Tools[old.Name] == nil && old.Held() && slices.ContainsFunc(tools, overtakes) {
-			routes = append(routes, wire.ToolRoute(old.Name))
-		}
-	}
-	return routes
-}
-
 // allResources is inheritedResources with the resources that each opaque tool names itself.
 func (c *Catalog) allResources() map[string]map[uint64]bool {
 	all := c.inheritedResources()
@@ -210,7 +197,7 @@ func (c *Catalog) At(configuration *wire.Configuration) *Catalog {
 		versioned.termsSince[route.Name] = route.Since
 	}
 	versioned.earlierLifetimes, versioned.DeclaredBy = configuration.EarlierLifetimes, configuration.Owners
-	versioned.loweredLifetimes = configuration.LoweredLifetimes
+	versioned.loweredLifetimes, versioned.droppedTools = configuration.LoweredLifetimes, configuration.DroppedTools
 	versioned.earlierSchemas = indexEarlierSchemas(configuration.EarlierSchemas)
 	versioned.earlierRequests = slices.DeleteFunc(slices.Clone(configuration.EarlierSchemas), func(e *wire.EarlierSchema) bool { return e.Requests == nil })
 	return &versioned

@@ -168,7 +168,7 @@ func newDeclare(present *catalog.Catalog, merge catalog.Merge, check func(*catal
 	if err != nil {
 		return nil, err
 	}
-	declare.Settings = next.Settings()
+	declare.Settings, declare.DroppedTools = next.Settings(), present.ToolsDroppedBy(next)
 	return declare, check(next)
 }
 

@@ -4,11 +4,10 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"sluice/internal/lab/knownbug"
+	"sluice/client"
 	"sluice/internal/replica"
 )
 
@@ -187,22 +186,96 @@ func TestAToolIsNotReplacedByARivalWhileItsEffectIsOwed(t *testing.T) {
 	c.await("the change is taken once the effect is delivered", func() bool { return c.apply(false, tallyTool, resetTool) == nil })
 }
 
-func TestALaterRivalDoesNotOvertakeTheEffectOfADroppedTool(t *testing.T) {
-	if knownbug.Open(t, "dropped-tools-effect-is-overtaken") {
-		return
-	}
+func TestAToolIsNotReplacedByAnotherThatOnlyCommutesWithItself(t *testing.T) {
+	t.Parallel()
 	c := oweTally(t)
-	must(t, c.apply(true, tallyTool, ""))
+	wantError(t, c.apply(true, tallyTool, doubleTool), "Keep the tool")
+}
+
+var doubleTool = strings.ReplaceAll(tallyTool, "tally", "double")
+
+// dropTally parks the effect that oweTally has left.
+func (c *cluster) dropTally() {
+	c.t.Helper()
+	must(c.t, c.apply(true, tallyTool, ""))
 	c.await("the tally is parked", func() bool { return c.status().Get("parked").Int() == 1 })
-	if c.apply(false, tallyTool, resetTool) != nil {
-		return
+}
+
+func (c *cluster) resolveTally(action string) {
+	c.t.Helper()
+	c.shop.fail("/tally", 0)
+	c.resolveAfterTimeout(action, c.curl("ListParked", "{}").Get("parked.0"))
+}
+
+const overtakesTally = "tools.tally from before it was dropped or changed"
+
+func TestALaterRivalDoesNotOvertakeTheEffectOfADroppedTool(t *testing.T) {
+	t.Parallel()
+	for name, homes := range map[string]uint32{"in the orderer": 0, "in a home": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := prepare(t)
+			c.text += "\n" + tallyTool
+			c.configure()
+			c.startWithHomes(homes)
+			c.shop.fail("/tally", http.StatusTooManyRequests)
+			c.once("first", "tally", "{'key':'7'}")
+			c.dropTally()
+			must(t, c.apply(false, tallyTool, strings.ReplaceAll(resetTool, "counter/", "gauge/"))) // which must not forget the tally
+			for _, rival := range []string{resetTool, doubleTool, tallyTool + resetTool, strings.ReplaceAll(tallyTool, "counter/", "sum/")} {
+				wantError(t, c.apply(true, tallyTool, rival), overtakesTally)
+			}
+			must(t, c.apply(false))
+			c.resolveTally("RETRY")
+			c.await("the rival is taken once the tally is delivered", func() bool { return c.apply(false, tallyTool, resetTool) == nil })
+		})
 	}
-	arrived, release := c.shop.stall("/reset")
-	defer release()
+}
+
+func TestADroppedToolIsForgottenOnceItsEffectIsResolved(t *testing.T) {
+	t.Parallel()
+	c := oweTally(t)
+	c.dropTally()
+	c.resolveTally("GIVE_UP")
+	must(t, c.apply(false, tallyTool, resetTool))
 	c.once("second", "reset", "{'key':'7'}")
-	select {
-	case <-arrived:
-		t.Error("the reset has overtaken the tally")
-	case <-time.After(30 * time.Second):
+	c.drain()
+}
+
+func TestAWorkerCannotDeclareARivalOfAParkedEffect(t *testing.T) {
+	t.Parallel()
+	c := oweTally(t)
+	c.dropTally()
+	declare := func(name, resource string) error {
+		_, _, err := c.hosting(client.Tool{Name: name, Resources: []string{resource}}, func() {}, c.gateways...)
+		return err
 	}
+	must(t, declare("post", "box/{key}")) // which must not forget the tally
+	wantError(t, declare("reset", "counter/{key}"), overtakesTally)
+	must(t, c.apply(false))
+	wantError(t, declare("reset", "counter/{key}"), overtakesTally)
+}
+
+func TestADroppedToolIsRememberedAfterARestore(t *testing.T) {
+	t.Parallel()
+	c := prepare(t)
+	c.text += "\n" + tallyTool
+	c.configure()
+	stopReplicas := c.launchForBackups()
+	c.shop.fail("/tally", http.StatusTooManyRequests)
+	c.once("first", "tally", "{'key':'7'}")
+	c.dropTally()
+	backup := c.backUp()
+	stopAll(c.stops, stopReplicas)
+	c.launchRestored(backup)
+	wantError(t, c.apply(true, tallyTool, resetTool), "resolve what is parked")
+}
+
+func TestADroppedToolIsRememberedThoughItsEffectIsOwedToAnotherService(t *testing.T) {
+	t.Parallel()
+	c := oweTally(t)
+	elsewhere := "[services.elsewhere]\nurl = 'http://127.0.0.1:1'\ndedupe = 'key'\ndone = '2xx'\n" + strings.Replace(tallyTool, "'shop'", "'elsewhere'", 1)
+	must(t, c.apply(true, tallyTool, elsewhere))
+	c.dropTally()
+	wantError(t, c.apply(true, tallyTool, resetTool), overtakesTally)
 }

@@ -52,7 +52,8 @@ func (m *Machine) configure(command uint64, c *wire.Configure) *wire.Reply {
 		return cluster.Failure(api.Error_INVALID, "this change has just been refused: try it again to see why")
 	}
 	changed := m.changedRoutes(c.Settings)
-	err := cmp.Or(m.checkLanesStay(c), m.checkResourcesStay(c), m.checkUnused(changed, r.ParkUnroutable), m.checkNothingMovesIn(changed, c))
+	err := cmp.Or(m.checkLanesStay(c), m.checkResourcesStay(c), m.checkNothingOvertaken(c.DroppedTools),
+		m.checkUnused(changed, r.ParkUnroutable), m.checkNothingMovesIn(changed, c))
 	if err != nil {
 		row.Refused = command
 		return &wire.Reply{Error: err}
@@ -60,6 +61,7 @@ func (m *Machine) configure(command uint64, c *wire.Configure) *wire.Reply {
 	if m.log.Level() >= 3 {
 		noteEarlierSchemas(row, c.EarlierSchemas)
 		noteLoweredLifetimes(row, c.LoweredLifetimes)
+		m.noteDroppedTools(row, c.DroppedTools)
 		m.noteRaisedOutcomeMemory(row, c.Settings)
 	}
 	m.replace(row, changed, r.Text, c.Settings, r.By)
@@ -238,8 +240,11 @@ func (m *Machine) checkResourcesStay(c *wire.Configure) *api.Error {
 			dropping[next.Name] = &wire.Route{Service: present[next.Name].GetService()} // with no Since, so that every version counts
 		}
 	}
-	for _, name := range c.OvertakenRoutes {
-		dropping[name] = &wire.Route{Service: present[name].GetService()}
+	for _, tool := range c.DroppedTools {
+		remembered := func(earlier *wire.DroppedTool) bool { return earlier.Name == tool.Name }
+		if tool.Overtaken && !slices.ContainsFunc(m.configuration().DroppedTools, remembered) {
+			dropping[wire.ToolRoute(tool.Name)] = &wire.Route{Service: tool.Service}
+		}
 	}
 	if len(dropping) == 0 {
 		return nil
@@ -250,6 +255,44 @@ func (m *Machine) checkResourcesStay(c *wire.Configure) *api.Error {
 			"overtake it. Keep the tool, and first force only a change of its request or other terms. Then resolve what is parked, and apply this file"
 	}
 	return err
+}
+
+// checkNothingOvertaken refuses a tool whose effects could overtake those that are owed through a dropped one: see catalog/dropped.go.
+func (m *Machine) checkNothingOvertaken(dropped []*wire.DroppedTool) *api.Error {
+	if m.log.Level() < 3 {
+		return nil
+	}
+	owed, err := m.owedThroughTools(slices.DeleteFunc(slices.Clone(dropped), func(tool *wire.DroppedTool) bool { return !tool.Overtaken }))
+	if len(owed) == 0 {
+		return err
+	}
+	return api.Errorf(api.Error_INVALID, "effects are still owed through %s from before it was dropped or changed, and this change "+
+		"would let newer effects overtake them. First resolve what is parked: as done or give-up, or with retry once that tool is back "+
+		"as it was", strings.Join(owed, " and "))
+}
+
+// noteDroppedTools remembers the dropped tools through which anything is owed, or all if that takes too long to find out.
+// Nothing is owed through one that is overtaken, or the change would have been refused.
+func (m *Machine) noteDroppedTools(row *wire.Configuration, dropped []*wire.DroppedTool) {
+	owed, unknown := m.owedThroughTools(dropped)
+	row.DroppedTools = nil
+	for _, tool := range dropped {
+		if _, found := slices.BinarySearch(owed, wire.ToolRoute(tool.Name)); !tool.Overtaken && (found || unknown != nil) {
+			row.DroppedTools = append(row.DroppedTools, wire.Copy(tool))
+		}
+	}
+}
+
+// owedThroughTools is owedThrough for every version of some dropped tools.
+func (m *Machine) owedThroughTools(dropped []*wire.DroppedTool) ([]string, *api.Error) {
+	if len(dropped) == 0 {
+		return nil, nil
+	}
+	routes := map[string]*wire.Route{}
+	for _, tool := range dropped {
+		routes[wire.ToolRoute(tool.Name)] = &wire.Route{Service: tool.Service}
+	}
+	return m.owedThrough(routes, true) // a forced change may have given the tool another service before it was dropped
 }
 
 // checkNothingMovesIn refuses to embed a collection that a service has had, as when a file has lost its line for
@@ -288,8 +331,18 @@ func (m *Machine) checkNothingRemembered(changed map[string]bool) *api.Error {
 }
 
 // checkNothingOwed refuses to change routes that an effect or an undo may still need.
-// A seal that waits needs none, since it will be sent back.
 func (m *Machine) checkNothingOwed(changed map[string]*wire.Route) *api.Error {
+	needed, err := m.owedThrough(changed, false)
+	if len(needed) == 0 {
+		return err
+	}
+	return api.Errorf(api.Error_INVALID, "effects or undos are still owed through %s, which this configuration drops or changes; "+
+		"keep it until they are delivered, with retired = true on a tool to stop new calls", strings.Join(needed, " and "))
+}
+
+// owedThrough returns the sorted names of those of some routes that an effect or an undo may still need.
+// A seal that waits needs none, since it will be sent back.
+func (m *Machine) owedThrough(changed map[string]*wire.Route, toAnyService bool) ([]string, *api.Error) {
 	var owedByThem, owedByAll uint64
 	for _, route := range changed {
 		owedByThem += m.outbox.Owed(route.Service)
@@ -298,7 +351,7 @@ func (m *Machine) checkNothingOwed(changed map[string]*wire.Route) *api.Error {
 		owedByAll += m.outbox.Owed(service)
 	}
 	if owedByThem > 0 && owedByAll > maxScanned {
-		return api.Errorf(api.Error_OVERLOADED, "%d effects are owed, which is too many to check for %s: wait until the backlog has drained",
+		return nil, api.Errorf(api.Error_OVERLOADED, "%d effects are owed, which is too many to check for %s: wait until the backlog has drained",
 			owedByAll, strings.Join(slices.Sorted(maps.Keys(changed)), ", "))
 	}
 	needed := map[string]bool{}
@@ -308,7 +361,7 @@ func (m *Machine) checkNothingOwed(changed map[string]*wire.Route) *api.Error {
 			needed[route] = true
 		}
 	}
-	if owedByThem > 0 {
+	if owedByThem > 0 || toAnyService && owedByAll <= maxScanned {
 		m.outbox.Each(func(e *wire.Effect) {
 			routes := e.Routes()
 			if m.log.Level() < 3 {
@@ -330,12 +383,7 @@ func (m *Machine) checkNothingOwed(changed map[string]*wire.Route) *api.Error {
 		}
 	}
 	maps.DeleteFunc(needed, func(name string, _ bool) bool { return changed[name] == nil })
-	if len(needed) == 0 {
-		return nil
-	}
-	return api.Errorf(api.Error_INVALID, "effects or undos are still owed through %s, which this configuration drops or changes; "+
-		"keep it until they are delivered, with retired = true on a tool to stop new calls",
-		strings.Join(slices.Sorted(maps.Keys(needed)), " and "))
+	return slices.Sorted(maps.Keys(needed)), nil
 }
 
 // outdatedPendingCall refuses a reversible call that could not be resent or undone on the terms that it was made under.

@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"cmp"
+
 	"sluice/api"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/cluster"
@@ -25,8 +27,11 @@ func (m *Machine) declare(d *wire.Declare) *wire.Reply {
 		}
 	}
 	changed := m.changedRoutes(d.Settings)
-	if err := m.checkUnused(changed, false); err != nil {
+	if err := cmp.Or(m.checkUnused(changed, false), m.checkNothingOvertaken(d.DroppedTools)); err != nil {
 		return &wire.Reply{Error: err}
+	}
+	if m.log.Level() >= 3 {
+		m.noteDroppedTools(row, d.DroppedTools)
 	}
 	row.Declarations, row.Owners = d.Declarations, d.Owners
 	m.replace(row, changed, row.Text, d.Settings, d.By)

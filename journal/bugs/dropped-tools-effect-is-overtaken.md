@@ -2,7 +2,7 @@
 
 ## How it showed
 
-**A part is open.** A tester of recent fixes found it, as a gap in the fix of [forced-change-reorders-effects](forced-change-reorders-effects.md). An "add 5" was owed when an operator forced a file that replaced `add` by `set` on the same counter.
+A tester of recent fixes found it, as a gap in the fix of [forced-change-reorders-effects](forced-change-reorders-effects.md). An "add 5" was owed when an operator forced a file that replaced `add` by `set` on the same counter.
 A "set 100" went out at once. The operator brought `add` back and retried its effect, and the counter ended at 105.
 
 ## Cause
@@ -11,22 +11,29 @@ The effects of a tool that commutes with all its neighbours have no ordering key
 
 ## Fix
 
-A file that drops a held tool whose effects are owed is refused, even by force, if it has another on those resources and only one of the two is ordered.
+The first fix refused a file that dropped a held tool whose effects were owed, if it had another on those resources and only one of the two was ordered. That left three ways open.
+The successor could come in a later file, which knew nothing of the dropped tool. So could the tool itself, under another `order`. And two tools that each commuted with themselves were taken for one tool under two names.
 
-## What is open
+Now, from level 3, the configuration's row remembers what ordered a dropped tool's effects, until a change finds that nothing is owed through it in any home. A tool that ceases to be held counts as dropped.
+Meanwhile no file and no declaration may have a held tool on its resources, unless the two were declared to commute, both have ordering keys, or both go out in one service's transactions.
+A tool that comes back is held to the rules for one that has stayed. A worker's declaration can no longer give a rival to a tool whose effects an earlier change has parked, either.
+The search for a dropped tool's effects covers every service, since a forced change may have moved the tool first.
 
-The successor can still come in a later file, which knows nothing of the dropped tool. So can the tool itself, under another `order`. And two tools that each commute with themselves are taken to be one tool under two names.
-To refuse every such drop would close all of these, but `--park-unroutable` is promised to apply a file that drops a tool. What is left to try is to keep a dropped tool's resources in the log while its effects are owed, and to have held calls wait on them. That has not been built.
-Until then, resolve the parked effects before you add a tool on their resources.
+To have held calls wait on a dropped tool's resources was not built. It would have put a new wait into every commit's path, where a refusal touches only changes of the configuration.
 
 ## Tests
 
-`TestAToolIsNotReplacedByARivalWhileItsEffectIsOwed` in internal/node. `TestALaterRivalDoesNotOvertakeTheEffectOfADroppedTool` shows the open part, and is expected to fail.
+In internal/node, `TestAToolIsNotReplacedByARivalWhileItsEffectIsOwed` and the tests that follow it, among them `TestALaterRivalDoesNotOvertakeTheEffectOfADroppedTool`, which was expected to fail.
+They cover a home, a restore and a worker's declaration, and follow the error's advice to its end. `TestWhichLaterToolsOvertakeADroppedOne` in internal/catalog.
 
 ## Cost
 
-The command that changes the configuration has a new field. An operator replaces such a tool in two steps, which the error names.
+The configuration's row and the two commands that change it have a new field. An operator replaces such a tool in two steps, which the error names, and now also to rename one that commutes with itself.
+A worker that declares a rival cannot start until the parked effects are resolved. While a tool is remembered, each change reads the owed effects, up to the existing bound of 200,000.
+Beyond that bound an effect is still missed if its tool was moved to a service that is owed nothing. A tool that was dropped at level 2 is not remembered.
 
 ## The attempt to break it
 
-A tester reran the finder's scripts. The replacement is now refused, and a tool that comes back under another order is still overtaken, as the entry says. A file that only drops a tool's last rival is refused too, with advice that does not fit (forced-drop-of-a-rival-is-refused). The fix is better than its bug.
+After the first fix, a tester reran the finder's scripts. The replacement was refused, and a tool that came back under another order was still overtaken. A file that only drops a tool's last rival is refused too, with advice that does not fit (forced-drop-of-a-rival-is-refused). That fix was better than its bug.
+
+Nobody but its author has tried to break the second fix yet.

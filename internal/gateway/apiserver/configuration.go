@@ -61,7 +61,7 @@ func (a admin) Configure(ctx context.Context, r *api.ConfigureRequest) (*api.Con
 		tools.MarkRestated(configure.Settings.Routes, before)
 		tools.MarkInheritance(configure.Settings.Routes, before)
 		tools.MarkDroppedResources(configure.Settings.Routes, before)
-		configure.OvertakenRoutes = tools.Overtaken(before)
+		configure.DroppedTools = before.At(present).ToolsDroppedBy(tools)
 	}
 	reply, err := a.gateway.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_Configure{Configure: configure}})
 	if reply.GetError() != nil {

@@ -284,7 +284,7 @@ func (x Result_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Kind.Descriptor instead.
 func (Result_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82, 0}
 }
 
 // Entry is the payload of one Raft entry, and the only way that time reaches
@@ -5572,7 +5572,7 @@ type Configure struct {
 	Settings         *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`                                            // those of the request's text
 	EarlierSchemas   []*EarlierSchema       `protobuf:"bytes,910,rep,name=earlier_schemas,json=earlierSchemas,proto3" json:"earlier_schemas,omitempty"`        // those that the text changes, without their changed_in
 	LoweredLifetimes []*LoweredLifetime     `protobuf:"bytes,6530,rep,name=lowered_lifetimes,json=loweredLifetimes,proto3" json:"lowered_lifetimes,omitempty"` // from level 3, those that the text lowers or drops, without their lowered_in
-	OvertakenRoutes  []string               `protobuf:"bytes,6510,rep,name=overtaken_routes,json=overtakenRoutes,proto3" json:"overtaken_routes,omitempty"`    // from level 3, the routes that it drops for a tool whose effects would not queue behind theirs
+	DroppedTools     []*DroppedTool         `protobuf:"bytes,6531,rep,name=dropped_tools,json=droppedTools,proto3" json:"dropped_tools,omitempty"`             // from level 3: see Catalog.ToolsDroppedBy
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -5635,9 +5635,9 @@ func (x *Configure) GetLoweredLifetimes() []*LoweredLifetime {
 	return nil
 }
 
-func (x *Configure) GetOvertakenRoutes() []string {
+func (x *Configure) GetDroppedTools() []*DroppedTool {
 	if x != nil {
-		return x.OvertakenRoutes
+		return x.DroppedTools
 	}
 	return nil
 }
@@ -5835,6 +5835,7 @@ type Configuration struct {
 	Refused                uint64                  `protobuf:"fixed64,5,opt,name=refused,proto3" json:"refused,omitempty"` // the gateway plus the id of the last Configure that was refused
 	EarlierLifetimes       []*EarlierLifetime      `protobuf:"bytes,205,rep,name=earlier_lifetimes,json=earlierLifetimes,proto3" json:"earlier_lifetimes,omitempty"`
 	LoweredLifetimes       []*LoweredLifetime      `protobuf:"bytes,6530,rep,name=lowered_lifetimes,json=loweredLifetimes,proto3" json:"lowered_lifetimes,omitempty"` // the oldest first
+	DroppedTools           []*DroppedTool          `protobuf:"bytes,6531,rep,name=dropped_tools,json=droppedTools,proto3" json:"dropped_tools,omitempty"`             // those through which something may have been owed at the last change
 	EarlierSchemas         []*EarlierSchema        `protobuf:"bytes,910,rep,name=earlier_schemas,json=earlierSchemas,proto3" json:"earlier_schemas,omitempty"`        // the oldest first
 	EarlierOutcomeMemories []*EarlierOutcomeMemory `protobuf:"bytes,911,rep,name=earlier_outcome_memories,json=earlierOutcomeMemories,proto3" json:"earlier_outcome_memories,omitempty"`
 	Declarations           []*api.Declaration      `protobuf:"bytes,260,rep,name=declarations,proto3" json:"declarations,omitempty"` // what workers have added to the text
@@ -5922,6 +5923,13 @@ func (x *Configuration) GetLoweredLifetimes() []*LoweredLifetime {
 	return nil
 }
 
+func (x *Configuration) GetDroppedTools() []*DroppedTool {
+	if x != nil {
+		return x.DroppedTools
+	}
+	return nil
+}
+
 func (x *Configuration) GetEarlierSchemas() []*EarlierSchema {
 	if x != nil {
 		return x.EarlierSchemas
@@ -5959,7 +5967,8 @@ type Declare struct {
 	Settings      *Settings              `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"` // those of the present text with these declarations
 	Changed       []string               `protobuf:"bytes,4,rep,name=changed,proto3" json:"changed,omitempty"`   // the hosted services whose contracts it changes or drops, which nobody may be offering
 	By            string                 `protobuf:"bytes,5,opt,name=by,proto3" json:"by,omitempty"`
-	Owners        []string               `protobuf:"bytes,870,rep,name=owners,proto3" json:"owners,omitempty"` // as in Configuration
+	Owners        []string               `protobuf:"bytes,870,rep,name=owners,proto3" json:"owners,omitempty"`                                  // as in Configuration
+	DroppedTools  []*DroppedTool         `protobuf:"bytes,6531,rep,name=dropped_tools,json=droppedTools,proto3" json:"dropped_tools,omitempty"` // as in Configure. Ignored below level 3
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6036,6 +6045,122 @@ func (x *Declare) GetOwners() []string {
 	return nil
 }
 
+func (x *Declare) GetDroppedTools() []*DroppedTool {
+	if x != nil {
+		return x.DroppedTools
+	}
+	return nil
+}
+
+// DroppedTool is what decided the order of a held tool's effects, before a version dropped it or gave it another tier.
+type DroppedTool struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Service       string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
+	Resources     []uint64               `protobuf:"fixed64,3,rep,packed,name=resources,proto3" json:"resources,omitempty"` // the digests of their templates
+	Roots         []string               `protobuf:"bytes,4,rep,name=roots,proto3" json:"roots,omitempty"`                  // their first segments
+	CommutesWith  []string               `protobuf:"bytes,5,rep,name=commutes_with,json=commutesWith,proto3" json:"commutes_with,omitempty"`
+	Order         uint64                 `protobuf:"fixed64,6,opt,name=order,proto3" json:"order,omitempty"`                // the digest of its template, or 0
+	Ordered       bool                   `protobuf:"varint,7,opt,name=ordered,proto3" json:"ordered,omitempty"`             // its effects have ordering keys for their resources
+	InLane        bool                   `protobuf:"varint,8,opt,name=in_lane,json=inLane,proto3" json:"in_lane,omitempty"` // they go out in their service's transactions
+	Overtaken     bool                   `protobuf:"varint,9,opt,name=overtaken,proto3" json:"overtaken,omitempty"`         // in a command: the effects of one of its tools would not queue behind them
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DroppedTool) Reset() {
+	*x = DroppedTool{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DroppedTool) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DroppedTool) ProtoMessage() {}
+
+func (x *DroppedTool) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DroppedTool.ProtoReflect.Descriptor instead.
+func (*DroppedTool) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *DroppedTool) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DroppedTool) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *DroppedTool) GetResources() []uint64 {
+	if x != nil {
+		return x.Resources
+	}
+	return nil
+}
+
+func (x *DroppedTool) GetRoots() []string {
+	if x != nil {
+		return x.Roots
+	}
+	return nil
+}
+
+func (x *DroppedTool) GetCommutesWith() []string {
+	if x != nil {
+		return x.CommutesWith
+	}
+	return nil
+}
+
+func (x *DroppedTool) GetOrder() uint64 {
+	if x != nil {
+		return x.Order
+	}
+	return 0
+}
+
+func (x *DroppedTool) GetOrdered() bool {
+	if x != nil {
+		return x.Ordered
+	}
+	return false
+}
+
+func (x *DroppedTool) GetInLane() bool {
+	if x != nil {
+		return x.InLane
+	}
+	return false
+}
+
+func (x *DroppedTool) GetOvertaken() bool {
+	if x != nil {
+		return x.Overtaken
+	}
+	return false
+}
+
 // EarlierLifetime is a service's key_lifetime before a version raised it.
 type EarlierLifetime struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -6048,7 +6173,7 @@ type EarlierLifetime struct {
 
 func (x *EarlierLifetime) Reset() {
 	*x = EarlierLifetime{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6060,7 +6185,7 @@ func (x *EarlierLifetime) String() string {
 func (*EarlierLifetime) ProtoMessage() {}
 
 func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6073,7 +6198,7 @@ func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierLifetime.ProtoReflect.Descriptor instead.
 func (*EarlierLifetime) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *EarlierLifetime) GetService() string {
@@ -6109,7 +6234,7 @@ type LoweredLifetime struct {
 
 func (x *LoweredLifetime) Reset() {
 	*x = LoweredLifetime{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6121,7 +6246,7 @@ func (x *LoweredLifetime) String() string {
 func (*LoweredLifetime) ProtoMessage() {}
 
 func (x *LoweredLifetime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6134,7 +6259,7 @@ func (x *LoweredLifetime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoweredLifetime.ProtoReflect.Descriptor instead.
 func (*LoweredLifetime) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *LoweredLifetime) GetRoute() string {
@@ -6167,7 +6292,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6179,7 +6304,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6192,7 +6317,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
 }
 
 type Identity struct {
@@ -6205,7 +6330,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6217,7 +6342,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6230,7 +6355,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Identity) GetCluster() string {
@@ -6270,7 +6395,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6282,7 +6407,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6295,7 +6420,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Settings) GetLeaseUs() int64 {
@@ -6414,7 +6539,7 @@ type EmbeddedCollection struct {
 
 func (x *EmbeddedCollection) Reset() {
 	*x = EmbeddedCollection{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6426,7 +6551,7 @@ func (x *EmbeddedCollection) String() string {
 func (*EmbeddedCollection) ProtoMessage() {}
 
 func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6439,7 +6564,7 @@ func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmbeddedCollection.ProtoReflect.Descriptor instead.
 func (*EmbeddedCollection) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *EmbeddedCollection) GetName() string {
@@ -6472,7 +6597,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6484,7 +6609,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6497,7 +6622,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Route) GetName() string {
@@ -6563,7 +6688,7 @@ type ServiceLimits struct {
 
 func (x *ServiceLimits) Reset() {
 	*x = ServiceLimits{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6575,7 +6700,7 @@ func (x *ServiceLimits) String() string {
 func (*ServiceLimits) ProtoMessage() {}
 
 func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6588,7 +6713,7 @@ func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLimits.ProtoReflect.Descriptor instead.
 func (*ServiceLimits) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ServiceLimits) GetName() string {
@@ -6650,7 +6775,7 @@ type HeartbeatBatch struct {
 
 func (x *HeartbeatBatch) Reset() {
 	*x = HeartbeatBatch{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6662,7 +6787,7 @@ func (x *HeartbeatBatch) String() string {
 func (*HeartbeatBatch) ProtoMessage() {}
 
 func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6675,7 +6800,7 @@ func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatBatch.ProtoReflect.Descriptor instead.
 func (*HeartbeatBatch) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *HeartbeatBatch) GetLeases() []uint64 {
@@ -6738,7 +6863,7 @@ type Offers struct {
 
 func (x *Offers) Reset() {
 	*x = Offers{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6750,7 +6875,7 @@ func (x *Offers) String() string {
 func (*Offers) ProtoMessage() {}
 
 func (x *Offers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6763,7 +6888,7 @@ func (x *Offers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offers.ProtoReflect.Descriptor instead.
 func (*Offers) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Offers) GetNumber() uint64 {
@@ -6790,7 +6915,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6802,7 +6927,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6815,7 +6940,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Offer) GetService() string {
@@ -6849,7 +6974,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6861,7 +6986,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6874,7 +6999,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Forward) GetFrom() uint64 {
@@ -6937,7 +7062,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6949,7 +7074,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6962,7 +7087,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Ticket) GetReport() *Report {
@@ -6990,7 +7115,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7002,7 +7127,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7015,7 +7140,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Grant) GetWorker() string {
@@ -7044,7 +7169,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7056,7 +7181,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7069,7 +7194,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Payload) GetTool() string {
@@ -7137,7 +7262,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7149,7 +7274,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7162,7 +7287,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Effect) GetId() uint64 {
@@ -7464,7 +7589,7 @@ type Links struct {
 
 func (x *Links) Reset() {
 	*x = Links{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7476,7 +7601,7 @@ func (x *Links) String() string {
 func (*Links) ProtoMessage() {}
 
 func (x *Links) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7489,7 +7614,7 @@ func (x *Links) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Links.ProtoReflect.Descriptor instead.
 func (*Links) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Links) GetInherited() bool {
@@ -7917,7 +8042,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7929,7 +8054,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7942,7 +8067,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Write) GetResource() string {
@@ -7978,7 +8103,7 @@ type Reference struct {
 
 func (x *Reference) Reset() {
 	*x = Reference{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7990,7 +8115,7 @@ func (x *Reference) String() string {
 func (*Reference) ProtoMessage() {}
 
 func (x *Reference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8003,7 +8128,7 @@ func (x *Reference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reference.ProtoReflect.Descriptor instead.
 func (*Reference) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Reference) GetIndex() uint32 {
@@ -8049,7 +8174,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8061,7 +8186,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8074,7 +8199,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Job) GetGrant() uint64 {
@@ -8124,7 +8249,7 @@ type Assigned struct {
 
 func (x *Assigned) Reset() {
 	*x = Assigned{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8136,7 +8261,7 @@ func (x *Assigned) String() string {
 func (*Assigned) ProtoMessage() {}
 
 func (x *Assigned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8149,7 +8274,7 @@ func (x *Assigned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assigned.ProtoReflect.Descriptor instead.
 func (*Assigned) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Assigned) GetGateway() uint64 {
@@ -8189,7 +8314,7 @@ type Send struct {
 
 func (x *Send) Reset() {
 	*x = Send{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8201,7 +8326,7 @@ func (x *Send) String() string {
 func (*Send) ProtoMessage() {}
 
 func (x *Send) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8214,7 +8339,7 @@ func (x *Send) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Send.ProtoReflect.Descriptor instead.
 func (*Send) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Send) GetEffect() uint64 {
@@ -8275,7 +8400,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8287,7 +8412,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8300,7 +8425,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Report) GetEffect() uint64 {
@@ -8368,7 +8493,7 @@ type Postponement struct {
 
 func (x *Postponement) Reset() {
 	*x = Postponement{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8380,7 +8505,7 @@ func (x *Postponement) String() string {
 func (*Postponement) ProtoMessage() {}
 
 func (x *Postponement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8393,7 +8518,7 @@ func (x *Postponement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
 func (*Postponement) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Postponement) GetPauseUs() int64 {
@@ -8463,7 +8588,7 @@ type Failing struct {
 
 func (x *Failing) Reset() {
 	*x = Failing{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8475,7 +8600,7 @@ func (x *Failing) String() string {
 func (*Failing) ProtoMessage() {}
 
 func (x *Failing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8488,7 +8613,7 @@ func (x *Failing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failing.ProtoReflect.Descriptor instead.
 func (*Failing) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Failing) GetCount() uint32 {
@@ -8571,7 +8696,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8583,7 +8708,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8596,7 +8721,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Result) GetKind() Result_Kind {
@@ -8711,7 +8836,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8723,7 +8848,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8736,7 +8861,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Receipt) GetBase() *Base {
@@ -8786,7 +8911,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8798,7 +8923,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8811,7 +8936,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{83}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Digest) GetLeadership() uint64 {
@@ -8848,7 +8973,7 @@ type Standing_Call struct {
 
 func (x *Standing_Call) Reset() {
 	*x = Standing_Call{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8860,7 +8985,7 @@ func (x *Standing_Call) String() string {
 func (*Standing_Call) ProtoMessage() {}
 
 func (x *Standing_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9420,13 +9545,13 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\bsettings\x18\x01 \x01(\v2\x15.sluice.wire.SettingsR\bsettings\x121\n" +
 	"\bidentity\x18\x02 \x01(\v2\x15.sluice.wire.IdentityR\bidentity\x12\x12\n" +
 	"\x04text\x18d \x01(\tR\x04text\x12\x15\n" +
-	"\x05level\x18\xbc\x05 \x01(\rR\x05level\"\xb3\x02\n" +
+	"\x05level\x18\xbc\x05 \x01(\rR\x05level\"\xcf\x02\n" +
 	"\tConfigure\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.sluice.v1.ConfigureRequestR\arequest\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.sluice.wire.SettingsR\bsettings\x12D\n" +
 	"\x0fearlier_schemas\x18\x8e\a \x03(\v2\x1a.sluice.wire.EarlierSchemaR\x0eearlierSchemas\x12J\n" +
-	"\x11lowered_lifetimes\x18\x823 \x03(\v2\x1c.sluice.wire.LoweredLifetimeR\x10loweredLifetimes\x12*\n" +
-	"\x10overtaken_routes\x18\xee2 \x03(\tR\x0fovertakenRoutes\"\xb9\x01\n" +
+	"\x11lowered_lifetimes\x18\x823 \x03(\v2\x1c.sluice.wire.LoweredLifetimeR\x10loweredLifetimes\x12>\n" +
+	"\rdropped_tools\x18\x833 \x03(\v2\x18.sluice.wire.DroppedToolR\fdroppedToolsJ\x06\b\xee2\x10\xef2\"\xb9\x01\n" +
 	"\rEarlierSchema\x12\x12\n" +
 	"\x04tool\x18\x01 \x01(\tR\x04tool\x12\x1d\n" +
 	"\n" +
@@ -9439,7 +9564,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04undo\x18\x02 \x03(\tR\x04undo\"L\n" +
 	"\x14EarlierOutcomeMemory\x12$\n" +
 	"\x0eraised_wall_ms\x18\x01 \x01(\x03R\fraisedWallMs\x12\x0e\n" +
-	"\x02us\x18\x02 \x01(\x03R\x02us\"\xc4\x04\n" +
+	"\x02us\x18\x02 \x01(\x03R\x02us\"\x84\x05\n" +
 	"\rConfiguration\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12*\n" +
@@ -9447,18 +9572,30 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\ahistory\x18\x04 \x03(\v2\x13.sluice.v1.RevisionR\ahistory\x12\x18\n" +
 	"\arefused\x18\x05 \x01(\x06R\arefused\x12J\n" +
 	"\x11earlier_lifetimes\x18\xcd\x01 \x03(\v2\x1c.sluice.wire.EarlierLifetimeR\x10earlierLifetimes\x12J\n" +
-	"\x11lowered_lifetimes\x18\x823 \x03(\v2\x1c.sluice.wire.LoweredLifetimeR\x10loweredLifetimes\x12D\n" +
+	"\x11lowered_lifetimes\x18\x823 \x03(\v2\x1c.sluice.wire.LoweredLifetimeR\x10loweredLifetimes\x12>\n" +
+	"\rdropped_tools\x18\x833 \x03(\v2\x18.sluice.wire.DroppedToolR\fdroppedTools\x12D\n" +
 	"\x0fearlier_schemas\x18\x8e\a \x03(\v2\x1a.sluice.wire.EarlierSchemaR\x0eearlierSchemas\x12\\\n" +
 	"\x18earlier_outcome_memories\x18\x8f\a \x03(\v2!.sluice.wire.EarlierOutcomeMemoryR\x16earlierOutcomeMemories\x12;\n" +
 	"\fdeclarations\x18\x84\x02 \x03(\v2\x16.sluice.v1.DeclarationR\fdeclarations\x12\x17\n" +
-	"\x06owners\x18\xe6\x06 \x03(\tR\x06owners\"\xd7\x01\n" +
+	"\x06owners\x18\xe6\x06 \x03(\tR\x06owners\"\x97\x02\n" +
 	"\aDeclare\x12\x1a\n" +
 	"\breplaces\x18\x01 \x01(\x04R\breplaces\x12:\n" +
 	"\fdeclarations\x18\x02 \x03(\v2\x16.sluice.v1.DeclarationR\fdeclarations\x121\n" +
 	"\bsettings\x18\x03 \x01(\v2\x15.sluice.wire.SettingsR\bsettings\x12\x18\n" +
 	"\achanged\x18\x04 \x03(\tR\achanged\x12\x0e\n" +
 	"\x02by\x18\x05 \x01(\tR\x02by\x12\x17\n" +
-	"\x06owners\x18\xe6\x06 \x03(\tR\x06owners\"[\n" +
+	"\x06owners\x18\xe6\x06 \x03(\tR\x06owners\x12>\n" +
+	"\rdropped_tools\x18\x833 \x03(\v2\x18.sluice.wire.DroppedToolR\fdroppedTools\"\xfb\x01\n" +
+	"\vDroppedTool\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aservice\x18\x02 \x01(\tR\aservice\x12\x1c\n" +
+	"\tresources\x18\x03 \x03(\x06R\tresources\x12\x14\n" +
+	"\x05roots\x18\x04 \x03(\tR\x05roots\x12#\n" +
+	"\rcommutes_with\x18\x05 \x03(\tR\fcommutesWith\x12\x14\n" +
+	"\x05order\x18\x06 \x01(\x06R\x05order\x12\x18\n" +
+	"\aordered\x18\a \x01(\bR\aordered\x12\x17\n" +
+	"\ain_lane\x18\b \x01(\bR\x06inLane\x12\x1c\n" +
+	"\tovertaken\x18\t \x01(\bR\tovertaken\"[\n" +
 	"\x0fEarlierLifetime\x12\x19\n" +
 	"\aservice\x18\xcd\x01 \x01(\tR\aservice\x12\x1c\n" +
 	"\traised_in\x18\xce\x01 \x01(\x04R\braisedIn\x12\x0f\n" +
@@ -9769,7 +9906,7 @@ func file_internal_transport_wire_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 87)
+var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 88)
 var file_internal_transport_wire_log_proto_goTypes = []any{
 	(Base_State)(0),                     // 0: sluice.wire.Base.State
 	(Op_Kind)(0),                        // 1: sluice.wire.Op.Kind
@@ -9832,79 +9969,80 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*EarlierOutcomeMemory)(nil),        // 58: sluice.wire.EarlierOutcomeMemory
 	(*Configuration)(nil),               // 59: sluice.wire.Configuration
 	(*Declare)(nil),                     // 60: sluice.wire.Declare
-	(*EarlierLifetime)(nil),             // 61: sluice.wire.EarlierLifetime
-	(*LoweredLifetime)(nil),             // 62: sluice.wire.LoweredLifetime
-	(*Leave)(nil),                       // 63: sluice.wire.Leave
-	(*Identity)(nil),                    // 64: sluice.wire.Identity
-	(*Settings)(nil),                    // 65: sluice.wire.Settings
-	(*EmbeddedCollection)(nil),          // 66: sluice.wire.EmbeddedCollection
-	(*Route)(nil),                       // 67: sluice.wire.Route
-	(*ServiceLimits)(nil),               // 68: sluice.wire.ServiceLimits
-	(*HeartbeatBatch)(nil),              // 69: sluice.wire.HeartbeatBatch
-	(*Offers)(nil),                      // 70: sluice.wire.Offers
-	(*Offer)(nil),                       // 71: sluice.wire.Offer
-	(*Forward)(nil),                     // 72: sluice.wire.Forward
-	(*Ticket)(nil),                      // 73: sluice.wire.Ticket
-	(*Grant)(nil),                       // 74: sluice.wire.Grant
-	(*Payload)(nil),                     // 75: sluice.wire.Payload
-	(*Effect)(nil),                      // 76: sluice.wire.Effect
-	(*Links)(nil),                       // 77: sluice.wire.Links
-	(*Write)(nil),                       // 78: sluice.wire.Write
-	(*Reference)(nil),                   // 79: sluice.wire.Reference
-	(*Job)(nil),                         // 80: sluice.wire.Job
-	(*Assigned)(nil),                    // 81: sluice.wire.Assigned
-	(*Send)(nil),                        // 82: sluice.wire.Send
-	(*Report)(nil),                      // 83: sluice.wire.Report
-	(*Postponement)(nil),                // 84: sluice.wire.Postponement
-	(*Failing)(nil),                     // 85: sluice.wire.Failing
-	(*Result)(nil),                      // 86: sluice.wire.Result
-	(*Receipt)(nil),                     // 87: sluice.wire.Receipt
-	(*Digest)(nil),                      // 88: sluice.wire.Digest
-	nil,                                 // 89: sluice.wire.Command.TimeoutsMsEntry
-	nil,                                 // 90: sluice.wire.Command.LifetimesMsEntry
-	(*Standing_Call)(nil),               // 91: sluice.wire.Standing.Call
-	(*api.GetSubmissionRequest)(nil),    // 92: sluice.v1.GetSubmissionRequest
-	(*api.SteerRequest)(nil),            // 93: sluice.v1.SteerRequest
-	(*api.RecordSteps)(nil),             // 94: sluice.v1.RecordSteps
-	(*api.Release)(nil),                 // 95: sluice.v1.Release
-	(*api.ResolveRequest)(nil),          // 96: sluice.v1.ResolveRequest
-	(*api.ApprovalDecision)(nil),        // 97: sluice.v1.ApprovalDecision
-	(*api.GetOutcomeRequest)(nil),       // 98: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 99: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 100: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 101: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 102: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 103: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 104: sluice.v1.ListSubmissionsRequest
-	(*api.ListResolutionsRequest)(nil),  // 105: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 106: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 107: sluice.v1.ListApprovalsRequest
-	(*api.Error)(nil),                   // 108: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 109: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 110: sluice.v1.Status
-	(*api.HotResource)(nil),             // 111: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 112: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 113: sluice.v1.ListWorkflowsResponse
-	(*api.Submission)(nil),              // 114: sluice.v1.Submission
-	(*api.Assignment)(nil),              // 115: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 116: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 117: sluice.v1.ListApprovalsResponse
-	(*api.Preview)(nil),                 // 118: sluice.v1.Preview
-	(*api.SubmitRequest)(nil),           // 119: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 120: sluice.v1.Take
-	(*api.ConfigureRequest)(nil),        // 121: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 122: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 123: sluice.v1.Declaration
-	(*api.Invocation)(nil),              // 124: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 125: sluice.v1.Return
+	(*DroppedTool)(nil),                 // 61: sluice.wire.DroppedTool
+	(*EarlierLifetime)(nil),             // 62: sluice.wire.EarlierLifetime
+	(*LoweredLifetime)(nil),             // 63: sluice.wire.LoweredLifetime
+	(*Leave)(nil),                       // 64: sluice.wire.Leave
+	(*Identity)(nil),                    // 65: sluice.wire.Identity
+	(*Settings)(nil),                    // 66: sluice.wire.Settings
+	(*EmbeddedCollection)(nil),          // 67: sluice.wire.EmbeddedCollection
+	(*Route)(nil),                       // 68: sluice.wire.Route
+	(*ServiceLimits)(nil),               // 69: sluice.wire.ServiceLimits
+	(*HeartbeatBatch)(nil),              // 70: sluice.wire.HeartbeatBatch
+	(*Offers)(nil),                      // 71: sluice.wire.Offers
+	(*Offer)(nil),                       // 72: sluice.wire.Offer
+	(*Forward)(nil),                     // 73: sluice.wire.Forward
+	(*Ticket)(nil),                      // 74: sluice.wire.Ticket
+	(*Grant)(nil),                       // 75: sluice.wire.Grant
+	(*Payload)(nil),                     // 76: sluice.wire.Payload
+	(*Effect)(nil),                      // 77: sluice.wire.Effect
+	(*Links)(nil),                       // 78: sluice.wire.Links
+	(*Write)(nil),                       // 79: sluice.wire.Write
+	(*Reference)(nil),                   // 80: sluice.wire.Reference
+	(*Job)(nil),                         // 81: sluice.wire.Job
+	(*Assigned)(nil),                    // 82: sluice.wire.Assigned
+	(*Send)(nil),                        // 83: sluice.wire.Send
+	(*Report)(nil),                      // 84: sluice.wire.Report
+	(*Postponement)(nil),                // 85: sluice.wire.Postponement
+	(*Failing)(nil),                     // 86: sluice.wire.Failing
+	(*Result)(nil),                      // 87: sluice.wire.Result
+	(*Receipt)(nil),                     // 88: sluice.wire.Receipt
+	(*Digest)(nil),                      // 89: sluice.wire.Digest
+	nil,                                 // 90: sluice.wire.Command.TimeoutsMsEntry
+	nil,                                 // 91: sluice.wire.Command.LifetimesMsEntry
+	(*Standing_Call)(nil),               // 92: sluice.wire.Standing.Call
+	(*api.GetSubmissionRequest)(nil),    // 93: sluice.v1.GetSubmissionRequest
+	(*api.SteerRequest)(nil),            // 94: sluice.v1.SteerRequest
+	(*api.RecordSteps)(nil),             // 95: sluice.v1.RecordSteps
+	(*api.Release)(nil),                 // 96: sluice.v1.Release
+	(*api.ResolveRequest)(nil),          // 97: sluice.v1.ResolveRequest
+	(*api.ApprovalDecision)(nil),        // 98: sluice.v1.ApprovalDecision
+	(*api.GetOutcomeRequest)(nil),       // 99: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 100: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 101: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 102: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 103: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 104: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 105: sluice.v1.ListSubmissionsRequest
+	(*api.ListResolutionsRequest)(nil),  // 106: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 107: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 108: sluice.v1.ListApprovalsRequest
+	(*api.Error)(nil),                   // 109: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 110: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 111: sluice.v1.Status
+	(*api.HotResource)(nil),             // 112: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 113: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 114: sluice.v1.ListWorkflowsResponse
+	(*api.Submission)(nil),              // 115: sluice.v1.Submission
+	(*api.Assignment)(nil),              // 116: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 117: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 118: sluice.v1.ListApprovalsResponse
+	(*api.Preview)(nil),                 // 119: sluice.v1.Preview
+	(*api.SubmitRequest)(nil),           // 120: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 121: sluice.v1.Take
+	(*api.ConfigureRequest)(nil),        // 122: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 123: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 124: sluice.v1.Declaration
+	(*api.Invocation)(nil),              // 125: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 126: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	6,   // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
 	7,   // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
 	20,  // 2: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
 	11,  // 3: sluice.wire.Command.lookup:type_name -> sluice.wire.Lookup
-	89,  // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
-	90,  // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
+	90,  // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
+	91,  // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
 	21,  // 6: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
 	24,  // 7: sluice.wire.Command.read:type_name -> sluice.wire.Read
 	25,  // 8: sluice.wire.Command.opaque_read:type_name -> sluice.wire.OpaqueRead
@@ -9914,26 +10052,26 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	38,  // 12: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
 	39,  // 13: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
 	40,  // 14: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
-	92,  // 15: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
-	93,  // 16: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
+	93,  // 15: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
+	94,  // 16: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
 	44,  // 17: sluice.wire.Command.take:type_name -> sluice.wire.Take
-	94,  // 18: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
-	95,  // 19: sluice.wire.Command.release:type_name -> sluice.v1.Release
+	95,  // 18: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
+	96,  // 19: sluice.wire.Command.release:type_name -> sluice.v1.Release
 	42,  // 20: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
 	41,  // 21: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
 	54,  // 22: sluice.wire.Command.join:type_name -> sluice.wire.Join
 	55,  // 23: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
 	60,  // 24: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
-	72,  // 25: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
-	69,  // 26: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
-	74,  // 27: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	82,  // 28: sluice.wire.Command.send:type_name -> sluice.wire.Send
-	83,  // 29: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	96,  // 30: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	73,  // 25: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
+	70,  // 26: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
+	75,  // 27: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	83,  // 28: sluice.wire.Command.send:type_name -> sluice.wire.Send
+	84,  // 29: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	97,  // 30: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
 	8,   // 31: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	63,  // 32: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	64,  // 32: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
 	37,  // 33: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
-	97,  // 34: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
+	98,  // 34: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
 	49,  // 35: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
 	19,  // 36: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
 	12,  // 37: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
@@ -9945,44 +10083,44 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	23,  // 43: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
 	33,  // 44: sluice.wire.Query.search:type_name -> sluice.wire.Search
 	25,  // 45: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	81,  // 46: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	98,  // 47: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	99,  // 48: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	100, // 49: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	101, // 50: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	102, // 51: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	103, // 52: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	104, // 53: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	105, // 54: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	106, // 55: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	107, // 56: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	82,  // 46: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	99,  // 47: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	100, // 48: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	101, // 49: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	102, // 50: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	103, // 51: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	104, // 52: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	105, // 53: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	106, // 54: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	107, // 55: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	108, // 56: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
 	10,  // 57: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	108, // 58: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	109, // 59: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	109, // 58: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	110, // 59: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
 	22,  // 60: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
 	27,  // 61: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	80,  // 62: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	81,  // 62: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
 	36,  // 63: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
 	43,  // 64: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
 	30,  // 65: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
-	64,  // 66: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	65,  // 66: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
 	59,  // 67: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	110, // 68: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	111, // 69: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	112, // 70: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	113, // 71: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	76,  // 72: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	111, // 68: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	112, // 69: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	113, // 70: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	114, // 71: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	77,  // 72: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
 	48,  // 73: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	114, // 74: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	114, // 75: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	115, // 76: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	116, // 77: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	117, // 78: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	115, // 74: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	115, // 75: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	116, // 76: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	117, // 77: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	118, // 78: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
 	11,  // 79: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
 	15,  // 80: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
 	19,  // 81: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
 	16,  // 82: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	88,  // 83: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	89,  // 83: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
 	14,  // 84: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
 	12,  // 85: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
 	17,  // 86: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
@@ -9994,90 +10132,93 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	22,  // 92: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
 	20,  // 93: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
 	27,  // 94: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	86,  // 95: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	87,  // 95: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
 	32,  // 96: sluice.wire.Seal.records:type_name -> sluice.wire.Access
 	25,  // 97: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
 	33,  // 98: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
 	35,  // 99: sluice.wire.Seal.held:type_name -> sluice.wire.Held
 	40,  // 100: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	108, // 101: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	109, // 101: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
 	31,  // 102: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
 	45,  // 103: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
 	43,  // 104: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
 	30,  // 105: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
-	91,  // 106: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	118, // 107: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	92,  // 106: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	119, // 107: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
 	22,  // 108: sluice.wire.Access.base:type_name -> sluice.wire.Base
 	34,  // 109: sluice.wire.Access.ops:type_name -> sluice.wire.Op
 	1,   // 110: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
 	52,  // 111: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	108, // 112: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	108, // 113: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	109, // 112: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	109, // 113: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
 	43,  // 114: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	119, // 115: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	95,  // 116: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	120, // 115: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	96,  // 116: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
 	43,  // 117: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
 	25,  // 118: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	86,  // 119: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	120, // 120: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	87,  // 119: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	121, // 120: sluice.wire.Take.request:type_name -> sluice.v1.Take
 	2,   // 121: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
 	47,  // 122: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
 	52,  // 123: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
 	51,  // 124: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
 	34,  // 125: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	86,  // 126: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	87,  // 126: sluice.wire.Step.result:type_name -> sluice.wire.Result
 	3,   // 127: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
 	53,  // 128: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	65,  // 129: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	64,  // 130: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	121, // 131: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	65,  // 132: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	66,  // 129: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	65,  // 130: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	122, // 131: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	66,  // 132: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
 	56,  // 133: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	62,  // 134: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	57,  // 135: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	67,  // 136: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	122, // 137: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	61,  // 138: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	62,  // 139: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	56,  // 140: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	58,  // 141: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	123, // 142: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	123, // 143: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	65,  // 144: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	68,  // 145: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	67,  // 146: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	66,  // 147: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	70,  // 148: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	88,  // 149: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	71,  // 150: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	124, // 151: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	125, // 152: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	83,  // 153: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	82,  // 154: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	78,  // 155: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	79,  // 156: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	86,  // 157: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	85,  // 158: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	77,  // 159: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	34,  // 160: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	27,  // 161: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	76,  // 162: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	46,  // 163: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	72,  // 164: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	86,  // 165: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	84,  // 166: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	85,  // 167: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	86,  // 168: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	4,   // 169: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	52,  // 170: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	22,  // 171: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	25,  // 172: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	86,  // 173: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	174, // [174:174] is the sub-list for method output_type
-	174, // [174:174] is the sub-list for method input_type
-	174, // [174:174] is the sub-list for extension type_name
-	174, // [174:174] is the sub-list for extension extendee
-	0,   // [0:174] is the sub-list for field type_name
+	63,  // 134: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	61,  // 135: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	57,  // 136: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	68,  // 137: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	123, // 138: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	62,  // 139: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	63,  // 140: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	61,  // 141: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	56,  // 142: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	58,  // 143: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	124, // 144: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	124, // 145: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	66,  // 146: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	61,  // 147: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	69,  // 148: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	68,  // 149: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	67,  // 150: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	71,  // 151: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	89,  // 152: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	72,  // 153: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	125, // 154: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	126, // 155: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	84,  // 156: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	83,  // 157: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	79,  // 158: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	80,  // 159: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	87,  // 160: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	86,  // 161: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	78,  // 162: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	34,  // 163: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	27,  // 164: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	77,  // 165: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	46,  // 166: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	73,  // 167: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	87,  // 168: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	85,  // 169: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	86,  // 170: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	87,  // 171: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	4,   // 172: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	52,  // 173: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	22,  // 174: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	25,  // 175: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	87,  // 176: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	177, // [177:177] is the sub-list for method output_type
+	177, // [177:177] is the sub-list for method input_type
+	177, // [177:177] is the sub-list for extension type_name
+	177, // [177:177] is the sub-list for extension extendee
+	0,   // [0:177] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -10147,17 +10288,17 @@ func file_internal_transport_wire_log_proto_init() {
 	file_internal_transport_wire_log_proto_msgTypes[22].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[24].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[29].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[71].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[72].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[78].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[81].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[73].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[79].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[82].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_log_proto_rawDesc), len(file_internal_transport_wire_log_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   87,
+			NumMessages:   88,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
