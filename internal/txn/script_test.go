@@ -218,6 +218,8 @@ func (w *world) stepOperator(verb string, a arguments) bool {
 	case "outcome":
 		outcome := w.outcomeOf(a.words[0])
 		w.printf("outcome of %s: %s", a.words[0], describeOutcome(outcome, min(outcome.Attempt, 1)))
+	case "retryable":
+		w.printf("%s may be tried again: %t", a.words[0], w.outcomeOf(a.words[0]).GetError().GetRetryable())
 	case "parked":
 		for _, e := range w.query(&wire.Query{Body: &wire.Query_Parked{Parked: &api.ListParkedRequest{}}}).Parked {
 			_, name := w.effect(e.Id)

@@ -1,0 +1,24 @@
+# parked-undo-fails-submission: a submitted workflow failed for good when a repair's undo, or a call with a key, was parked
+
+## How it showed
+
+A tester of the core and a tester of the operator's tools each found it at 8371b97a. A submitted workflow held a seat with `late_undo = "park"`, and a person said yes after the hold's lifetime.
+The repair's undo was parked, and the workflow was `FAILED`, also after the operator had settled that undo. An upgrade and a forced change of the configuration led to the same.
+So did a charge with a key whose refusal was lost. D40 allows that only for a call that has no key.
+
+## Cause
+
+Any parked effect of an open attempt aborted it with an error that was not retryable, and a worker fails a submission for such an error.
+
+## Fix
+
+From level 3 that error is retryable for a submitted workflow, unless the effect is a call whose logged send may have taken effect, which only a call without an idempotency key has.
+The submission already waits until all its calls have been settled and undone, as after its worker's death. A caller who runs a workflow directly is told at once, as before.
+
+## Tests
+
+The scripts `submission_outwaits_a_parked_effect` and `submission_outwaits_only_a_call_with_a_key` in internal/txn.
+
+## Cost
+
+Such a submission is `WAITING` until an operator acts. It also runs again after `give-up`, so an operator who gives up a charge in doubt must settle that charge by hand, or cancel the submission.
