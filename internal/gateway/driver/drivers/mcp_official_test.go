@@ -4,7 +4,6 @@ package drivers_test
 
 import (
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -33,17 +32,19 @@ func onStdio(t *testing.T, command ...string) officialServer {
 	return officialServer{fmt.Sprintf(service, strings.Join(command, "', '"), log), log}
 }
 
+// pythonOnHTTP has the server choose its port. One that was chosen for it could be taken while Python starts.
 func pythonOnHTTP(t *testing.T) officialServer {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	address := listener.Addr().(*net.TCPAddr)
-	must(t, listener.Close())
 	log := filepath.Join(t.TempDir(), "effects")
-	server := exec.CommandContext(t.Context(), python, pythonServer, fmt.Sprint(address.Port))
+	server := exec.CommandContext(t.Context(), python, pythonServer, "http")
 	server.Env = append(os.Environ(), "EFFECTS="+log)
+	output, err := server.StdoutPipe()
+	must(t, err)
 	must(t, server.Start())
 	t.Cleanup(func() { _ = server.Wait() })
-	return officialServer{fmt.Sprintf("[services.s]\ndriver = 'mcp'\ntimeout = '1m'\nurl = 'http://%s/mcp'\n", address), log}
+	var port int
+	_, err = fmt.Fscanln(output, &port)
+	must(t, err)
+	return officialServer{fmt.Sprintf("[services.s]\ndriver = 'mcp'\ntimeout = '1m'\nurl = 'http://127.0.0.1:%d/mcp'\n", port), log}
 }
 
 func (s officialServer) want(t *testing.T, effects string) {

@@ -1,11 +1,14 @@
 """An upstream server on the official Python SDK, for the tests of the MCP driver.
 
-Each tool appends a line to the file $EFFECTS when it runs. With a port as its argument, it serves streamable HTTP.
+Each tool appends a line to the file $EFFECTS when it runs. With the argument "http", it serves streamable HTTP,
+and prints its port.
 """
 
 import os
+import socket
 import sys
 
+import uvicorn
 from mcp.server.mcpserver import MCPServer
 from mcp.server.mcpserver.exceptions import ToolError
 
@@ -40,6 +43,8 @@ def decline() -> int:
 
 
 if len(sys.argv) > 1:
-    server.run("streamable-http", host="127.0.0.1", port=int(sys.argv[1]))
+    listener = socket.create_server(("127.0.0.1", 0))
+    print(listener.getsockname()[1], flush=True)
+    uvicorn.Server(uvicorn.Config(server.streamable_http_app(host="127.0.0.1"), log_level="warning")).run([listener])
 else:
     server.run()
