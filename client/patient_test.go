@@ -27,6 +27,7 @@ func (s *script) startPatientWorkflow(fn workflowFunc) (resume chan struct{}) {
 	close(resume)
 	s.expect(`commit{run:1 calls:0 result_json:"1"}`).commits()
 	r.wantValue(1)
+	synctest.Wait() // for the writer to come to rest: while it is busy with the commit, it would take the next Begin along
 
 	resume = make(chan struct{})
 	s.run(client.Workflow{MaxAttempts: 1}, afterPause(resume, fn))

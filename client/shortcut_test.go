@@ -97,12 +97,15 @@ func TestACallThatCouldFailOrWaitIsAsked(t *testing.T) {
 
 func TestANoteRidesWithAHeartbeat(t *testing.T) {
 	playWith(t, withShortcuts, func(s *script) {
-		s.start(func(ctx context.Context, tx *client.Tx) (int, error) {
+		s.run(client.Workflow{MaxAttempts: 1}, func(ctx context.Context, tx *client.Tx) (int, error) {
 			if answer, err := tx.Call(ctx, "book", []byte(keyA)); err != nil || string(answer.Value) != `"{{sluice:0}}"` || answer.FromTranscript {
 				s.Errorf("got %+v, %v", answer, err)
 			}
 			return hang(ctx, tx)
 		})
+		begin := s.expect(`begin{lease:1}`)
+		s.expectNothing() // so the writer has come to rest: while it is busy with the Begin, it would take the note along
+		begin.opens()
 		s.expectNothing()
 		start := time.Now()
 		if s.expect(noted(0, "book", keyA)); time.Since(start) > 250*time.Millisecond {
