@@ -110,6 +110,8 @@ func TestARefundDoesNotWaitForAHoldThatIsStuck(t *testing.T) {
 		c.wantError(c.run(func(a *agent) { a.charge(); a.hold("a") }), "deadline")
 		c.awaitCount(history.Reversal, 1)
 		c.misbehave(workload.Carrier)
+		// If the refund has waited for it at all, the hold is listed until its next resend is answered (I12). A parked one would stay.
+		c.await("nothing is listed as parked", func() bool { return len(c.parked()) == 0 })
 		c.Drain(t)
 		c.want(history.Cancellation, len(c.seen(history.Hold)))
 	})
