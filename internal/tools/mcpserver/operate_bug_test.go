@@ -101,7 +101,7 @@ func TestAbortWithdrawsARequestForAnApprovalThatWasConfiguredLater(t *testing.T)
 
 	s.call("begin", object{"id": s.name}, statusOpen)
 	s.call("wire", s.text("10"), statusHeld)
-	s.statusWithin(time.Second, "commit", object{"workflow": s.handle, "calls": s.made})
+	s.call("commit", nil, statusWaiting)
 	digest := s.rig.Asked(t, s.name)
 	if status := s.statusWithin(10*time.Second, "abort", object{"workflow": s.handle}); status != statusAborted {
 		t.Errorf("after 10 s the answer to abort is %q", status)
