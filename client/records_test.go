@@ -29,8 +29,11 @@ type entry struct {
 	Detail any `json:"detail"`
 }
 
+// longLeases keeps a busy machine from ending a lease, in tests that are not about leases.
+const longLeases = "runtime = { lease = '1m', relay_lease = '1m' }\n"
+
 func startApp(t *testing.T, app *client.App) (run func(func(context.Context, *client.Tx) error) error) {
-	worker, err := app.Start(t.Context(), client.Config{Gateways: []string{clienttest.Start(t, "").Gateway}})
+	worker, err := app.Start(t.Context(), client.Config{Gateways: []string{clienttest.Start(t, longLeases).Gateway}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -167,7 +170,7 @@ key = "{key}"
 field = "visits"
 amount = 1`
 	places := client.NewRecords[place](new(client.App), client.Collection{Name: "places"})
-	got, err := client.Run(t.Context(), clienttest.Start(t, config).Client, client.Workflow{ID: "1"}, func(ctx context.Context, tx *client.Tx) (json.RawMessage, error) {
+	got, err := client.Run(t.Context(), clienttest.Start(t, longLeases+config).Client, client.Workflow{ID: "1"}, func(ctx context.Context, tx *client.Tx) (json.RawMessage, error) {
 		_, putErr := client.Call[any](ctx, tx, "places.put", client.Args{"key": "k", "value": client.Args{"city": "Moss", "visits": 1}})
 		_, _, getErr := places.Get(ctx, tx, "k")
 		_, addErr := client.Call[any](ctx, tx, "visit", client.Args{"key": "k"})

@@ -14,7 +14,7 @@ import (
 // Only 128 attempts of an id may be open at once. The branch that wins is the last to have its turn.
 func TestABranchThatWaitsForItsTurnUsesUpNoAttempt(t *testing.T) {
 	const branches = 140
-	s := clienttest.Start(t, "")
+	s := clienttest.Start(t, longLeases)
 	var ran atomic.Int32
 	full := make(chan struct{})
 	w := client.Workflow{ID: "race", Branches: branches, MaxAttempts: 1, BeginFirst: true, Scope: []string{"prize"}, Timeout: time.Minute}

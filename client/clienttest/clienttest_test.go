@@ -21,6 +21,9 @@ import (
 	"sluice/internal/lab/workload"
 )
 
+// longLeases keeps a busy machine from ending a lease, in tests that are not about leases.
+const longLeases = "runtime = { lease = '1m', relay_lease = '1m' }\n"
+
 const mailConfig = `
 [services.post]
 url = "%s"

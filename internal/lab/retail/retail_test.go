@@ -123,7 +123,8 @@ func together(all []conversation, play func(int, conversation)) time.Duration {
 // onSluice returns the time taken and the share of model steps that were repeats. It checks that no update was lost.
 // setting is a line for the tables of customers and orders.
 func onSluice(t testing.TB, all []conversation, setting string) (took time.Duration, repeated float64) {
-	s := clienttest.Start(t, fmt.Sprintf("[records.products]\n[records.customers]\n%s\n[records.orders]\n%[1]s\n", setting))
+	const longLease = "runtime.lease = '1m'\n" // or a busy machine could end an attempt, whose steps would count as repeats
+	s := clienttest.Start(t, longLease+fmt.Sprintf("[records.products]\n[records.customers]\n%s\n[records.orders]\n%[1]s\n", setting))
 	var steps atomic.Int64
 	took = together(all, func(i int, c conversation) {
 		_, err := client.Run(t.Context(), s.Client, client.Workflow{ID: fmt.Sprint(i), MaxAttempts: 100},
