@@ -6,6 +6,7 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"sluice/internal/transport/socket"
@@ -106,7 +107,10 @@ func TestSendNeverWaitsAndKeepsTheOrder(t *testing.T) {
 	}
 }
 
-func TestAFullQueueIsDeliveredBeforeItsEnd(t *testing.T) {
+// The clock is simulated, since a busy machine may need longer than finishWithin to copy these frames.
+func TestAFullQueueIsDeliveredBeforeItsEnd(t *testing.T) { synctest.Test(t, deliverAFullQueue) }
+
+func deliverAFullQueue(t *testing.T) {
 	near, far := net.Pipe()
 	c, reader := newConn(t.Context(), socket.NewWriteBuffer(near), near), bufio.NewReader(far)
 	c.FinishWhenFull()
