@@ -51,14 +51,16 @@ type Link struct {
 }
 
 // Dial starts looking for the leader, and returns at once.
-func Dial(cfg Config) *Link {
+func Dial(cfg Config) *Link { return dialWithin(context.Background(), cfg) }
+
+func dialWithin(ctx context.Context, cfg Config) *Link {
 	if cfg.Locate == nil {
 		cfg.Locate = func(id uint64) string { return cfg.Replicas[id] }
 	}
 	l := &Link{cfg: cfg, leaders: newLeaders(), ordered: newChannel(link.Ordered), urgent: newChannel(link.Urgent)}
 	l.membership = link.NewMembership(cfg.Cluster, slices.Collect(maps.Keys(cfg.Replicas))...)
 	l.membership.Home = cfg.Home
-	l.ctx, l.cancel = context.WithCancel(context.Background())
+	l.ctx, l.cancel = context.WithCancel(ctx)
 	for id := range cfg.Replicas {
 		l.workers.Go(func() { l.watch(id) })
 	}

@@ -46,7 +46,9 @@ func awaitBacklog(t *testing.T, l *leaderclient.Link, want int) {
 }
 
 // playLeader dials a leader whose connections the test serves by hand.
+// They outlast a stall of the test's process, which each end would otherwise take for the other's silence.
 func playLeader(t *testing.T) (*leaderclient.Link, map[link.Role]chan *link.Conn) {
+	ctx := link.WithSilenceLimit(t.Context(), replicatest.MaxWait)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
@@ -56,13 +58,13 @@ func playLeader(t *testing.T) (*leaderclient.Link, map[link.Role]chan *link.Conn
 	}
 	go func() {
 		for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
-			if conn, g, err := link.Accept(t.Context(), socket, nil, 1, link.NewMembership("", 1)); err == nil {
+			if conn, g, err := link.Accept(ctx, socket, nil, 1, link.NewMembership("", 1)); err == nil {
 				_ = conn.Write(link.Status, link.JSON(core.Status{ID: 1, Cluster: 1, Term: 1, Leading: true}))
 				conns[g.Role] <- conn
 			}
 		}
 	}()
-	l := leaderclient.Dial(leaderclient.Config{Gateway: 1, Replicas: map[uint64]string{1: listener.Addr().String()}})
+	l := leaderclient.DialWithin(ctx, leaderclient.Config{Gateway: 1, Replicas: map[uint64]string{1: listener.Addr().String()}})
 	t.Cleanup(l.Close)
 	return l, conns
 }

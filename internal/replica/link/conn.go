@@ -135,7 +135,11 @@ type Conn struct {
 // newConn returns a connection that is closed when ctx ends.
 func newConn(ctx context.Context, writeBuffer *socket.WriteBuffer, stream net.Conn) *Conn {
 	c := &Conn{writeBuffer: writeBuffer, stream: stream, wake: make(chan struct{}, 1), closed: make(chan struct{})}
-	c.reader = bufio.NewReaderSize(&impatient{Conn: stream}, 64<<10)
+	limit, given := ctx.Value(silenceLimitKey{}).(time.Duration)
+	if !given {
+		limit = silentAfter
+	}
+	c.reader = bufio.NewReaderSize(&impatient{Conn: stream, limit: limit}, 64<<10)
 	go func() {
 		select {
 		case <-ctx.Done():
@@ -146,14 +150,23 @@ func newConn(ctx context.Context, writeBuffer *socket.WriteBuffer, stream net.Co
 	return c
 }
 
-// impatient fails a read after silentAfter without a byte.
+type silenceLimitKey struct{}
+
+// WithSilenceLimit returns a context whose connections outlast another silence than the usual second.
+// It is for tests that serve a connection by hand, and so cannot go on if a busy machine ends it.
+func WithSilenceLimit(ctx context.Context, limit time.Duration) context.Context {
+	return context.WithValue(ctx, silenceLimitKey{}, limit)
+}
+
+// impatient fails a read once limit has passed without a byte.
 type impatient struct {
 	net.Conn
+	limit    time.Duration
 	deadline time.Time
 }
 
 func (c *impatient) Read(b []byte) (int, error) {
-	if deadline := time.Now().Add(silentAfter); deadline.Sub(c.deadline) > deadlineSlack {
+	if deadline := time.Now().Add(c.limit); deadline.Sub(c.deadline) > deadlineSlack {
 		if err := c.SetReadDeadline(deadline); err != nil {
 			return 0, err
 		}
