@@ -25,13 +25,14 @@ The first three failed in a run of CI at a load of about 140. The others showed 
 | `TestALockAbortsNobodyWithoutTheCanceller` | If the canceller takes over 250 ms to fail, a long attempt waits 15 s for the lock, and the next is due 45 s later. The test passed, but used three quarters of a wait's limit | Its long attempts are not rationed. It wants the same verdicts |
 | Any test that calls `pgtest.Start` | The server's port came from the range for outgoing connections, and was left free during `initdb`. With 250,000 sockets in `TIME_WAIT`, four ports in a row were taken | The port is reserved below that range, as the nodes' ports are |
 
-The first two of these failed `make test` at 8371b97a. The third showed with the whole package on two cores.
+The first two of these failed `make test` at 8371b97a. The others showed with the whole package on two cores.
 
 | test | cause | change |
 | --- | --- | --- |
 | `TestSteps`, of generated and identity columns | It took the first row's identity to be 1. An insert that runs out of its first 250 ms is rolled back and made again, and has then used up that number. The driver rightly refused to change the 2 into a 1 | It puts back the identity that the row has |
 | `TestAPassingFailureIsNoFinalRefusal`, of too many connections | The canceller cannot connect either, so a write that ran out of time was rightly taken for locked until a probe had ended. The test's next request came before that. A write that takes 0.3 s showed it in five runs of six | It asks again after `BUSY` for a lock or for the lane's share, as a gateway does, and takes no other verdict but `ACCEPTED`. The slow write is a second case |
-| `TestASettingIsUndefinedAgainBehindAPooler` | Two reads had no answer for a minute each. The test's pooler used a connection's socket directly, while pgconn reads in the background after a write that takes 15 ms. This was found by reading | The pooler calls `SyncConn` first, as pgconn asks |
+| `TestASettingIsUndefinedAgainBehindAPooler` | Two reads had no answer for a minute each. The test's pooler used a connection's socket directly, while pgconn reads in the background after a write that takes 15 ms. This was found by reading | The pooler calls `SyncConn` first, as pgconn asks. Side by side for 25 runs, the old test then failed and the new one did not |
+| `TestPlainWorkCostsNoReset`, and by reading `TestAPlainIntentCostsFewStatements` and `TestIntentsThatAreStaleTogetherAreNotEachPipelinedFirst` | They count what a batch of 50 costs. The lane rightly ends a transaction after a second, so a slow batch pays for several | The limit is the same for a batch that takes one request. Each further request is allowed its own fixed cost. A driver that resets after each refusal still fails, with 614 statements for 300 |
 
 ## Tests that need their share of a machine
 

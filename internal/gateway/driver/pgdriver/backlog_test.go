@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"sluice/internal/gateway/driver"
 	"sluice/internal/gateway/driver/pgdriver/pgtest"
 )
 
@@ -16,11 +17,25 @@ import (
 func TestAPlainIntentCostsFewStatements(t *testing.T) {
 	l := newLab(t, pgtest.Start(t))
 	l.start(stockSchema, stockConfig)
+	l.wantFewStatements(l.add("stock/a", -1))
+}
+
+// wantFewStatements allows six statements for each of 50 intents in a batch. The lane ends a transaction that has taken long,
+// as any may on a busy machine. So each further request may cost what one with a single intent does.
+func (l *lab) wantFewStatements(step driver.Step) {
+	l.Helper()
+	cost := func(intents int) (requests, statements int) {
+		_, before := l.driver.LaneTraffic()
+		l.requests.Store(0)
+		l.finish(l.batch(slices.Repeat([]steps{{step}}, intents)...))
+		_, after := l.driver.LaneTraffic()
+		return int(l.requests.Load()), after - before
+	}
 	l.one("accepted", l.add("stock/a", -1))
-	_, before := l.driver.LaneTraffic()
-	l.finish(l.batch(slices.Repeat([]steps{{l.add("stock/a", -1)}}, 50)...))
-	if _, after := l.driver.LaneTraffic(); after-before > 50*6 {
-		t.Errorf("50 adds took %d statements", after-before)
+	requests, statements := cost(50)
+	_, alone := cost(1)
+	if statements > 50*6+(requests-1)*alone {
+		l.Fatalf("50 intents took %d statements in %d requests", statements, requests)
 	}
 }
 
@@ -49,12 +64,7 @@ func TestPlainWorkCostsNoReset(t *testing.T) {
 	runAll(t, map[string]func(*lab){
 		"after a refusal": func(l *lab) {
 			l.start(stockSchema, stockConfig)
-			l.one("accepted", l.add("stock/a", -1))
-			_, before := l.driver.LaneTraffic()
-			l.finish(l.batch(slices.Repeat([]steps{{l.add("stock/a", 100)}}, 50)...))
-			if _, after := l.driver.LaneTraffic(); after-before > 50*6 {
-				l.Fatalf("50 refusals took %d statements", after-before)
-			}
+			l.wantFewStatements(l.add("stock/a", 100))
 		},
 		"and a load leaves nothing if its table has just been given a policy": func(l *lab) {
 			l.connections = 1

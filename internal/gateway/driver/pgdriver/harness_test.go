@@ -43,6 +43,8 @@ type lab struct {
 	mayStartOver, unrationed bool
 	reordered, startsOver    atomic.Bool
 	inLane                   atomic.Int64 // the nanoseconds that all requests have taken
+
+	requests atomic.Int64 // how many the lane has been sent
 }
 
 // runAll gives each check a database of its own.
@@ -105,6 +107,7 @@ func (l *lab) request(d *pgdriver.Driver, deadline time.Time, batch *driver.Batc
 	began := time.Now()
 	verdicts, answer := d.Decide(l.Context(), deadline, batch)
 	l.inLane.Add(int64(time.Since(began)))
+	l.requests.Add(1)
 	if slices.ContainsFunc(verdicts, isRationed) {
 		l.reordered.Store(true)
 	}

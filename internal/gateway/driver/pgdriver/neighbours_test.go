@@ -60,8 +60,10 @@ func TestIntentsThatAreStaleTogetherAreNotEachPipelinedFirst(t *testing.T) {
 		before, _ := l.driver.LaneTraffic()
 		toldNo := slices.Repeat([]steps{{refused(l.add("stock/a", -1))}}, 50)
 		intents := append(toldNo, steps{l.add("stock/a", -1)})
+		l.requests.Store(0)
 		verdicts := l.finish(l.batch(intents...))
-		if after, _ := l.driver.LaneTraffic(); after-before > 75 {
+		further := 3 * int(l.requests.Load()-1) // a busy machine splits the batch, and each part begins, pipelines and commits
+		if after, _ := l.driver.LaneTraffic(); after-before > 75+further {
 			l.Fatalf("50 stale intents took %d round trips", after-before)
 		}
 		l.wantVerdicts(l.settle(verdicts, intents...), strings.Repeat("stale ", 50)+"accepted")
