@@ -42,6 +42,19 @@ func (d *delivery) isTooLateToSend(then time.Time) bool {
 	return d.holdExpiresBy(then)
 }
 
+// needsNewHold reports whether a purchase, no request of which may have taken effect, should get a new hold rather than leave then.
+// A request is cut short at its hold's end, so it needs its whole time-out before that. Otherwise:
+//
+//	a purchase leaves just before its hold ends, and is made     the relay hangs up before the answer
+//	the next hold is refused, since the seat is sold             the purchase cannot be resent, and is parked in doubt
+//
+// At most a sixth of the lifetime is given up for this, so that a long time-out cannot make every hold useless.
+// A lookup settles a request that was cut short, so a purchase that has one uses its hold to the end.
+func (d *delivery) needsNewHold(then time.Time) bool {
+	lifetime := time.Duration(d.job.Effects[0].RenewableLifetimeMs) * time.Millisecond
+	return lifetime > 0 && d.call.Tool.Dedupe != catalog.DedupeLookup && d.holdExpiresBy(then.Add(min(d.service.Timeout, lifetime/6)))
+}
+
 // isWantedBack reports whether a job that cannot be delivered now must go back to the outbox, which has a hold to see to. Otherwise:
 //
 //	a thousand purchases wait for the probes of a service that is down     each stays here for minutes

@@ -257,3 +257,33 @@ func TestAnUndoThatIsInTimeIsNotSentIfItWouldNameTheNewHoldToo(t *testing.T) {
 		}
 	}
 }
+
+// The service's time-out is 2 s. A request that left later than that before its hold's end would be cut short.
+func TestAPurchaseGetsANewHoldUnlessItsWholeTimeOutFits(t *testing.T) {
+	for name, c := range map[string]struct {
+		dedupe         catalog.Dedupe
+		lifetime, left time.Duration
+		earlierGrants  uint32
+		sent           bool
+	}{
+		"too late":                          {"key", time.Minute, 1900 * time.Millisecond, 0, false},
+		"in time":                           {"key", time.Minute, 2100 * time.Millisecond, 0, true},
+		"too late, with no key":             {"none", time.Minute, 1900 * time.Millisecond, 0, false},
+		"in time, with no key":              {"none", time.Minute, 3 * time.Second, 0, true},
+		"a lookup can settle it":            {"lookup", time.Minute, time.Second, 0, true},
+		"a resend may settle the first":     {"key", time.Minute, time.Second, 1, true},
+		"its hold cannot be made again":     {"key", 0, time.Second, 0, true},
+		"over a sixth of the hold is left":  {"key", 3 * time.Second, 600 * time.Millisecond, 0, true},
+		"under a sixth of the hold is left": {"key", 3 * time.Second, 400 * time.Millisecond, 0, false},
+	} {
+		w := newWorld(t, c.dedupe, true)
+		e := w.job.Effects[0]
+		e.Grants, e.RenewableLifetimeMs = c.earlierGrants, c.lifetime.Milliseconds()
+		e.HoldExpiresWallMs = w.now.Add(w.service.ClockError + c.left).UnixMilli()
+		result, err := w.deliver()
+		unsent := len(w.calls) == 0 && result.GetHoldExpired() && result.GetKind() == wire.Result_REFUSED
+		if err != nil || c.sent && w.applied != 1 || !c.sent && !unsent {
+			t.Errorf("%s: got %v, %v after %d requests", name, result, err, len(w.calls))
+		}
+	}
+}

@@ -177,7 +177,7 @@ func (d *delivery) underKey(ctx context.Context, copyInFlight bool) (*wire.Resul
 			d.breaker().forgo()
 			return ended(wire.Result_IN_DOUBT, "there was no answer within the key's lifetime of %s", d.keyLifetime()), nil
 		}
-		if d.isTooLateToSend(d.now()) {
+		if now := d.now(); d.isTooLateToSend(now) || !copyInFlight && d.needsNewHold(now) {
 			d.breaker().forgo()
 			return parkWithoutHold(copyInFlight), nil
 		}
@@ -394,7 +394,7 @@ func (d *delivery) logAndSend(ctx context.Context) (driver.Answer, error) {
 	}
 	for slack := firstSlack; ; slack = min(2*slack, maxSlack) {
 		sendBy := d.now().Add(slack)
-		if d.isTooLateToSend(sendBy) {
+		if d.isTooLateToSend(sendBy) || d.needsNewHold(sendBy) {
 			d.breaker().forgo()
 			return driver.Answer{}, holdExpired{}
 		}

@@ -7241,11 +7241,12 @@ type Effect struct {
 	Sends                uint32                 `protobuf:"varint,10,opt,name=sends,proto3" json:"sends,omitempty"`                                           // logged for this generation
 	DeadlineWallNs       int64                  `protobuf:"varint,11,opt,name=deadline_wall_ns,json=deadlineWallNs,proto3" json:"deadline_wall_ns,omitempty"` // of the last logged send
 	Parked               *Result                `protobuf:"bytes,12,opt,name=parked,proto3" json:"parked,omitempty"`
-	Grants               uint32                 `protobuf:"varint,13,opt,name=grants,proto3" json:"grants,omitempty"`                                                     // how often this generation was given out; above 1, it may have been sent
-	Failing              *Failing               `protobuf:"bytes,90,opt,name=failing,proto3" json:"failing,omitempty"`                                                    // as of when its job was last handed back
-	HarmlessSends        uint32                 `protobuf:"varint,91,opt,name=harmless_sends,json=harmlessSends,proto3" json:"harmless_sends,omitempty"`                  // the sends up to this one are known to have had no effect
-	HoldExpiresWallMs    int64                  `protobuf:"varint,16,opt,name=hold_expires_wall_ms,json=holdExpiresWallMs,proto3" json:"hold_expires_wall_ms,omitempty"`  // unless 0, it is not sent from then on. An undo is, if its tool says that this is safe
-	HoldOverByWallMs     int64                  `protobuf:"varint,6400,opt,name=hold_over_by_wall_ms,json=holdOverByWallMs,proto3" json:"hold_over_by_wall_ms,omitempty"` // only in a job, for an undo: its hold_over_by_us
+	Grants               uint32                 `protobuf:"varint,13,opt,name=grants,proto3" json:"grants,omitempty"`                                                          // how often this generation was given out; above 1, it may have been sent
+	Failing              *Failing               `protobuf:"bytes,90,opt,name=failing,proto3" json:"failing,omitempty"`                                                         // as of when its job was last handed back
+	HarmlessSends        uint32                 `protobuf:"varint,91,opt,name=harmless_sends,json=harmlessSends,proto3" json:"harmless_sends,omitempty"`                       // the sends up to this one are known to have had no effect
+	HoldExpiresWallMs    int64                  `protobuf:"varint,16,opt,name=hold_expires_wall_ms,json=holdExpiresWallMs,proto3" json:"hold_expires_wall_ms,omitempty"`       // unless 0, it is not sent from then on. An undo is, if its tool says that this is safe
+	RenewableLifetimeMs  int64                  `protobuf:"varint,6490,opt,name=renewable_lifetime_ms,json=renewableLifetimeMs,proto3" json:"renewable_lifetime_ms,omitempty"` // only in a job, for a purchase whose hold can be made again: the lifetime of that hold
+	HoldOverByWallMs     int64                  `protobuf:"varint,6400,opt,name=hold_over_by_wall_ms,json=holdOverByWallMs,proto3" json:"hold_over_by_wall_ms,omitempty"`      // only in a job, for an undo: its hold_over_by_us
 	// Unless key_id is 0, it is an undo that has taken over from a renewal, and its first generation has that renewal's key.
 	KeyId          uint64 `protobuf:"varint,6401,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
 	KeyGeneration  uint32 `protobuf:"varint,6402,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`
@@ -7454,6 +7455,13 @@ func (x *Effect) GetHarmlessSends() uint32 {
 func (x *Effect) GetHoldExpiresWallMs() int64 {
 	if x != nil {
 		return x.HoldExpiresWallMs
+	}
+	return 0
+}
+
+func (x *Effect) GetRenewableLifetimeMs() int64 {
+	if x != nil {
+		return x.RenewableLifetimeMs
 	}
 	return 0
 }
@@ -9681,7 +9689,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\aPayload\x12\x12\n" +
 	"\x04tool\x18\x01 \x01(\tR\x04tool\x12\x1c\n" +
 	"\targuments\x18\x02 \x01(\fR\targuments\x12\x12\n" +
-	"\x04hold\x18\x03 \x01(\fR\x04hold\"\xcc\t\n" +
+	"\x04hold\x18\x03 \x01(\fR\x04hold\"\x81\n" +
+	"\n" +
 	"\x06Effect\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x0einherited_send\x18\xc8\x06 \x01(\rR\rinheritedSend\x12'\n" +
@@ -9715,7 +9724,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06grants\x18\r \x01(\rR\x06grants\x12.\n" +
 	"\afailing\x18Z \x01(\v2\x14.sluice.wire.FailingR\afailing\x12%\n" +
 	"\x0eharmless_sends\x18[ \x01(\rR\rharmlessSends\x12/\n" +
-	"\x14hold_expires_wall_ms\x18\x10 \x01(\x03R\x11holdExpiresWallMs\x12/\n" +
+	"\x14hold_expires_wall_ms\x18\x10 \x01(\x03R\x11holdExpiresWallMs\x123\n" +
+	"\x15renewable_lifetime_ms\x18\xda2 \x01(\x03R\x13renewableLifetimeMs\x12/\n" +
 	"\x14hold_over_by_wall_ms\x18\x802 \x01(\x03R\x10holdOverByWallMs\x12\x16\n" +
 	"\x06key_id\x18\x812 \x01(\x04R\x05keyId\x12&\n" +
 	"\x0ekey_generation\x18\x822 \x01(\rR\rkeyGeneration\x12&\n" +

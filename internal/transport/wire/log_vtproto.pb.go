@@ -7872,6 +7872,15 @@ func (m *Effect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RenewableLifetimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RenewableLifetimeMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x95
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.KeyLeadership != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.KeyLeadership))
@@ -13040,6 +13049,9 @@ func (m *Effect) SizeVT() (n int) {
 	}
 	if m.KeyLeadership != 0 {
 		n += 11
+	}
+	if m.RenewableLifetimeMs != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.RenewableLifetimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -32594,6 +32606,25 @@ func (m *Effect) UnmarshalVT(dAtA []byte) error {
 			}
 			m.KeyLeadership = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6490:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RenewableLifetimeMs", wireType)
+			}
+			m.RenewableLifetimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RenewableLifetimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

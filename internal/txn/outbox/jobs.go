@@ -260,7 +260,7 @@ func (o *Outbox) describe(job *wire.Job, head *wire.Effect, grant uint64) *wire.
 			Sends: e.Sends, DeadlineWallNs: e.DeadlineWallNs, Grants: e.Grants, Detailed: e.Detailed,
 			Record: e.Record, Failing: e.Failing, HarmlessSends: e.HarmlessSends, HoldExpiresWallMs: e.HoldExpiresWallMs,
 			InheritedSend: e.InheritedSend, RenewedHold: e.RenewedHold, Purchase: o.purchaseOf(e), VersionAtCommit: e.VersionAtCommit,
-			HandBackWallMs: o.handBackTime(e), Reversible: e.VersionAtCommit != nil && isCall(e),
+			HandBackWallMs: o.handBackTime(e), RenewableLifetimeMs: lifetimeMs(e), Reversible: e.VersionAtCommit != nil && isCall(e),
 			HoldOverByWallMs: o.overByWallMs(e), KeyId: e.KeyId, KeyGeneration: e.KeyGeneration, KeyLeadership: e.KeyLeadership,
 		}
 	}
