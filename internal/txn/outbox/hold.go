@@ -281,6 +281,19 @@ func (o *Outbox) yieldToPurchase(r *wire.Effect) {
 	}
 }
 
+// yieldIfPaused takes an effect that may have nothing left to wait for but a renewal which was handed back earlier. Otherwise:
+//
+//	a purchase waits for a mail, and its renewal is told to retry in an hour     the mail goes out
+//	the purchase waits for the renewal, though its hold is good                  the hold expires
+func (o *Outbox) yieldIfPaused(e *wire.Effect) {
+	if e.Links.Blockers != 1 || e.Links.StandIn || e.Links.Inherited || !o.awaitsRenewal(e) {
+		return
+	}
+	if row := o.postponed.Get(renewalID(e)); row != nil && row.DueUs > o.owner.ClockUs() {
+		o.yieldToPurchase(o.get(row.Effect))
+	}
+}
+
 // queueRenewal has a renewal take turns with its service's queue. At the tail of a backlog it would come too late.
 // At the head, enough renewals could keep out for ever the very effects that their purchases must follow.
 func (o *Outbox) queueRenewal(r *wire.Effect) {

@@ -174,6 +174,8 @@ func (o *Outbox) Add(e *wire.Effect, ancestor uint64, after ...uint64) {
 	}
 	if e.Links.Blockers == 0 {
 		o.ready(e)
+	} else {
+		o.yieldIfPaused(e)
 	}
 }
 
@@ -249,6 +251,7 @@ func (o *Outbox) releaseFollowers(e *wire.Effect, result wire.Result_Kind, inJob
 			follower.Links.Orphaned = true
 		}
 		o.unblock(follower)
+		o.yieldIfPaused(follower)
 	}
 }
 
