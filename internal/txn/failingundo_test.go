@@ -1,0 +1,42 @@
+package txn
+
+import (
+	"testing"
+	"time"
+
+	"sluice/internal/lab/knownbug"
+	"sluice/internal/transport/wire"
+)
+
+// The venue gives one hold for a seat. That runs out at 60 s, and only its undo fails.
+func TestAFailingUndoOfAnExpiredHoldDoesNotLeaveTheSeatFree(t *testing.T) {
+	if knownbug.Open(t, "failing-undo-delays-the-next-hold") {
+		return
+	}
+	inEachHome(t, func(w *world, withHome bool) {
+		v := sellSeat(w, true, withHome)
+		v.pass(70*time.Second, only(func(e *wire.Effect) bool { return isMail(e) || e.Undo }, requestLost))
+		if len(v.live()) == 0 {
+			w.t.Fatalf("the seat is free after\n%s", &w.out)
+		}
+		v.pass(5*time.Second, allAnswered)
+		v.wantOneBooking()
+	})
+}
+
+// The venue keeps the first hold until it is undone. Either all of it is down for three lifetimes more, or only its undos are.
+func TestAPurchaseOutlastsAFailingUndoThatAloneCanFreeItsSeat(t *testing.T) {
+	for name, fails := range map[string]func(*wire.Effect) bool{
+		"an outage":     func(e *wire.Effect) bool { return !isMail(e) },
+		"only the undo": func(e *wire.Effect) bool { return e.Undo },
+	} {
+		t.Run(name, func(t *testing.T) {
+			v := sellSeat(newWorld(t), true, false)
+			v.holds["result-of-e1"] += 100 * venueLifetimeMs
+			v.pass(59*time.Second, only(isMail, turnedAway))
+			v.pass(3*time.Minute, only(func(e *wire.Effect) bool { return fails(e) || isPurchase(e) }, turnedAway))
+			v.pass(10*time.Second, allAnswered)
+			v.wantOneBooking()
+		})
+	}
+}
