@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"sluice/api"
 	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 )
@@ -38,5 +39,28 @@ func TestAPurchaseOutlastsAFailingUndoThatAloneCanFreeItsSeat(t *testing.T) {
 			v.pass(10*time.Second, allAnswered)
 			v.wantOneBooking()
 		})
+	}
+}
+
+// The venue keeps the first hold, and refuses its undo, so that both the undo and the purchase are parked. An operator retries both.
+func TestAPurchaseThatAnOperatorForcesIsNotFollowedByTheUndoOfItsHold(t *testing.T) {
+	if knownbug.Open(t, "forced-purchase-overtakes-its-holds-undo") {
+		return
+	}
+	w := newWorld(t)
+	v := sellSeat(w, true, false)
+	v.holds["result-of-e1"] += 100 * venueLifetimeMs
+	v.undone = map[string]int{}
+	isUndo := func(e *wire.Effect) bool { return e.Undo }
+	v.pass(59*time.Second, only(func(e *wire.Effect) bool { return isMail(e) || e.Undo }, turnedAway))
+	v.pass(3*time.Second, func(*wire.Effect) fate { return turnedAway })
+	v.pass(90*time.Second, only(isUndo, denied))
+	for _, e := range w.machine.outbox.ListParked(0, 2) {
+		w.resolve(e.Id, api.ResolveRequest_RETRY)
+	}
+	v.pass(10*time.Second, only(isUndo, turnedAway))
+	bookings := v.bookings
+	if v.pass(10*time.Second, allAnswered); bookings == 1 && v.undone["result-of-e1"] > 0 {
+		t.Fatal("the hold is undone after the purchase has used it")
 	}
 }
