@@ -249,13 +249,14 @@ func watchPost(ctx context.Context) (context.Context, *post) {
 	return context.WithValue(ctx, postKey{}, p), p
 }
 
-// turnAway is the statuses that come before a tool runs. 404 is a session that the server has forgotten.
-var turnAway = []int{http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound, http.StatusTooManyRequests}
+// turnAway is the statuses that come before a tool runs.
+var turnAway = []int{http.StatusUnauthorized, http.StatusForbidden, http.StatusTooManyRequests}
 
-// isTurnedAway also takes 400 for a forgotten session, as servers that follow the TypeScript SDK's examples mean it.
-// Within a session a tool's errors come with 200. Without one they may come with 400.
+// isTurnedAway also takes 404 for a forgotten session, and 400 too, as servers that follow the TypeScript SDK's examples mean it.
+// Within a session a tool's errors come with 200. Without one they may come with either status, after the tool has taken effect.
 func isTurnedAway(request *http.Request, status int) bool {
-	return slices.Contains(turnAway, status) || status == http.StatusBadRequest && request.Header.Get("Mcp-Session-Id") != ""
+	forgotten := status == http.StatusNotFound || status == http.StatusBadRequest
+	return slices.Contains(turnAway, status) || forgotten && request.Header.Get("Mcp-Session-Id") != ""
 }
 
 // poster adds the service's headers to each request, and watches a call's first.
