@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tidwall/gjson"
 )
@@ -39,9 +40,10 @@ type field struct {
 }
 
 // Match returns the first sign that an answer shows, or nil. An MCP answer has the status 200.
-func (signs Signs) Match(status int, body []byte) *Sign {
+// texts are parts of the body as the service spelled them, if the body spells them otherwise. A sign's contains may be in any of them.
+func (signs Signs) Match(status int, body []byte, texts ...string) *Sign {
 	for i := range signs {
-		if signs[i].matches(status, body) {
+		if signs[i].matches(status, body, texts) {
 			return &signs[i]
 		}
 	}
@@ -76,7 +78,7 @@ func (s *Sign) allows(status int) bool {
 	return len(s.statuses) == 0 && status/100 == 2 || slices.Contains(s.statuses, status)
 }
 
-func (s *Sign) matches(status int, body []byte) bool {
+func (s *Sign) matches(status int, body []byte, texts []string) bool {
 	if !s.allows(status) {
 		return false
 	}
@@ -88,7 +90,9 @@ func (s *Sign) matches(status int, body []byte) bool {
 		return got.Type != f.value.Type || got.String() != f.value.String()
 	}
 	lacks := func(path string) bool { return gjson.GetBytes(body, path).Type == gjson.Null }
-	return !slices.ContainsFunc(s.equals, differs) && !slices.ContainsFunc(s.has, lacks) && bytes.Contains(body, []byte(s.contains))
+	says := func(text string) bool { return strings.Contains(text, s.contains) }
+	return !slices.ContainsFunc(s.equals, differs) && !slices.ContainsFunc(s.has, lacks) &&
+		(bytes.Contains(body, []byte(s.contains)) || slices.ContainsFunc(texts, says))
 }
 
 // ReadsBody reports whether the sign looks at more than a status, which a proxy could have sent.

@@ -1,6 +1,7 @@
 package mcpdriver
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -96,7 +97,7 @@ func (d *Driver) failed(call *driver.Call, err error) driver.Answer {
 		Particular: true,
 	}
 	body, _ := json.Marshal(reply) // it has just been decoded
-	if call.Request().Refused.Match(http.StatusOK, body) != nil {
+	if call.Request().Refused.Match(http.StatusOK, body, reply.Message, string(reply.Data)) != nil {
 		answer.Kind = driver.Refused
 	} else if call.Tool.Tier == catalog.Read {
 		answer.Kind, answer.Raised = driver.Failed, true
@@ -108,8 +109,8 @@ func (d *Driver) failed(call *driver.Call, err error) driver.Answer {
 // official servers also report an error when the tool has run to its end and returned a malformed result.
 // A read that has crashed looks like one that found nothing, and a workflow must not commit on that "no".
 func (d *Driver) answer(call *driver.Call, result *mcp.CallToolResult, value []byte) driver.Answer {
-	evidence := call.Request().Evidence
-	done, refused := evidence.Done.Match(http.StatusOK, value) != nil, evidence.Refused.Match(http.StatusOK, value) != nil
+	evidence, texts := call.Request().Evidence, textsIn(result, value)
+	done, refused := evidence.Done.Match(http.StatusOK, value, texts...) != nil, evidence.Refused.Match(http.StatusOK, value, texts...) != nil
 	failed, what := result.IsError || result.NeedsInput(), "reported an error"
 	var answer driver.Answer
 	switch {
@@ -133,9 +134,27 @@ func (d *Driver) answer(call *driver.Call, result *mcp.CallToolResult, value []b
 	return answer
 }
 
+// textsIn returns the server's own spelling of each text that is part of a result's value. The value has compacted a text
+// that is JSON, and escaped any other, so the sign contains = '"status": "declined"' would never be found there.
+// A text that only accompanies structured content is left out, since "tell us if it is declined" refuses nothing.
+func textsIn(result *mcp.CallToolResult, value []byte) (texts []string) {
+	for _, content := range result.Content {
+		part, isText := content.(*mcp.TextContent)
+		if !isText {
+			continue
+		}
+		quoted, _ := jsontext.AppendQuote(nil, part.Text) // which mends what is not UTF-8
+		compact, err := jsontext.AppendFormat(nil, driver.Mend([]byte(part.Text)))
+		if result.StructuredContent == nil || bytes.Contains(value, quoted) || err == nil && bytes.Contains(value, compact) {
+			texts = append(texts, part.Text)
+		}
+	}
+	return texts
+}
+
 // mayHideRefusal reports whether a result that shows no sign in its body has a text that may contain a refusal's JSON.
 func mayHideRefusal(evidence *catalog.Evidence, result *mcp.CallToolResult, value []byte) bool {
-	if result.StructuredContent != nil || evidence.ByBody().Done.Match(http.StatusOK, value) != nil {
+	if result.StructuredContent != nil || evidence.ByBody().Done.Match(http.StatusOK, value, textsIn(result, value)...) != nil {
 		return false
 	}
 	if len(result.Content) <= 1 {
