@@ -52,17 +52,23 @@ func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call
 		d.dropFree()
 		return driver.Answer{Kind: driver.Retry, Reason: failure}
 	}
+	if failure := d.learnHeaders(ctx, s); failure != "" {
+		d.drop(s)
+		return driver.Answer{Kind: driver.Retry, Reason: failure}
+	}
 	upstream := call.Request().Upstream
 	ctx, post := watchPost(ctx)
 	result, err := s.call(ctx, &mcp.CallToolParams{Name: upstream.Tool, Arguments: json.RawMessage(upstream.Arguments.Append(nil, call.Values()))})
 	if err == nil {
 		return d.answer(call, result, valueOf(post.raw()))
 	}
-	switch {
+	switch reply := replyIn(err); {
 	case d.shared() && errors.Is(ctx.Err(), context.DeadlineExceeded):
 		d.probe(s)
-	case replyIn(err) == nil && (ctx.Err() == nil || !d.shared()):
+	case reply == nil && (ctx.Err() == nil || !d.shared()):
 		d.drop(s)
+	case reply != nil && reply.Code == mcp.CodeHeaderMismatch && !d.shared():
+		d.forgetHeaders(s)
 	}
 	if reason := post.turnedAway.Load(); reason != nil {
 		return driver.Answer{Kind: driver.Retry, Reason: *reason}

@@ -1,0 +1,27 @@
+# mcp-header-not-sent: an MCP tool with a parameter in a header could not be called
+
+## How it showed
+
+A tester of the connectors found it at 8371b97a. The official Python server rejected each call of a tool with `x-mcp-header` in its schema, with the code -32020. A write would have committed, and then been parked in doubt.
+
+## Cause
+
+The library adds those headers only if the session has listed the tool, which the driver did only for `sluice tools`.
+
+## Fix
+
+Over HTTP, from the revision 2026-07-28, a session lists the tools before its first call. If that fails the call is not sent, and is tried again. After three failures in a row calls go without a listing, as they did before, so that a server whose listing is broken stays usable.
+
+An answer of -32020 has the tools listed again, since a schema may have changed. That call is in doubt, because a tool can pass on another server's error after its own effect.
+
+## Tests
+
+`TestAnMCPToolGetsTheHeadersThatItsSchemaAsksFor` and `TestAnMCPServerThatCannotListItsToolsIsStillCalled` in `internal/gateway/driver/drivers`, and the finder's script.
+
+## Cost
+
+Each new session makes one more request for each page of the list, within its first call's `timeout`, and keeps the list in memory. That was not measured.
+
+## The attempt to break it
+
+Only the author has tried, with listings that fail once and for good. Those cases are in the tests.
