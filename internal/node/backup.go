@@ -16,6 +16,7 @@ import (
 	"sluice/internal/gateway/relay"
 	"sluice/internal/gateway/router"
 	"sluice/internal/replica"
+	"sluice/internal/replica/core"
 	"sluice/internal/transport/wire"
 )
 
@@ -54,6 +55,12 @@ type backup struct {
 	paused  bool
 }
 
+// source is the replica from which a group is copied.
+type source struct {
+	addr    string
+	cluster uint64 // the group's replica.Status.Cluster, or 0 for any
+}
+
 // cut starts the copies, and keeps the returns paused only until each has its checkpoint.
 func (b *backup) cut(ctx context.Context, addr string) (err error) {
 	placement, err := b.pause(ctx, pauseFor)
@@ -64,20 +71,21 @@ func (b *backup) cut(ctx context.Context, addr string) (err error) {
 		_, gap := b.pause(context.WithoutCancel(ctx), 0)
 		err = errors.Join(err, gap)
 	}()
-	homes := map[uint32]string{}
+	homes := map[uint32]source{}
 	for _, home := range placement.GetHomes() {
 		if !home.Answered {
 			continue
 		}
-		if err := b.checkGroup(ctx, home); err != nil {
+		cluster, err := b.checkGroup(ctx, home)
+		if err != nil {
 			return err
 		}
-		homes[home.Number] = b.chooseReplica(ctx, home)
+		homes[home.Number] = source{b.chooseReplica(ctx, home, cluster), cluster}
 	}
 	if err := b.start(ctx, homes); err != nil {
 		return err
 	}
-	return b.start(ctx, map[uint32]string{0: addr})
+	return b.start(ctx, map[uint32]source{0: {addr: addr}})
 }
 
 func (b *backup) pause(ctx context.Context, length time.Duration) (*wire.Placement, error) {
@@ -97,33 +105,43 @@ func (b *backup) pause(ctx context.Context, length time.Duration) (*wire.Placeme
 }
 
 // checkGroup keeps a backup from passing for whole when a home's addresses lead to a group without its data.
-func (b *backup) checkGroup(ctx context.Context, home *wire.Home) error {
+// It returns the leader's replica.Status.Cluster, since any one of the other addresses may still lead elsewhere.
+func (b *backup) checkGroup(ctx context.Context, home *wire.Home) (cluster uint64, err error) {
 	client := leaderclient.Dial(leaderclient.Config{
 		Cluster: b.cluster, Home: home.Number, Gateway: b.id, Replicas: home.Addresses(), TLS: b.secure,
 	})
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
-	identity, err := router.Identify(ctx, client, relay.SystemClock{})
-	switch {
-	case err != nil:
-		return fmt.Errorf("home %d has no leader that answers, and a backup needs every home: %w", home.Number, err)
-	case identity.Group != home.Group:
-		return fmt.Errorf("another group, which lacks its data, has the addresses of home %d", home.Number)
+	for {
+		identity, err := router.Identify(ctx, client, relay.SystemClock{})
+		switch {
+		case err != nil:
+			return 0, fmt.Errorf("home %d has no leader that answers, and a backup needs every home: %w", home.Number, err)
+		case identity.Group != home.Group:
+			return 0, fmt.Errorf("another group, which lacks its data, has the addresses of home %d", home.Number)
+		}
+		if status, _ := replica.Ask(ctx, home.Addresses()[client.Leader()], b.secure); status.Leading && status.Home == home.Number {
+			return status.Cluster, nil
+		}
+		if err := (relay.SystemClock{}).Sleep(ctx, core.TickEvery); err != nil { // the leader has just changed
+			return 0, fmt.Errorf("home %d has no steady leader, and a backup needs every home: %w", home.Number, err)
+		}
 	}
-	return nil
 }
 
 // chooseReplica prefers a follower that has caught up, to spare the leader. It asks all at once, as one may be silent.
-func (b *backup) chooseReplica(ctx context.Context, home *wire.Home) (addr string) {
+func (b *backup) chooseReplica(ctx context.Context, home *wire.Home, cluster uint64) (addr string) {
 	ctx, cancel := context.WithTimeout(ctx, pauseEvery)
 	defer cancel()
 	follower, leader := make(chan string, len(home.Replicas)), make(chan string, len(home.Replicas))
 	for _, addr := range home.Addresses() {
 		go func() {
-			if status, _ := replica.Ask(ctx, addr, b.secure); status.Leading {
+			switch status, _ := replica.Ask(ctx, addr, b.secure); {
+			case status.Cluster != cluster:
+			case status.Leading:
 				leader <- addr
-			} else if status.CaughtUp {
+			case status.CaughtUp:
 				follower <- addr
 			}
 		}()
@@ -140,15 +158,15 @@ func (b *backup) chooseReplica(ctx context.Context, home *wire.Home) (addr strin
 }
 
 // start starts to copy some groups, each from one replica, and returns once all have their checkpoints.
-func (b *backup) start(ctx context.Context, replicas map[uint32]string) error {
+func (b *backup) start(ctx context.Context, replicas map[uint32]source) error {
 	fixed := make(chan struct{}, len(replicas))
-	for group, addr := range replicas {
+	for group, from := range replicas {
 		to, err := b.create(group)
 		if err != nil {
 			return err
 		}
 		b.copies.Go(func() error {
-			if err := replica.BackupWithNotice(ctx, addr, b.secure, to, func() { fixed <- struct{}{} }); err != nil {
+			if err := replica.BackupWithNotice(ctx, from.addr, b.secure, from.cluster, to, func() { fixed <- struct{}{} }); err != nil {
 				return fmt.Errorf("%s: %w", replica.GroupName(group), err)
 			}
 			return nil

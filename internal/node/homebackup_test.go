@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bufio"
 	"bytes"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 
 	"sluice/client"
 	"sluice/internal/node"
+	"sluice/internal/replica"
 )
 
 // backUpAll returns the backup of each group, by number.
@@ -224,4 +226,24 @@ func TestAGroupThatHasLostItsMajorityIsRecoveredBesideTheOthers(t *testing.T) {
 func (g *group) isComplete(id uint64) bool {
 	_, err := g.members[id].disk.Stat("data/data/INCOMPLETE")
 	return err != nil
+}
+
+// One of a home's addresses leads to a follower of the orderer, which answers as soon as the home's own follower does.
+func TestABackupCopiesNoOtherGroupInAHomesPlace(t *testing.T) {
+	t.Parallel()
+	c := prepare(t)
+	groups := c.startWithHomes(1)
+	orderer, home := groups[0], groups[1]
+	home.awaitCaughtUp()
+	home.powerOff(3)
+	stranger, lost := orderer.addresses[orderer.leader()%3+1], home.members[3]
+	lost.mu.Lock()
+	lost.address = stranger
+	lost.mu.Unlock()
+	for range 10 {
+		_, of, err := replica.ReadBackupHead(bufio.NewReader(c.backUpAll()[1]))
+		if err != nil || of != 1 {
+			t.Fatalf("the backup of home 1 is of %s: %v", replica.GroupName(of), err)
+		}
+	}
 }

@@ -29,11 +29,12 @@ const maxCheckpointAge = time.Minute
 // Backup copies a checkpoint of the replica at addr, which must have a leader and have caught up.
 // It has the replica take one with all that the leader's log has now.
 func Backup(ctx context.Context, addr string, secure *tls.Config, to io.Writer) error {
-	return BackupWithNotice(ctx, addr, secure, to, func() {})
+	return BackupWithNotice(ctx, addr, secure, 0, to, func() {})
 }
 
 // BackupWithNotice is Backup, and calls fixed once it is settled which checkpoint is being copied.
-func BackupWithNotice(ctx context.Context, addr string, secure *tls.Config, to io.Writer, fixed func()) error {
+// Unless cluster is 0, the replica must have it as its Status.Cluster, which tells one group's data from all others.
+func BackupWithNotice(ctx context.Context, addr string, secure *tls.Config, cluster uint64, to io.Writer, fixed func()) error {
 	conn, status, err := link.Dial(ctx, addr, secure, link.Greeting{Role: link.Backup})
 	if err != nil {
 		return err
@@ -42,6 +43,9 @@ func BackupWithNotice(ctx context.Context, addr string, secure *tls.Config, to i
 	if !status.CaughtUp {
 		return fmt.Errorf("replica %d has no leader or has not caught up, so its data may be old; "+
 			"if the others are lost for good, see `sluice recover`", status.ID)
+	}
+	if cluster != 0 && status.Cluster != cluster {
+		return fmt.Errorf("%s leads to a replica of another group: see `sluice homes`", addr)
 	}
 	if err := beginBackupOf(status.Home, to); err != nil {
 		return err
