@@ -15,6 +15,7 @@ from typing import Any
 import pydantic
 
 from ._parts import has_fields, members, types_in
+from ._untyped import is_untyped
 
 Omit = Callable[[pydantic.BaseModel, str], bool]
 """Says whether a model's field that is not set is left out of its JSON, so that it is loaded as not set."""
@@ -87,30 +88,41 @@ def dump_by_name(model: Any, omit: Omit | None = None) -> Any:
     return _tidy(model, dumped, omit)
 
 
-def _tidy(value: Any, dumped: Any, omit: Omit | None) -> Any:
-    """Sorts the sets in Pydantic's dump of a value, so that every process spells it alike, and applies `omit`."""
+def _tidy(value: Any, dumped: Any, omit: Omit | None, field: tuple[Any, str] | None = None) -> Any:
+    """Sorts the sets in Pydantic's dump of a value, so that every process spells it alike, and applies `omit`.
+
+    `field` is the nearest model or dataclass around the value, and the name under which that has it. Pydantic makes a
+    string of every `Decimal`. One that `decode` may have made is a number again if no type would convert it back.
+    """
+    if isinstance(value, Decimal) and field and dumped == str(value) and _is_long(value) and is_untyped(*field):
+        return value
     if not isinstance(dumped, list | dict):
         return dumped
     if isinstance(value, pydantic.RootModel):
-        return _tidy(value.root, dumped, omit)
+        return _tidy(value.root, dumped, omit, (value, "root"))
     if isinstance(dumped, list):
         if not isinstance(value, list | tuple | deque | set | frozenset) or len(value) != len(dumped):
             return dumped  # a serializer has given it another shape
         pairs = list(zip(value, dumped, strict=True))
         if isinstance(value, set | frozenset):
             pairs.sort(key=lambda pair: encode(_tidy(pair[0], pair[1], None)))
-        return [_tidy(item, dumped_item, omit) for item, dumped_item in pairs]
+        return [_tidy(item, dumped_item, omit, field) for item, dumped_item in pairs]
     if isinstance(value, Mapping) and len(value) == len(dumped):
         names = value if value.keys() == dumped.keys() else dumped
-        return {name: _tidy(member, dumped[name], omit) for name, member in zip(names, value.values(), strict=True)}
+        named = zip(names, value.values(), strict=True)
+        return {name: _tidy(member, dumped[name], omit, field) for name, member in named}
     fields, dumped = type(value).model_fields if isinstance(value, pydantic.BaseModel) else {}, dict(dumped)
     for name, member in members(value) if has_fields(value) else ():
         key = name if name in dumped else getattr(fields.get(str(name)), "serialization_alias", None)
         if omit and name in fields and name not in value.model_fields_set and omit(value, str(name)):
             dumped.pop(key, None)
         elif key in dumped:
-            dumped[key] = _tidy(member, dumped[key], omit)
+            dumped[key] = _tidy(member, dumped[key], omit, (value, str(name)))
     return dumped
+
+
+def _is_long(number: Decimal) -> bool:
+    return number.is_finite() and isinstance(_fraction(str(number)), Decimal)
 
 
 def _check_dump(value: Any, dumped: Any, path: str) -> None:
