@@ -186,6 +186,7 @@ func (p *planner) overwrite(u *usage, after value) (ok bool) {
 	if !known {
 		return false
 	}
+	after = u.keepRespelled(before, after)
 	p.expected[u] = after
 	b := u.build()
 	switch {

@@ -22,6 +22,7 @@ func TestSteps(t *testing.T) {
 		"the stored value is what counts":                            storedValue,
 		"changes that SQL equality hides are stale":                  hiddenChanges,
 		"a write alters nothing that it does not change":             untouchedColumns,
+		"an array that is only spelled otherwise is not written":     respelledColumns,
 		"a new configured column is no change":                       newColumn,
 		"a trigger or a cascade makes a remembered row stale":        cascades,
 		"a write that is skipped is refused":                         skippedWrites,
@@ -158,6 +159,26 @@ func untouchedColumns(l *lab) {
 	nested.Exact, nested.Before = true, []byte(fresh)
 	l.decide("accepted stale", steps{nested}, steps{nested})
 	l.wantRecord("odd/a", strings.Replace(fresh, `[1]}`, `[1],"count":2}`, 1))
+}
+
+// An SDK puts numbers, members and escapes back in its own spelling.
+func respelledColumns(l *lab) {
+	l.start(`CREATE TYPE part AS (f float8, doc jsonb);
+		CREATE TABLE lists (k text PRIMARY KEY, n int, prices numeric[], docs jsonb[], part part);
+		INSERT INTO lists VALUES ('a', 1, '[0:1]={1.50,2.00}', ARRAY['null', '{"b":1,"aa":"é"}']::jsonb[], (1e-5, 'null'))`,
+		collection("lists", "n", "prices", "docs", "part"))
+	const others = "SELECT prices, docs, part FROM lists"
+	const respelled = `{"n":2,"prices":[1.5,2],"docs":[null,{"aa":"\u00e9","b":1}],"part":{"doc":null,"f":0.00001}}`
+	before := l.db.Text(l, others)
+	l.one("accepted", l.get("lists/a"), l.put("lists/a", respelled))
+	l.want("SELECT n FROM lists", "2")
+	l.want(others, before)
+	l.one("accepted", l.get("lists/a"), l.put("lists/a", respelled))
+	l.one("accepted", l.put("lists/a", respelled))
+	l.want(others, before)
+
+	l.one("accepted", l.get("lists/a"), l.put("lists/a", strings.Replace(respelled, "1.5", "1.50000000000000000001", 1)))
+	l.want("SELECT prices FROM lists", "{1.50000000000000000001,2}")
 }
 
 func newColumn(l *lab) {

@@ -442,6 +442,7 @@ func (s *stepper) blameInsert(ctx context.Context, duplicate error) error {
 func (s *stepper) write(ctx context.Context, u *usage, after value) error {
 	r, b := s.records[u], u.build()
 	before := r.stored
+	after = u.keepRespelled(before.value, after)
 	var changed []int
 	var q query
 	switch {
