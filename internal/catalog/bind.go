@@ -55,6 +55,9 @@ func (t *Tool) Bind(arguments string) (*Call, *api.Error) {
 
 func (t *Tool) bind(arguments string) (_ *Call, err error) {
 	defer survive(&err)
+	if err := t.checkKeys(); err != nil {
+		return nil, err
+	}
 	if arguments == "" {
 		arguments = "{}"
 	}

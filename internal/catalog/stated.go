@@ -112,6 +112,9 @@ func (t *Tool) unstated() (missing []string) {
 		missing = append(missing, path+": "+fmt.Sprintf(format, args...))
 	}
 	tool, service := "tools."+t.Name, "services."+t.Service.Name
+	if err := t.checkKeys(); err != nil {
+		add(tool, "%v", err)
+	}
 	switch records := t.Records; {
 	case records != nil && records.Account:
 		if t.op.isCredit() && !records.SoleWriter && records.undoRefusal == unstated {
@@ -131,7 +134,7 @@ func (t *Tool) unstated() (missing []string) {
 		}
 		return missing
 	case t.InLane(): // its workflow's SQL transaction decides it, applies it once, and isolates it
-		return nil
+		return missing
 	}
 	switch {
 	case !t.Held() || t.Decides || t.Hold != nil || t.refusal != unstated:
