@@ -36,6 +36,7 @@ type Request struct {
 
 	Evidence                 // for HTTP and MCP
 	holes    []template.Hole // of a tool's request: all that its templates have
+	hasHold  bool            // its tool has a hold, without which {@hold} is left out
 
 	// For HTTP.
 	Method  string

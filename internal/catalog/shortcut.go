@@ -98,7 +98,7 @@ func (r *Request) describeChecks(s *api.Shortcut) bool {
 			return false
 		}
 	}
-	return describeHoles(s, slices.DeleteFunc(slices.Clone(r.Path.Holes()), template.Hole.Runtime), true)
+	return describeHoles(s, slices.DeleteFunc(slices.Clone(r.Path.Holes()), template.Hole.Late), true)
 }
 
 func isKey(hole template.Hole) bool { return hole.Name == "@key" }

@@ -81,22 +81,31 @@ func losesElements(value gjson.Result) bool {
 // isNull tells a null, which may mean "clear this field", from a value that was not given.
 func isNull(value gjson.Result) bool { return value.Type == gjson.Null && value.Exists() }
 
-// checkArguments returns an error if a parameter would be left out although the caller gave an argument for it.
-func (p Parameter) checkArguments(values *template.Values) error {
-	var given, missing string
+// checkArguments returns an error if a query's parameter or a header would be left out although it has a value to carry.
+func (r *Request) checkArguments(p Parameter, values *template.Values) error {
 	for _, hole := range p.Value.Holes() {
-		switch value := values.Get(hole); {
-		case hole.Runtime():
-		case isNull(value):
+		if !hole.Late() && isNull(values.Get(hole)) {
 			return fmt.Errorf("%s is null, which a query or a header cannot carry; leave it out", hole)
-		case value.Exists():
+		}
+	}
+	return r.checkComplete(p.Name, p.Value.Holes(), values)
+}
+
+// checkComplete returns an error if only some of a parameter's holes have values. What the runtime will supply counts as
+// a value. Otherwise the undo "DELETE /orders?filter=id:{@result.id},site:{site}" would go out as "DELETE /orders" without a site.
+func (r *Request) checkComplete(name string, holes []template.Hole, values *template.Values) error {
+	var given, missing string
+	for _, hole := range holes {
+		switch {
+		case hole.Name == "@hold" && !r.hasHold: // one template may serve with a hold and without
+		case hole.Late(), values.Get(hole).Type != gjson.Null:
 			given = hole.String()
 		default:
 			missing = hole.String()
 		}
 	}
 	if given != "" && missing != "" {
-		return fmt.Errorf("the parameter %s cannot carry %s without %s", p.Name, given, missing)
+		return fmt.Errorf("the parameter %s cannot carry %s without %s", name, given, missing)
 	}
 	return nil
 }
@@ -117,7 +126,7 @@ func (r *Request) checkSpelling(values *template.Values) error {
 		}
 	}
 	for _, parameter := range slices.Concat(r.Query, r.Headers) {
-		if err := parameter.checkArguments(values); err != nil {
+		if err := r.checkArguments(parameter, values); err != nil {
 			return err
 		}
 	}

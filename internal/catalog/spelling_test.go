@@ -84,3 +84,24 @@ func TestRecordsCannotBeStoredByAForm(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAValueOfTheRuntimeIsNotLostWithAMissingArgument(t *testing.T) {
+	const undone = "tier = 'reversible'\nrequest.path = '/'\nundo.path = '/'\n"
+	for _, rest := range []string{
+		undone + "undo.query.filter = 'id:{@result.id},site:{site}'",
+		undone + "undo.headers.Filter = '{@result.id} {site}'",
+		"request = { path = '/', query.q = '{@key}/{site}' }",
+		"request = { path = '/', query.q = '{@hold.id}/{site}' }\nhold = 'h'\n" + holdTool,
+		"request = { path = '/', query.q = '{item}/{@arguments.site}' }",
+		"request = { path = '/', body.text = 'at {@arguments.site}' }",
+		"request = { path = '/{@arguments.site}' }",
+	} {
+		tool := parseStated(t, keyedService, "[tools.t]\nservice = 's'\n"+rest).Tools["t"]
+		if _, err := tool.Bind(`{"item":1}`); err == nil {
+			t.Errorf("a call without its site is accepted by %s", rest)
+		}
+		if _, err := tool.Bind(`{"item":1,"site":"eu"}`); err != nil {
+			t.Errorf("%s: %v", rest, err)
+		}
+	}
+}

@@ -247,6 +247,7 @@ func (c *Catalog) relate(tool *Tool, t *table) {
 		}
 		if tool.Hold != nil { // or the hold's effect could be had without a yes
 			tool.Approval = cmp.Or(tool.Approval, tool.Hold.Approval)
+			tool.Request.hasHold = true
 			tool.checkHoldLifetime(t)
 		}
 	}

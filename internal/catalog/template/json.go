@@ -74,7 +74,7 @@ func (j *JSON) Holes() []Hole {
 func (j *JSON) CheckTexts(values *Values) error {
 	if j.text != nil && !j.text.isHole() {
 		for _, hole := range j.text.holes {
-			if !hole.Runtime() && values.Get(hole).Type == gjson.Null {
+			if !hole.Late() && values.Get(hole).Type == gjson.Null {
 				return hole.fault(ErrMissing)
 			}
 		}

@@ -143,7 +143,7 @@ func escapeSegments(path string, escape func(string) string) string {
 // runtime's own values are known.
 func (t *Text) CheckPath(values *Values) error {
 	for _, hole := range t.holes {
-		if hole.Runtime() {
+		if hole.Late() {
 			continue
 		}
 		if _, err := hole.segments(values.Get(hole)); err != nil {
@@ -202,6 +202,9 @@ func (h Hole) fault(err error) error {
 
 // Runtime reports whether the runtime supplies the value, rather than the caller.
 func (h Hole) Runtime() bool { return h.Name[0] == '@' }
+
+// Late reports whether the value is still to come at the call. {@arguments} is not, since it only names what the caller gave.
+func (h Hole) Late() bool { return h.Runtime() && h.Name != "@arguments" }
 
 // Within returns what the hole takes from the JSON value that it names.
 func (h Hole) Within(named []byte) gjson.Result {
