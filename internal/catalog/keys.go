@@ -2,7 +2,11 @@ package catalog
 
 import (
 	"errors"
+	"regexp"
 	"slices"
+	"strings"
+
+	"sluice/internal/catalog/template"
 )
 
 // errKeyInLane is for a statement that is applied in its workflow's SQL transaction. That is no effect of its own, so it has no key.
@@ -10,11 +14,57 @@ import (
 var errKeyInLane = errors.New(`a bufferable statement has no {@key}, since it is applied once with its workflow's commit. ` +
 	`Pass an id as an argument, let the database make one, or use tier = "irreversible"`)
 
+// errKeyInUndo is for an undo that may take its own key for its call's. After "PUT /orders/{@key}", the undo
+// "DELETE /orders/{@key}" names another order, is told that this is already gone, and counts as done.
+var errKeyInUndo = errors.New(`{@key} in its undo is a new key, and not that of the call, so it cannot name what is to be undone. ` +
+	`Name that by {@result} or by an argument. Where the undo's own idempotency key is meant, write {@undo_key}`)
+
 // checkKeys returns an error for a tool whose {@key} is surely not what its author meant. A new configuration
 // with such a tool is refused, but one that a cluster has stored must load, so there the tool's calls are refused.
 func (t *Tool) checkKeys() error {
 	if t.InLane() && t.Request != nil && slices.ContainsFunc(t.Request.holes, isKey) {
 		return errKeyInLane
 	}
+	if t.Undo != nil && t.Undo.deletesByKey() {
+		return errKeyInUndo
+	}
 	return nil
 }
+
+// checkNewKeys is checkKeys for a new configuration, which must also say where an undo's own key is meant.
+func (t *Tool) checkNewKeys() error {
+	if t.Undo == nil {
+		return t.checkKeys()
+	}
+	doubtful := countKeys(t.Undo.holes)
+	for _, header := range t.Undo.Headers {
+		if strings.EqualFold(header.Name, t.Service.HTTP.KeyHeader) || strings.EqualFold(header.Name, t.Service.HTTP.ReferenceHeader) {
+			doubtful -= countKeys(header.Value.Holes())
+		}
+	}
+	if doubtful > 0 {
+		return errKeyInUndo
+	}
+	return nil
+}
+
+func countKeys(holes []template.Hole) (n int) {
+	for _, hole := range holes {
+		if isKey(hole) {
+			n++
+		}
+	}
+	return n
+}
+
+var deletion = regexp.MustCompile(`(?i)^\s*DELETE\s`)
+
+// deletesByKey reports whether a request would delete what its own key names. That key is new, so there is no such thing.
+func (r *Request) deletesByKey() bool {
+	if r.Statement != nil {
+		return slices.ContainsFunc(r.holes, isKey) && deletion.MatchString(r.Statement.SQL)
+	}
+	return r.Method == "DELETE" && slices.ContainsFunc(r.Path.Holes(), isKey)
+}
+
+func isUndoKey(hole template.Hole) bool { return hole.Name == "@undo_key" }

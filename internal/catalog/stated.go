@@ -112,7 +112,7 @@ func (t *Tool) unstated() (missing []string) {
 		missing = append(missing, path+": "+fmt.Sprintf(format, args...))
 	}
 	tool, service := "tools."+t.Name, "services."+t.Service.Name
-	if err := t.checkKeys(); err != nil {
+	if err := t.checkNewKeys(); err != nil {
 		add(tool, "%v", err)
 	}
 	switch records := t.Records; {
@@ -236,6 +236,9 @@ func (c *Catalog) findNewKeys(file *table) {
 	file.each("tools", func(name string, t *table) {
 		if note(t, "may_refuse", "never_refuses", "always_integer", "touches_records", "late_undo", "undo_leaves_trace"); c.Tools[name].Service.Driver == DriverWorker {
 			note(t, "decides")
+		}
+		if undo := c.Tools[name].Undo; undo != nil && slices.ContainsFunc(undo.holes, isUndoKey) {
+			c.newKeys = append(c.newKeys, "{@undo_key} in "+t.field("undo"))
 		}
 	})
 }

@@ -85,7 +85,10 @@ func (c *Catalog) digestTermsOf(file *table, withStatements bool) {
 }
 
 // digest is the same for the same values, whatever the order and the spacing of their keys in the file.
-func digest(values ...any) uint64 { return xxhash.Sum64(fmt.Appendf(nil, "%#v", values)) }
+// {@undo_key} counts as {@key}, which sends the same, so that an operator can respell it while undos are owed.
+func digest(values ...any) uint64 {
+	return xxhash.Sum64String(strings.ReplaceAll(fmt.Sprintf("%#v", values), "{@undo_key}", "{@key}"))
+}
 
 // routes lists what this configuration can deliver, and on what terms.
 func (c *Catalog) routes() (routes []*wire.Route) {

@@ -159,7 +159,7 @@ func (c *Catalog) parseOpaqueTool(tool *Tool, t *table) {
 
 func parseReversible(tool *Tool, t *table, runtime ...string) {
 	tool.Request = tool.parseRequest(t, "request", runtime...)
-	tool.Undo = tool.parseRequest(t, "undo", append(runtime, "@result")...)
+	tool.Undo = tool.parseRequest(t, "undo", append(runtime, "@result", "@undo_key")...)
 }
 
 // parseRequest reads the table under key in the terms of the tool's driver.

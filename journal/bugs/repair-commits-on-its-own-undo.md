@@ -50,7 +50,7 @@ The replicas keep a row for each such id for `outcome_memory`, or until the work
 ## The safe way
 
 - Have the read leave cancelled orders out, or have the function look at the order's state.
-- Do not take a refusal for "done already". Use `{@key}` as the order's number, which is new for each call that is made again.
+- Do not take a refusal for "done already". Use `{@key}` as the order's number, which is new for each call that is made again. The undo must [take that number from `{@result}`](undo-by-key.md).
 - Or make the tool `irreversible`, with `decides = true` if it can be refused. It is then never undone.
 - If none of those is possible, declare `undo_leaves_trace`. After its error, start a workflow with another id and another order number.
 

@@ -9,7 +9,7 @@ import (
 // Values is what holes are filled from. The byte slices hold valid JSON, or nothing.
 type Values struct {
 	Arguments []byte // {name}, and {@arguments} for all of them
-	Key       string // {@key}: the idempotency key
+	Key       string // {@key}: the idempotency key; in an undo its own, and also {@undo_key}
 	Hold      []byte // {@hold}: the result of the tool's hold
 	Result    []byte // {@result}: the result of the call that is being undone
 	Record    string // {@record}: a record's key
@@ -32,7 +32,7 @@ func (v *Values) named(name string) gjson.Result {
 	switch name {
 	case "@arguments":
 		return gjson.ParseBytes(v.Arguments)
-	case "@key":
+	case "@key", "@undo_key":
 		return gjson.Result{Type: gjson.String, Str: v.Key}
 	case "@hold":
 		return gjson.ParseBytes(v.Hold)
