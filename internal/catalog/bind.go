@@ -165,7 +165,7 @@ func (r *Request) check(values *template.Values) error {
 		_, err := r.Statement.Bind(values)
 		return err
 	case r.Mail != nil:
-		return r.Mail.check(values)
+		return r.Mail.check(*values, r.hasHold && values.Hold == nil)
 	}
 	if err := r.Path.CheckPath(values); err != nil {
 		return err

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"bytes"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -72,55 +71,66 @@ func parseMail(t *table, in scope) *Mail {
 
 // Render fills the template, or says which value does not fit its place.
 func (m *Mail) Render(values *template.Values) (*Message, error) {
-	return m.render(values, false)
+	return m.render(values, stage{})
 }
 
-// check is Render at the call, when the runtime's values and quoted results are still to come.
-func (m *Mail) check(values *template.Values) error {
-	_, err := m.render(values, true)
+// longestKey stands for an idempotency key that is still to be made. The real one fits wherever this does.
+var longestKey = strings.Repeat("k", 65)
+
+// check is Render at the call, when the key, the hold's result and the results of placeholders are still to come.
+// A template that awaits its hold is left to CheckHold.
+func (m *Mail) check(values template.Values, awaitsHold bool) error {
+	values.Key = longestKey
+	_, err := m.render(&values, stage{early: true, awaitsHold: awaitsHold})
 	return err
 }
 
-func (m *Mail) render(values *template.Values, early bool) (*Message, error) {
-	from, fromErr := addresses("from", m.from, values, early, 1, 1)
-	to, toErr := addresses("to", m.to, values, early, 1, maxRecipients)
-	replyTo, replyErr := addresses("reply_to", m.replyTo, values, early, 0, maxRecipients)
-	subject, subjectErr := plain(m.subject, values, early)
-	text, textErr := plain(m.text, values, early)
+// stage says which values are still to come.
+type stage struct{ early, awaitsHold bool }
+
+func (s stage) skips(holes []template.Hole) bool {
+	return s.awaitsHold && slices.ContainsFunc(holes, func(hole template.Hole) bool { return hole.Name == "@hold" })
+}
+
+func (m *Mail) render(values *template.Values, at stage) (*Message, error) {
+	from, fromErr := addresses("from", m.from, values, at, 1, 1)
+	to, toErr := addresses("to", m.to, values, at, 1, maxRecipients)
+	replyTo, replyErr := addresses("reply_to", m.replyTo, values, at, 0, maxRecipients)
+	subject, subjectErr := plain(m.subject, values, at)
+	text, textErr := plain(m.text, values, at)
 	if len(subject) > maxSubject || strings.ContainsFunc(subject, unicode.IsControl) {
 		subjectErr = fmt.Errorf("the subject must be one line of at most %d bytes", maxSubject)
 	}
-	if err := errors.Join(fromErr, toErr, replyErr, subjectErr, textErr); err != nil || early {
+	if err := errors.Join(fromErr, toErr, replyErr, subjectErr, textErr); err != nil || at.early {
 		return nil, err
 	}
 	return &Message{From: from[0], To: to, ReplyTo: replyTo, Subject: subject, Text: text}, nil
 }
 
-func plain(text *template.Text, values *template.Values, early bool) (string, error) {
-	if early && needsRuntime(text.Holes()) {
+func plain(text *template.Text, values *template.Values, at stage) (string, error) {
+	if at.skips(text.Holes()) {
 		return "", nil
 	}
 	return text.Plain(values)
 }
 
-func needsRuntime(holes []template.Hole) bool {
-	return slices.ContainsFunc(holes, template.Hole.Runtime)
-}
-
-func addresses(field string, pattern *template.JSON, values *template.Values, early bool, least, most int) ([]*mail.Address, error) {
-	rendered := pattern.Append(nil, values)
-	if early && (needsRuntime(pattern.Holes()) || bytes.Contains(rendered, []byte(placeholder.Marker))) {
+func addresses(field string, pattern *template.JSON, values *template.Values, at stage, least, most int) ([]*mail.Address, error) {
+	if at.skips(pattern.Holes()) {
 		return nil, nil
 	}
 	var list []*mail.Address
-	for _, value := range gjson.ParseBytes(rendered).Array() {
+	given := gjson.ParseBytes(pattern.Append(nil, values)).Array()
+	for _, value := range given {
+		if at.early && strings.Contains(value.Str, placeholder.Marker) {
+			continue
+		}
 		address, err := mail.ParseAddress(value.Str)
 		if err != nil || len(value.Str) > maxAddress || !simpleAddress(address) {
 			return nil, fmt.Errorf("%s: %.80s is not one mail address", field, value.Raw)
 		}
 		list = append(list, address)
 	}
-	if len(list) < least || len(list) > most {
+	if len(given) < least || len(given) > most {
 		return nil, fmt.Errorf("%s must have from %d to %d addresses", field, least, most)
 	}
 	return list, nil
