@@ -116,6 +116,9 @@ func (r *Request) checkSpelling(values *template.Values) error {
 	if r == nil {
 		return nil
 	}
+	if r.Statement != nil {
+		return r.checkParams(values)
+	}
 	body := r.Body
 	if r.Upstream != nil {
 		body = r.Upstream.Arguments
@@ -131,6 +134,23 @@ func (r *Request) checkSpelling(values *template.Values) error {
 		}
 	}
 	return r.checkLists(values)
+}
+
+// checkParams returns an error if a statement's parameter would lose a value: "{first} {last}" would be NULL without a last name.
+// A text that has none of its values loses nothing, so "%{word}%" can stand for an optional filter. A list or an object is like a body.
+func (r *Request) checkParams(values *template.Values) (err error) {
+	for i, param := range r.Statement.params.Elements() {
+		switch {
+		case !param.IsText():
+			err = param.CheckTexts(values)
+		case len(param.Holes()) > 1:
+			err = r.checkComplete(fmt.Sprint("$", i+1), param.Holes(), values)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Header renders a header's value. HTTP drops the spaces around one, so a value that has any is an error.

@@ -105,3 +105,19 @@ func TestAValueOfTheRuntimeIsNotLostWithAMissingArgument(t *testing.T) {
 		}
 	}
 }
+
+func TestAStatementsParameterHasAllOfItsValuesOrNone(t *testing.T) {
+	for _, test := range []struct {
+		param, arguments string
+		allowed          bool
+	}{
+		{"'{v} {w}'", `{"v":1,"w":2}`, true}, {"'{v} {w}'", `{}`, true}, {"'%{v}%'", `{}`, true}, {"'{v}'", `{"v":null}`, true},
+		{"'{v} {w}'", `{"v":1}`, false}, {"'{v} {w}'", `{"v":1,"w":null}`, false}, {"'{@result.id}/{v}'", `{}`, false},
+		{"{ text = 'Dear {v}' }", `{}`, false}, {"{ text = '{v}' }", `{}`, true},
+	} {
+		c := parseStated(t, sqlService, undoneTool+"request.sql = 'SELECT 1'\nundo = { sql = 'SELECT $1', params = ["+test.param+"] }")
+		if _, err := c.Tools["t"].Bind(test.arguments); (err == nil) != test.allowed {
+			t.Errorf("%s with %s: %v", test.param, test.arguments, err)
+		}
+	}
+}

@@ -70,6 +70,17 @@ func (j *JSON) Holes() []Hole {
 	return holes
 }
 
+// Elements returns the documents in a list.
+func (j *JSON) Elements() (elements []*JSON) {
+	for _, child := range j.children {
+		elements = append(elements, child.value)
+	}
+	return elements
+}
+
+// IsText reports whether the document is one string.
+func (j *JSON) IsText() bool { return j.text != nil }
+
 // CheckTexts returns an error if a string that is more than one hole lacks an argument.
 func (j *JSON) CheckTexts(values *Values) error {
 	if j.text != nil && !j.text.isHole() {
