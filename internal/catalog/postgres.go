@@ -152,6 +152,27 @@ func (s *Statement) Bind(values *template.Values) ([]any, error) {
 	return params, checkStorable(rendered)
 }
 
+// ReturnedString is a parameter of an undo that is a string from a row which its call returned.
+type ReturnedString struct {
+	Param  int    // from 0
+	Column string // that held the string, or a document with it
+	JSON   string // the string in its quotation marks
+}
+
+// ReturnedStrings lists the parameters that are one hole, such as {@result.rows.0.v}, with a string as its value.
+func (s *Statement) ReturnedStrings(result []byte) (list []ReturnedString) {
+	for i, param := range s.params.Elements() {
+		hole, ok := param.Hole()
+		if !ok || hole.Name != "@result" {
+			continue
+		}
+		if parts, value := hole.Parts(), hole.Within(result); len(parts) > 3 && value.Type == gjson.String {
+			list = append(list, ReturnedString{i, parts[3], value.Raw})
+		}
+	}
+	return list
+}
+
 // notification matches a statement that does nothing but notify, with a payload that its parameters determine.
 var notification = regexp.MustCompile(`(?is)^\s*(NOTIFY\s.*|SELECT\s+(pg_catalog\.)?pg_notify\s*\([^()]*\)[\s;]*)$`)
 

@@ -81,6 +81,14 @@ func (j *JSON) Elements() (elements []*JSON) {
 // IsText reports whether the document is one string.
 func (j *JSON) IsText() bool { return j.text != nil }
 
+// Hole returns the hole that is the whole document, if one is.
+func (j *JSON) Hole() (Hole, bool) {
+	if j.text == nil || !j.text.isHole() {
+		return Hole{}, false
+	}
+	return j.text.holes[0], true
+}
+
 // CheckTexts returns an error if a string that is more than one hole lacks an argument.
 func (j *JSON) CheckTexts(values *Values) error {
 	if j.text != nil && !j.text.isHole() {

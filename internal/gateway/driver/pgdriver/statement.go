@@ -101,6 +101,9 @@ func (d *Driver) run(ctx context.Context, conn *pgconn.PgConn, call *driver.Call
 	if err := checkParameters(call.Request().Statement, described); err != nil {
 		return driver.Answer{}, err
 	}
+	if err := requote(ctx, conn, call, described.ParamOIDs, &q); err != nil {
+		return driver.Answer{}, err
+	}
 	result := d.newResult(call)
 	q.onRow, q.count = result.add, &result.count
 	if err := q.receive(conn.ExecPrepared(ctx, "", q.params, nil, nil)); err != nil {
