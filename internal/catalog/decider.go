@@ -15,6 +15,11 @@ func (t *Tool) Decider() string {
 // InLane reports whether the tool's effect is applied in its workflow's SQL transaction.
 func (t *Tool) InLane() bool { return t.Service.HasLane && t.Tier == Bufferable }
 
+// IsIrreversibleStatement reports whether the tool is a SQL statement that runs in a transaction of its own, and cannot be undone.
+func (t *Tool) IsIrreversibleStatement() bool {
+	return t.Tier == Irreversible && t.Request != nil && t.Request.Statement != nil
+}
+
 // Refusable reports whether the tool makes or reads buffered writes that its service may refuse after their commit.
 func (t *Tool) Refusable() bool {
 	buffered := t.Tier == Bufferable || t.Records != nil && !t.Records.Account

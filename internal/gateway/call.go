@@ -230,7 +230,8 @@ func (t *Attempt) noCallInFlight() *api.Error {
 
 // Instant reports whether Answer will return without waiting for anything.
 func (c *Call) Instant() bool {
-	return c.invalid == nil && c.Tool.Held() && c.reversible == nil && !c.Tool.InLane() && !c.Tool.CheckedByWorker()
+	return c.invalid == nil && c.Tool.Held() && c.reversible == nil && !c.Tool.InLane() && !c.Tool.CheckedByWorker() &&
+		!c.Tool.IsIrreversibleStatement()
 }
 
 // nonIdempotent reports whether a call could be parked in doubt if its attempt moved to another gateway before its

@@ -164,7 +164,7 @@ func (t *Attempt) loadDecided(ctx context.Context, c *Call) error {
 
 // vet fails a write that its decider's types rule out, while the model can still correct it.
 func (t *Attempt) vet(ctx context.Context, c *Call) error {
-	if c.Tool.Tier != catalog.Bufferable || c.Tool.Decider() == "" {
+	if decided := c.Tool.Tier == catalog.Bufferable && c.Tool.Decider() != ""; !decided && !c.Tool.IsIrreversibleStatement() {
 		return nil
 	}
 	step := &wire.Step{Op: c.Op}

@@ -113,7 +113,11 @@ func (c *Relay) Vet(ctx context.Context, tool *catalog.Tool, step *wire.Step) *a
 	if !decides || err != nil {
 		return nil // the configuration has just changed
 	}
-	if answer := decider.Vet(ctx, e.deadline(), &vetted); answer.Kind == driver.Refused {
+	deadline := e.deadline()
+	if tool.IsIrreversibleStatement() { // its workflow can commit without the database, so a silent one must not hold it up for long
+		deadline = e.now().Add(tool.Service.Timeout / 4)
+	}
+	if answer := decider.Vet(ctx, deadline, &vetted); answer.Kind == driver.Refused {
 		return api.Errorf(api.Error_INVALID, "tool %s: %s", tool.Name, answer.Reason)
 	}
 	return nil

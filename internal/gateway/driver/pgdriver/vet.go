@@ -1,6 +1,7 @@
 package pgdriver
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"sluice/internal/catalog/placeholder"
 	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/record"
@@ -175,6 +177,8 @@ func plainlyFits(oid uint32, modifier int, text string) bool {
 	return false
 }
 
+const regclassOID = 2205
+
 // parameterTypes is the types that the server inferred for a statement's parameters.
 type parameterTypes struct {
 	oids      []uint32
@@ -182,7 +186,7 @@ type parameterTypes struct {
 }
 
 func (d *Driver) callPlainlyFits(call *driver.Call) bool {
-	q, err := callQuery(call)
+	q, err := earlyQuery(call)
 	cached, ok := d.parameters.Load(q.sql)
 	if err != nil || !ok {
 		return false
@@ -192,20 +196,32 @@ func (d *Driver) callPlainlyFits(call *driver.Call) bool {
 		return false
 	}
 	for i, param := range q.params {
-		if param != nil && !plainlyFits(types.oids[i], -1, string(param)) {
+		if param != nil && !isLate(param) && !plainlyFits(types.oids[i], -1, string(param)) {
 			return false
 		}
 	}
 	return true
 }
 
+// earlyQuery is callQuery at the call, when the key is still to come, as the results of placeholders are.
+func earlyQuery(call *driver.Call) (query, error) {
+	early := *call
+	early.Key = placeholder.Marker
+	return callQuery(&early)
+}
+
+func isLate(param []byte) bool { return bytes.Contains(param, []byte(placeholder.Marker)) }
+
 // vetCall has the server parse a statement and its parameters, and does not run the statement.
 func (d *Driver) vetCall(ctx context.Context, conn *pgconn.PgConn, step *driver.Step) error {
-	q, err := callQuery(step.Call)
+	q, err := earlyQuery(step.Call)
 	if err != nil {
 		return err
 	}
 	described, err := conn.Prepare(ctx, "", q.sql, nil)
+	if _, answered := errors.AsType[*pgconn.PgError](err); answered && step.Call.Tool.IsIrreversibleStatement() {
+		return nil // an earlier statement may yet make the table that this one uses
+	}
 	if err != nil {
 		return err
 	}
@@ -214,9 +230,14 @@ func (d *Driver) vetCall(ctx context.Context, conn *pgconn.PgConn, step *driver.
 	}
 	d.parameters.Store(q.sql, parameterTypes{described.ParamOIDs, time.Now()})
 	var tests []string
-	for i := range q.params {
+	types := slices.Clone(described.ParamOIDs)
+	for i, param := range q.params {
+		// An earlier statement may also make the table that a regclass names.
+		if isLate(param) || step.Call.Tool.IsIrreversibleStatement() && types[i] == regclassOID {
+			types[i] = pgtype.TextOID
+		}
 		tests = append(tests, fmt.Sprintf("$%d IS NULL", i+1))
 	}
-	_, err = conn.ExecParams(ctx, "SELECT "+strings.Join(tests, ", "), q.params, described.ParamOIDs, nil, nil).Close()
+	_, err = conn.ExecParams(ctx, "SELECT "+strings.Join(tests, ", "), q.params, types, nil, nil).Close()
 	return err
 }
