@@ -229,3 +229,14 @@ On one core that happened in 86 runs within 40 s. Over HTTP/2 the test now count
 The check timed that from the stale attempt's own commit. It now times it from the later attempt's request, and its limit is the same.
 
 **A second reader** found both old checks wrong, and no bug of the system hidden, from the code and the first seed's trace. An early expiry is still caught. The test of HTTP/2 no longer bounds the dials that go unused.
+
+## Three tests of pgdriver, and the timing of a lowered lifetime
+
+28b68a7c changed three tests that failed when a statement was slow, as [flaky-tests.md](flaky-tests.md) tells. 25e778ce gave `lowered_lifetime.py` a longer time-out for its service, and a longer deadline for its second workflow.
+
+**A second reader** found all four changes justified, and no bug of the system hidden.
+
+- With a slow first insert, the old test of identity columns failed six times of six, because the driver rightly refused to change an identity. The new one passed six times of six, and wants the same verdicts and the same generated value.
+- With a slow write, the old test of too many connections failed five times of six on a `BUSY` for a lock, which is no final refusal. The new one is a little looser: it would not notice a needless `BUSY` for a lock that passes, even in its fast case. It still wants `BUSY` with 53300, then `ACCEPTED`, and the write applied once.
+- The test of the pooler has the same assertions. pgconn does ask for `SyncConn` before its socket is used. The old hang was not reproduced.
+- `lowered_lifetime.py` has the same check. With its new timing it failed twice of twice at 8371b97a, where its control passed, and it passes with the fix. The old limits were not shown to fail a correct system, but neither is part of what it checks.

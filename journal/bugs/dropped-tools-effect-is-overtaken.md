@@ -36,4 +36,8 @@ Beyond that bound an effect is still missed if its tool was moved to a service t
 
 After the first fix, a tester reran the finder's scripts. The replacement was refused, and a tool that came back under another order was still overtaken. A file that only drops a tool's last rival is refused too, with advice that does not fit (forced-drop-of-a-rival-is-refused). That fix was better than its bug.
 
-Nobody but its author has tried to break the second fix yet.
+A tester tried the second fix with eighteen series of forced files, on real processes. A later rival was refused, also after a restart of the whole cluster, after a move to another service, and after the tool's return.
+Each such file applied once the parked effect had been given up. Successors with ordering keys waited, on either service. Homes and workers' declarations were not tried.
+
+One way was still open at 55158dcb. Force a tool to another service that is owed nothing, with or without a drop in between, and then force new `resources` on it. That is applied, and a "set 100" overtook the parked "set 5".
+`checkResourcesStay` does not search if the tool's present service is owed nothing. 8371b97a does the same, so this is no regression. The fix is better than its bug.

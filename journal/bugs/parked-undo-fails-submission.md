@@ -22,3 +22,14 @@ The scripts `submission_outwaits_a_parked_effect` and `submission_outwaits_only_
 ## Cost
 
 Such a submission is `WAITING` until an operator acts. It also runs again after `give-up`, so an operator who gives up a charge in doubt must settle that charge by hand, or cancel the submission.
+
+## The attempt to break it
+
+A tester tried 55158dcb on real processes. It holds for a parked undo. The submission waited, also through a restart of the whole cluster, ran once more after the operator's word, and could be cancelled before that.
+A call with no key still failed it, after a 502 and after its gateway's death. Nothing ran again without an operator.
+
+**For a call with a key, that commit is incomplete.** A relay logs such a call's sends too, once its job is older than `relay_lease`, and the call is then taken for one with no key.
+So a keyed charge that was parked after `retry_for`, or at the end of its `key_lifetime`, still failed its submission for good. With a `relay_lease` of a minute, both waited and then committed. This is no regression.
+
+After `give-up` of a refused refund, or of a keyed charge that had taken effect, the workflow charged again and committed, so two charges stood. At 8371b97a it failed, and one stood.
+That is new, and is the cost above, which holds for a refund too. The fix is better than its bug, since only an operator's word leads there.

@@ -20,3 +20,10 @@ From level 3 the relay adds a verdict that is retryable, both for a deciding cal
 ## Cost
 
 A submitted workflow whose decider turns away only its own request is retried until it is cancelled. Its last failure says why.
+
+## The attempt to break it
+
+A tester found no payment made twice, on real processes. A deciding payment whose answer was lost, and that then got only 429, was parked in doubt and not tried anew, also after both gateways were killed. One that got only 400 was parked too.
+
+With only 429, each attempt makes and undoes the workflow's reversible calls again, and nothing is parked. With a `retry_for` of 4 s, a card was charged six times and refunded five times in about 50 s, and the workflow committed once the 429s ended.
+At 8371b97a it was charged and refunded once, and failed. That loop is new, but D40 asks for it, and each turn takes a whole `retry_for`. A store that decides was not tried. The fix is better than its bug.

@@ -28,4 +28,6 @@ others wait for the longer lifetime behind its spare holds, even those that were
 
 ## The attempt to break it
 
-Nobody but its author has tried yet.
+A tester tried it on real processes, and found nothing. A keyed hold was made under a raised lifetime, and answered only after that had been lowered. The next workflow waited until the hold had run out,
+also after twelve more lowerings, after a restart of the whole cluster, and after the tool had been dropped and brought back. At 8371b97a it was refused the seat, with and without the drop.
+Renewals and homes were not tried. The fix is better than its bug.
