@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -278,4 +279,34 @@ func TestADroppedToolIsRememberedThoughItsEffectIsOwedToAnotherService(t *testin
 	must(t, c.apply(true, tallyTool, elsewhere))
 	c.dropTally()
 	wantError(t, c.apply(true, tallyTool, resetTool), overtakesTally)
+}
+
+func TestAToolThatWasMovedByForceKeepsItsResourcesWhileItsEffectIsOwed(t *testing.T) {
+	t.Parallel()
+	c := prepare(t)
+	c.text += "\n[services.annex]\nurl = 'http://127.0.0.1:1'\ndone = '2xx'\ndedupe = 'key'\n" + resetTool
+	c.configure()
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	c.shop.fail("/reset", http.StatusTooManyRequests)
+	c.once("first", "reset", "{'key':'7'}")
+	moved := strings.ReplaceAll(resetTool, "'shop'", "'annex'")
+	must(t, c.apply(true, resetTool, moved))
+	wantError(t, c.apply(true, resetTool, strings.ReplaceAll(moved, "counter/", "gauge/")), "resolve what is parked")
+}
+
+// The change is nearly sure to come while the call pauses between two relays' turns.
+func TestAForcedChangeIsNoRefusal(t *testing.T) {
+	t.Parallel()
+	c := prepare(t)
+	const service = "\n[services.venue]\nurl = 'http://127.0.0.1:1'\ndone = '2xx'\ndedupe = 'key'\ntimeout = '1s'\nretry_timeout = '1s'\n"
+	c.text += service + "[tools.keep]\nservice = 'venue'\ntier = 'reversible'\nlifetime = 'forever'\nresources = []\nrequest = { path = '/keep' }\nundo = { path = '/free' }\n"
+	c.configure()
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	first, answered := c.begin("first"), make(chan response, 1)
+	go func() { answered <- first.call("keep", "{}") }()
+	time.Sleep(8 * time.Second)
+	must(t, c.apply(true, "'/keep'", "'/v2/keep'"))
+	if r := <-answered; r.Get("answer.kind").Str == "REFUSED" {
+		t.Fatalf("got %s, though its service has never answered", r.Raw)
+	}
 }

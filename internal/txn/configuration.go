@@ -204,7 +204,7 @@ func (m *Machine) checkUnused(changed map[string]*wire.Route, parkUnroutable boo
 	if parkUnroutable || len(changed) == 0 {
 		return nil
 	}
-	if err := m.checkNothingOwed(changed); err != nil {
+	if err := m.checkNothingOwed(changed, false); err != nil {
 		return err
 	}
 	if err := m.checkNothingEmbedded(collections(changed)); err != nil {
@@ -249,7 +249,7 @@ func (m *Machine) checkResourcesStay(c *wire.Configure) *api.Error {
 	if len(dropping) == 0 {
 		return nil
 	}
-	err := m.checkNothingOwed(dropping)
+	err := m.checkNothingOwed(dropping, true) // an earlier forced change may have given the tool another service
 	if err.GetCode() == api.Error_INVALID {
 		err.Message += ". Not even --park-unroutable changes its resources or its order meanwhile, or lets another tool on those resources " +
 			"overtake it. Keep the tool, and first force only a change of its request or other terms. Then resolve what is parked, and apply this file"
@@ -331,8 +331,8 @@ func (m *Machine) checkNothingRemembered(changed map[string]bool) *api.Error {
 }
 
 // checkNothingOwed refuses to change routes that an effect or an undo may still need.
-func (m *Machine) checkNothingOwed(changed map[string]*wire.Route) *api.Error {
-	needed, err := m.owedThrough(changed, false)
+func (m *Machine) checkNothingOwed(changed map[string]*wire.Route, toAnyService bool) *api.Error {
+	needed, err := m.owedThrough(changed, toAnyService)
 	if len(needed) == 0 {
 		return err
 	}

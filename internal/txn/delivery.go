@@ -98,7 +98,7 @@ func (m owner) Parked(e *wire.Effect) {
 	if t := m.attempts.BornAt(e.Links.Attempt); t != nil {
 		reason := api.Errorf(api.Error_SERVICE_FAILED, "effect %d on %s is parked: %s", e.Id, e.Service, e.Parked.Reason)
 		// A submission is not run again until its calls are settled and undone. Only a call in doubt that has no key is its end.
-		reason.Retryable = m.log.OutwaitsOperator(t.Id) && (e.Undo || e.Sends == e.HarmlessSends)
+		reason.Retryable = m.log.OutwaitsOperator(t.Id) && (e.Undo || e.Parked.Keyed || e.Sends == e.HarmlessSends)
 		m.abort(t, reason)
 	}
 }

@@ -41,3 +41,5 @@ Each such file applied once the parked effect had been given up. Successors with
 
 One way was still open at 55158dcb. Force a tool to another service that is owed nothing, with or without a drop in between, and then force new `resources` on it. That is applied, and a "set 100" overtook the parked "set 5".
 `checkResourcesStay` does not search if the tool's present service is owed nothing. 8371b97a does the same, so this is no regression. The fix is better than its bug.
+
+`checkResourcesStay` now searches every service, which `TestAToolThatWasMovedByForceKeepsItsResourcesWhileItsEffectIsOwed` shows.

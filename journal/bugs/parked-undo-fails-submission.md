@@ -12,12 +12,12 @@ Any parked effect of an open attempt aborted it with an error that was not retry
 
 ## Fix
 
-From level 3 that error is retryable for a submitted workflow, unless the effect is a call whose logged send may have taken effect, which only a call without an idempotency key has.
+From level 3 that error is retryable for a submitted workflow, unless the effect is a call that has no key, and whose logged send may have taken effect. A relay's report of a doubt now says whether the call has a key.
 The submission already waits until all its calls have been settled and undone, as after its worker's death. A caller who runs a workflow directly is told at once, as before.
 
 ## Tests
 
-The scripts `submission_outwaits_a_parked_effect` and `submission_outwaits_only_a_call_with_a_key` in internal/txn.
+The scripts `submission_outwaits_a_parked_effect` and `submission_outwaits_only_a_call_with_a_key` in internal/txn, and `TestADoubtSaysWhetherItsCallHasAKey` in internal/gateway/relay.
 
 ## Cost
 
@@ -33,3 +33,5 @@ So a keyed charge that was parked after `retry_for`, or at the end of its `key_l
 
 After `give-up` of a refused refund, or of a keyed charge that had taken effect, the workflow charged again and committed, so two charges stood. At 8371b97a it failed, and one stood.
 That is new, and is the cost above, which holds for a refund too. The fix is better than its bug, since only an operator's word leads there.
+
+The relay's word that a call has a key was added after that attempt, and docs/operations.md now warns of `give-up`.

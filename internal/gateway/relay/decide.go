@@ -23,7 +23,6 @@ func (e *retryLoop) decide(ctx context.Context, job *wire.Job) (*wire.Result, er
 		return unsendable(job, misfit(fmt.Errorf("service %s is a database now", service.Name))), nil
 	}
 	e.aim(service)
-	e.decides = true
 	steps, err := e.stepsOf(effect.Steps)
 	if err != nil {
 		return unsendable(job, err), nil

@@ -233,9 +233,13 @@ func (e *retryLoop) park() *wire.Result {
 	if e.uncertain || e.reversible { // its workflow must not be told of a refusal that no service gave
 		kind = wire.Result_IN_DOUBT
 	}
-	result := ended(kind, "it has failed %d times, for longer than retry_for, while service %s was up. The last time: %s",
-		e.failing.Count, e.service.Name, e.reason)
-	if e.decides && kind == wire.Result_REFUSED && e.atLevel(3) { // the decider has not said no, so its workflow may be tried again
+	return e.withoutAVerdict(ended(kind, "it has failed %d times, for longer than retry_for, while service %s was up. The last time: %s",
+		e.failing.Count, e.service.Name, e.reason))
+}
+
+// withoutAVerdict takes a result that no service gave. If it is an intent's, the decider has not said no, so its workflow may be tried again.
+func (e *retryLoop) withoutAVerdict(result *wire.Result) *wire.Result {
+	if result.Kind == wire.Result_REFUSED && e.atLevel(3) {
 		result.Verdict = &wire.Verdict{Kind: wire.Verdict_REFUSED, Reason: result.Reason, Retryable: true}
 	}
 	return result

@@ -221,3 +221,17 @@ func TestADecidingCallThatIsOnlyTurnedAwayIsNotRefusedForGood(t *testing.T) {
 		}
 	}
 }
+
+// A keyed call's sends are logged too, once its job is old, so only the relay can say that it has a key.
+func TestADoubtSaysWhetherItsCallHasAKey(t *testing.T) {
+	for dedupe, want := range map[catalog.Dedupe]bool{catalog.DedupeKey: true, catalog.DedupeNone: false} {
+		w := newWorld(t, dedupe, false)
+		w.fates = []fate{lostReply}
+		w.job.Effects[0].Failing = &wire.Failing{Count: 9, BlamedMs: w.service.RetryFor.Milliseconds()}
+		c := w.relay()
+		c.config.AtLevel = func(uint32) bool { return true }
+		if result, _, err := c.Deliver(t.Context(), w.job); result.GetKind() != wire.Result_IN_DOUBT || result.Keyed != want {
+			t.Errorf("with %s, got %v and %v", dedupe, result, err)
+		}
+	}
+}

@@ -132,6 +132,7 @@ func (c *Relay) deliver(ctx context.Context, job *wire.Job, by waiter) (*wire.Re
 		result, err = e.park(), nil
 	}
 	if err == nil && result.Kind == wire.Result_IN_DOUBT {
+		result.Keyed = e.repeatable && e.atLevel(3)
 		err = e.dateDoubt(result)
 	}
 	if pause, ok := errors.AsType[postponed](err); ok {

@@ -52,7 +52,6 @@ type retryLoop struct {
 	uncertain  bool          // some request of the job may have taken effect
 	holdUsed   bool          // a request from this relay may have, and so may have used the hold that it named
 	reversible bool          // it is a reversible call, and not the undo of one
-	decides    bool          // its answer decides a commit
 	wasUp      bool          // its service had lately answered another request, when this call was last resent
 	overdue    bool          // as of its last failure: see isOverdue
 	repeatable bool          // its service deduplicates it

@@ -50,7 +50,6 @@ func (e *retryLoop) send(ctx context.Context, job *wire.Job) (*wire.Result, erro
 	call.Job = job
 	e.aim(call.Tool.Service)
 	e.kind, e.reversible = requestKind{name: call.Tool.Name, undo: call.Undo}, !call.Tool.Held() && !call.Undo
-	e.decides = call.Tool.Decides
 	e.repeatable, e.logsEverySend = call.Tool.Dedupe != catalog.DedupeNone, call.Tool.Dedupe != catalog.DedupeKey
 	d := e.deliveryOf(job, call)
 	d.holdEnds = d.sendUntil(effect)

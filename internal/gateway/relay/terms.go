@@ -155,5 +155,9 @@ func (e *retryLoop) parkUnroutable(reason termsChanged) *wire.Result {
 	if len(e.waits) > 0 {
 		return ended(wire.Result_IN_DOUBT, "it may have been sent, and now %v", reason)
 	}
-	return unsendable(e.job, reason)
+	result := unsendable(e.job, reason)
+	if result.Kind == wire.Result_REFUSED && e.job.Effects[0].PendingCall { // its workflow must not be told of a refusal that no service gave
+		return ended(wire.Result_IN_DOUBT, "it has had no effect so far, and %v", reason)
+	}
+	return e.withoutAVerdict(result)
 }

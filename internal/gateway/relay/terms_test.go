@@ -156,3 +156,17 @@ func TestARetryIsNotSentToAStoreOfAnotherKind(t *testing.T) {
 		})
 	}
 }
+
+func TestAChangeOfTermsIsNoRefusalOfACallOrACommit(t *testing.T) {
+	for _, call := range []bool{true, false} {
+		w := retriedUnder(t, plainService+"[tools.act]\nservice = 's'\nrequest = { path = '/' }")
+		e := w.job.Effects[0]
+		e.Generation, e.ConfigurationVersion, e.VersionAtCommit, e.PendingCall = 0, 0, nil, call
+		c := w.relay()
+		c.config.AtLevel = func(uint32) bool { return true }
+		result, _, err := c.Deliver(t.Context(), w.job)
+		if err != nil || call && result.Kind != wire.Result_IN_DOUBT || !call && !result.Verdict.GetRetryable() || len(w.requests) > 0 {
+			t.Errorf("with pending_call %t, got %v and %v", call, result, err)
+		}
+	}
+}

@@ -7226,6 +7226,7 @@ type Effect struct {
 	RenewedHold          []byte                 `protobuf:"bytes,841,opt,name=renewed_hold,json=renewedHold,proto3,oneof" json:"renewed_hold,omitempty"`                       // if its hold has been made again, the result that takes the place of the payload's. An undo must spare that hold
 	VersionAtCommit      *uint64                `protobuf:"varint,911,opt,name=version_at_commit,json=versionAtCommit,proto3,oneof" json:"version_at_commit,omitempty"`        // its configuration_version before an operator's first retry
 	Reversible           bool                   `protobuf:"varint,3500,opt,name=reversible,proto3" json:"reversible,omitempty"`                                                // only in a job, with version_at_commit: it is a reversible call, which must not be sent without an undo
+	PendingCall          bool                   `protobuf:"varint,6700,opt,name=pending_call,json=pendingCall,proto3" json:"pending_call,omitempty"`                           // only in a job, from level 3: it is a reversible call, so a refusal would go to its workflow and not park it
 	Purchase             []byte                 `protobuf:"bytes,910,opt,name=purchase,proto3" json:"purchase,omitempty"`                                                      // only in a job, for a renewal: the payload of the effect that is to use the hold
 	Leadership           uint64                 `protobuf:"fixed64,100,opt,name=leadership,proto3" json:"leadership,omitempty"`                                                // of the entry that made it; part of its key
 	ConfigurationVersion uint64                 `protobuf:"varint,101,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"` // it is sent only on the terms that this version gave it
@@ -7322,6 +7323,13 @@ func (x *Effect) GetVersionAtCommit() uint64 {
 func (x *Effect) GetReversible() bool {
 	if x != nil {
 		return x.Reversible
+	}
+	return false
+}
+
+func (x *Effect) GetPendingCall() bool {
+	if x != nil {
+		return x.PendingCall
 	}
 	return false
 }
@@ -8691,6 +8699,7 @@ type Result struct {
 	HoldUnused         bool                   `protobuf:"varint,6400,opt,name=hold_unused,json=holdUnused,proto3" json:"hold_unused,omitempty"`                            // with hold_expired, as in Postponement
 	HoldLeft           bool                   `protobuf:"varint,6401,opt,name=hold_left,json=holdLeft,proto3" json:"hold_left,omitempty"`                                  // for an undo: it must not be sent, and its hold runs out by itself, so no operator is needed
 	RunningUntilWallMs int64                  `protobuf:"varint,871,opt,name=running_until_wall_ms,json=runningUntilWallMs,proto3" json:"running_until_wall_ms,omitempty"` // from level 3, with IN_DOUBT: until when its service or its worker may be at work on it
+	Keyed              bool                   `protobuf:"varint,6700,opt,name=keyed,proto3" json:"keyed,omitempty"`                                                        // from level 3, with IN_DOUBT: its service tells its requests by their key
 	Loaded             bool                   `protobuf:"varint,7,opt,name=loaded,proto3" json:"loaded,omitempty"`                                                         // with DONE, for a load: value and version are the record's
 	Status             uint32                 `protobuf:"varint,260,opt,name=status,proto3" json:"status,omitempty"`                                                       // of a refusal over HTTP
 	// With DONE. For a renewal, the lifetime that its tool has now, or 0 for ever. From level 3, for any other call
@@ -8793,6 +8802,13 @@ func (x *Result) GetRunningUntilWallMs() int64 {
 		return x.RunningUntilWallMs
 	}
 	return 0
+}
+
+func (x *Result) GetKeyed() bool {
+	if x != nil {
+		return x.Keyed
+	}
+	return false
 }
 
 func (x *Result) GetLoaded() bool {
@@ -9689,7 +9705,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\aPayload\x12\x12\n" +
 	"\x04tool\x18\x01 \x01(\tR\x04tool\x12\x1c\n" +
 	"\targuments\x18\x02 \x01(\fR\targuments\x12\x12\n" +
-	"\x04hold\x18\x03 \x01(\fR\x04hold\"\x81\n" +
+	"\x04hold\x18\x03 \x01(\fR\x04hold\"\xa5\n" +
 	"\n" +
 	"\x06Effect\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
@@ -9698,7 +9714,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x11version_at_commit\x18\x8f\a \x01(\x04H\x01R\x0fversionAtCommit\x88\x01\x01\x12\x1f\n" +
 	"\n" +
 	"reversible\x18\xac\x1b \x01(\bR\n" +
-	"reversible\x12\x1b\n" +
+	"reversible\x12\"\n" +
+	"\fpending_call\x18\xac4 \x01(\bR\vpendingCall\x12\x1b\n" +
 	"\bpurchase\x18\x8e\a \x01(\fR\bpurchase\x12\x1e\n" +
 	"\n" +
 	"leadership\x18d \x01(\x06R\n" +
@@ -9865,7 +9882,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04sent\x18\xd7\x01 \x01(\bR\x04sent\x122\n" +
 	"\x15running_until_wall_ms\x18\xe6\x06 \x01(\x03R\x12runningUntilWallMs\x12\x17\n" +
 	"\x06grants\x18\xe7\x06 \x01(\rR\x06grants\x12*\n" +
-	"\x05doubt\x18\xe8\x06 \x01(\v2\x13.sluice.wire.ResultR\x05doubt\"\xc7\x04\n" +
+	"\x05doubt\x18\xe8\x06 \x01(\v2\x13.sluice.wire.ResultR\x05doubt\"\xde\x04\n" +
 	"\x06Result\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.sluice.wire.Result.KindR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
@@ -9876,7 +9893,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\vhold_unused\x18\x802 \x01(\bR\n" +
 	"holdUnused\x12\x1c\n" +
 	"\thold_left\x18\x812 \x01(\bR\bholdLeft\x122\n" +
-	"\x15running_until_wall_ms\x18\xe7\x06 \x01(\x03R\x12runningUntilWallMs\x12\x16\n" +
+	"\x15running_until_wall_ms\x18\xe7\x06 \x01(\x03R\x12runningUntilWallMs\x12\x15\n" +
+	"\x05keyed\x18\xac4 \x01(\bR\x05keyed\x12\x16\n" +
 	"\x06loaded\x18\a \x01(\bR\x06loaded\x12\x17\n" +
 	"\x06status\x18\x84\x02 \x01(\rR\x06status\x12)\n" +
 	"\x10hold_lifetime_ms\x18\x8e\a \x01(\x03R\x0eholdLifetimeMs\x12/\n" +

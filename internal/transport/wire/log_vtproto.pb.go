@@ -7872,6 +7872,20 @@ func (m *Effect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PendingCall {
+		i--
+		if m.PendingCall {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa2
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.RenewableLifetimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RenewableLifetimeMs))
 		i--
@@ -9392,6 +9406,20 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Keyed {
+		i--
+		if m.Keyed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa2
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.LoweredLifetimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LoweredLifetimeMs))
@@ -13053,6 +13081,9 @@ func (m *Effect) SizeVT() (n int) {
 	if m.RenewableLifetimeMs != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.RenewableLifetimeMs))
 	}
+	if m.PendingCall {
+		n += 4
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -13538,6 +13569,9 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if m.LoweredLifetimeMs != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.LoweredLifetimeMs))
+	}
+	if m.Keyed {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -32625,6 +32659,26 @@ func (m *Effect) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingCall", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PendingCall = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -35774,6 +35828,26 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Keyed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Keyed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -262,6 +262,7 @@ func (o *Outbox) describe(job *wire.Job, head *wire.Effect, grant uint64) *wire.
 			InheritedSend: e.InheritedSend, RenewedHold: e.RenewedHold, Purchase: o.purchaseOf(e), VersionAtCommit: e.VersionAtCommit,
 			HandBackWallMs: o.handBackTime(e), RenewableLifetimeMs: lifetimeMs(e), Reversible: e.VersionAtCommit != nil && isCall(e),
 			HoldOverByWallMs: o.overByWallMs(e), KeyId: e.KeyId, KeyGeneration: e.KeyGeneration, KeyLeadership: e.KeyLeadership,
+			PendingCall: isCall(e) && e.Record == "" && o.owner.Level() >= 3,
 		}
 	}
 	return job
