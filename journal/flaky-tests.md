@@ -34,6 +34,25 @@ The first two of these failed `make test` at 8371b97a. The others showed with th
 | `TestASettingIsUndefinedAgainBehindAPooler` | Two reads had no answer for a minute each. The test's pooler used a connection's socket directly, while pgconn reads in the background after a write that takes 15 ms. This was found by reading | The pooler calls `SyncConn` first, as pgconn asks. Side by side for 25 runs, the old test then failed and the new one did not |
 | `TestPlainWorkCostsNoReset`, and by reading `TestAPlainIntentCostsFewStatements` and `TestIntentsThatAreStaleTogetherAreNotEachPipelinedFirst` | They count what a batch of 50 costs. The lane rightly ends a transaction after a second, so a slow batch pays for several | The limit is the same for a batch that takes one request. Each further request is allowed its own fixed cost. A driver that resets after each refusal still fails, with 614 statements for 300 |
 
+## The small packages
+
+Their race binaries ran together on seven cores with `GOMAXPROCS=32`, some of them shuffled, and others frozen now and then for up to 1.3 s or 4 s.
+About 800 quick tests also ran up to 50 or 200 times each. None of these causes was a bug of the system.
+
+| test | cause | change |
+| --- | --- | --- |
+| `TestAnMCPToolsLongIDIsUndoneExactly/http` | Its server never answered. The test chose a port and gave it back, and Python then took up to half a minute to bind it. That another socket took the port was found by reading | The server chooses its port, and prints it |
+| `TestANoteRidesWithAHeartbeat` and `TestAPatientBeginLeavesAsSoonAsItsFunctionNeedsIt` in `client` | Each wants a request to be held back. If the stream's writer was still busy with the request before, it rightly took this one along. The first failed in 3 runs of 1,500, and in 64 of 80 with a writer that yields | They wait until the writer has come to rest, and then pass with that writer too |
+| `TestFunctionsWithOddSchemasAreListedAndCalled` | It had the default lease of 3 s, and lost that in two runs | Its leases last a minute. So do those of other tests in `mcpserver`, `client`, `clienttest` and `retail` that had the default and are not about leases |
+| `TestARefundDoesNotWaitForAHoldThatIsStuck/it_is_never_answered` | If the refund waits at all, the hold is listed as overdue until a resend is answered (I12). `Drain` took that listing for a parked effect | It first waits until nothing is listed. An effect that is really parked stays listed, and still fails it |
+| The tests in `leaderclient` that play the leader | A link ends after a second of silence, and these tests serve only their first connection. They failed in every run that was frozen for up to 1.3 s, and in no other | Their connections outlast 30 s of silence, by `link.WithSilenceLimit`. The test of black holes keeps the usual second |
+| `TestAFullQueueIsDeliveredBeforeItsEnd` | Its reader has 10 s for 64 MB. The test passed, but once took 12 s in all | It runs on a simulated clock |
+| `TestAbortWithdrawsARequestForAnApprovalThatWasConfiguredLater` | It gave its commit a second to arrive. This was found by reading | It wants the answer that the commit is waiting |
+
+Two fault tests failed once each, and only when frozen for up to 4 s at a time. They are unchanged, and neither cause was established.
+`TestASnapshotIsPacedAndTheLogWaitsForIt` did not catch up within 30 s; a freeze ends the connection that carries its snapshot.
+`TestAPurchaseBehindAMailGetsANewHoldAndTheOldIsCancelled` saw three holds and one cancellation, which over 170 further frozen runs did not repeat. A hold whose purchase may have been sent is left to expire (I28), which would explain it.
+
 ## Tests that need their share of a machine
 
 These failed only with about one core for the whole package. They are fault tests, so their limits are unchanged.
