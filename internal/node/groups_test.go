@@ -160,8 +160,9 @@ func (c *cluster) launchOrderer(orderer *group) {
 	c.addGateway()
 }
 
-// startWithHomes returns the groups by number, so the first is the orderer.
+// startWithHomes returns the groups by number, so the first is the orderer. It first waits for the test's turn.
 func (c *cluster) startWithHomes(homes uint32) []*group {
+	awaitTurnForHomes(c.t)
 	groups := []*group{c.newGroup(0)}
 	must(c.t, node.Found(groups[0].replicaConfig(1)))
 	c.launchOrderer(groups[0])
