@@ -136,6 +136,9 @@ func (st *stream) serve(request *api.Request) {
 	case *api.Request_Heartbeat:
 		st.heartbeat(id, body.Heartbeat)
 	case *api.Request_Call:
+		// A worker that has computed for a second sends this ahead of its next heartbeat. If it
+		// still counted as silent, another worker would run the function that it is calling.
+		st.hosting.heard()
 		answer, instant := st.accept(body.Call, func(response *api.CallResponse, err error) {
 			st.respond(&api.Response{Id: id, Body: &api.Response_Call{Call: response}}, err)
 		})

@@ -195,7 +195,7 @@ func (h *Host) isOutdated(tools *catalog.Catalog) bool {
 	return false
 }
 
-// Heard notes a heartbeat.
+// Heard notes a heartbeat or a call, either of which shows that the worker is running.
 func (h *Host) Heard() {
 	h.workers.mu.Lock()
 	defer h.workers.mu.Unlock()
