@@ -71,3 +71,19 @@ Each of these failed once, at a load average of 140 or more on 32 cores, where C
 - `TestDetailsShowCallsStepsRepairsAndDeliveries` did not find a workflow's details in a cluster with homes. Details may be dropped when a link is silent for a second, which would explain it. Over a thousand further runs of that step did not repeat it.
 - `TestPythonAsyncioHost/short-lease/under-load` waited in vain for its host to stop. The test now says how the host ended.
 - Two tests of the PostgreSQL driver could not bind a port, while other work had 237,000 sockets waiting to close.
+
+## The nodes, the command and the SDKs on a starved machine
+
+These packages were run side by side on seven cores or fewer, which leaves each far less than it has in CI.
+The command's tests, the Python scenarios and suite, the reproductions and the documents' tests passed. Each reproduction of an open bug failed in all of its runs, so none passes by timing.
+
+- `TestTypeScriptHost/long-lease/commit` failed in one of five runs of the scenarios: see [busy-caller-taken-for-silent](bugs/busy-caller-taken-for-silent.md).
+- The tests of homes last longest, so on a busy machine they came to fill every parallel place, and then starved each other. At most four now run at once. No test's limit, timing or workload has changed.
+  With under two cores for the whole package, several still find no leader. With five cores none failed for that reason.
+
+These failures remain, and no limit was changed for them:
+
+- `TestDetailsShowCallsStepsRepairsAndDeliveries` missed a workflow's details in two of three runs, one of them on five cores. A gateway drops details when its connection to a replica fails or takes a second to open, which would explain it.
+- `TestADeadCallersQueuedAttemptsDoNotEachGetTheIdleLimit/paused before its repairs` failed in two runs, one of them on five cores, because its holder was aborted after the idle limit of 4 s. What delayed the holder was not established.
+- `TestDeclaredFunctionsAreBoundedAndCanBeForgottenTogether` failed once with under two cores. Its worker's offer lapses after a second of silence, which would explain it.
+- `TestAPeerThatNeverReadsIsHungUpOn` and `TestTheMetricsCountWhatHappenedAndHaveAllThatTheAlertsUse` each waited a minute in vain once, with under two cores.
