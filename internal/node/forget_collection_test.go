@@ -37,8 +37,8 @@ func TestAnOperatorCanForgetCollectionsThatAreEmpty(t *testing.T) {
 	}
 }
 
+// It is not parallel, since an offer lapses if other tests keep its worker's heartbeats waiting for a second.
 func TestDeclaredFunctionsAreBoundedAndCanBeForgottenTogether(t *testing.T) {
-	t.Parallel()
 	c := start(t)
 	l := c.line()
 	register := func(prefix string, functions, resources int) *api.Error {
