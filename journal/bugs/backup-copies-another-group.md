@@ -22,4 +22,4 @@ A backup asks each home's leader for its status once more.
 
 ## The attempt to break it
 
-Nobody but the author has tried.
+A tester ran the finder's script again: all ten backups had the home's own data. Nothing was found. A change of leader during a backup was not tried.

@@ -22,4 +22,6 @@ A program that puts a long `Decimal` of its own into such a field now sends a nu
 
 ## The attempt to break it
 
-Only the author has tried, with extra members, nested dataclasses, root models, unions and serializers. Those cases are in the test.
+The author tried, with extra members, nested dataclasses, root models, unions and serializers. Those cases are in the test.
+
+A tester then passed rows from PostgreSQL back through a model's `Any`, with long fractions, `1e-400`, a long integer and nested arrays. All were stored unchanged, where 8371b97a changed four of the five. Nothing was found.

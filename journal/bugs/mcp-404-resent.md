@@ -24,4 +24,6 @@ If an ingress in front of a server without sessions begins to answer 404, a writ
 
 ## The attempt to break it
 
-Only the author has tried, with a proxy that replaces the body of the 404. That case is in the test.
+The author tried, with a proxy that replaces the body of the 404. That case is in the test.
+
+A tester then ran the finder's script again on the official Python server: each order was paid once, and the call that got the 404 was parked in doubt. Nothing was found. An ingress that answers 404 was not tried.

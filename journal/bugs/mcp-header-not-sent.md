@@ -24,4 +24,6 @@ Each new session makes one more request for each page of the list, within its fi
 
 ## The attempt to break it
 
-Only the author has tried, with listings that fail once and for good. Those cases are in the tests.
+The author tried, with listings that fail once and for good. Those cases are in the tests.
+
+A tester then found a regression. The listing spends the call's `timeout`, and a call that times out loses its session, so the next one lists again. With a `timeout` of 3 s, a listing of 2.4 s and a tool of 1 s, each of three writes ran and was parked in doubt, and a read had not returned when the test was stopped. No tool had `x-mcp-header`. With a fast listing, and at 8371b97a, all succeeded. For such a server the fix is worse than the bug, and for others it is better. A listing that is always answered with 403 held.
