@@ -27,3 +27,5 @@ Each text of a result is formatted again. That was not measured.
 The author tried, with several texts, structured content that wraps a text, indented JSON and protocol errors. Those cases are in the test.
 
 A tester then found the fix incomplete. `textsIn` compares bytes, so a text with the same JSON as the structured content is not searched if its members are in another order, or a number is spelled otherwise (`5e-05`). The refusal is then missed, and the workflow commits. That is no regression: 8371b97a misses these too, and the fix is better than the bug. Indented text, escaped accents and a wrapped string held.
+
+Such a text is now compared with the structured content by its meaning, which the same test shows. Nobody else has tried to break that.

@@ -29,3 +29,5 @@ The author tried, from Python, with arrays of integers, numerics, floats, times,
 A tester then found one dropped change beyond those under "Cost": the sign of a zero. A put of `[-0.0]` over the `float8[]` `{0}` commits and leaves `{0}`, and so does the reverse. That is a regression, since 8371b97a stores both. The cost in scale also covers `{"q": 1}` over `{"q": 1.0}` in a `jsonb[]`. Forty rounds of get and put on a row with `{1.50}` gave the right result, but in three runs and 6.6 s, where 8371b97a took one run and 0.9 s.
 
 Changes to a far decimal, an integer above 2^53, the order of elements, dimensions, nulls, empty values and a composite's members were all stored. The fix is better than the bug.
+
+A zero's sign now counts as a change, which the same test shows. Nobody else has tried to break that.

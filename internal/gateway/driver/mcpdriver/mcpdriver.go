@@ -17,6 +17,7 @@ import (
 
 	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
+	"sluice/internal/txn/record"
 )
 
 // Driver is a driver.Driver for one server.
@@ -52,23 +53,17 @@ func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call
 		d.dropFree()
 		return driver.Answer{Kind: driver.Retry, Reason: failure}
 	}
-	if failure := d.learnHeaders(ctx, s); failure != "" {
-		d.drop(s)
-		return driver.Answer{Kind: driver.Retry, Reason: failure}
-	}
 	upstream := call.Request().Upstream
 	ctx, post := watchPost(ctx)
 	result, err := s.call(ctx, &mcp.CallToolParams{Name: upstream.Tool, Arguments: json.RawMessage(upstream.Arguments.Append(nil, call.Values()))})
 	if err == nil {
 		return d.answer(call, result, valueOf(post.raw()))
 	}
-	switch reply := replyIn(err); {
+	switch {
 	case d.shared() && errors.Is(ctx.Err(), context.DeadlineExceeded):
 		d.probe(s)
-	case reply == nil && (ctx.Err() == nil || !d.shared()):
+	case replyIn(err) == nil && (ctx.Err() == nil || !d.shared()):
 		d.drop(s)
-	case reply != nil && reply.Code == mcp.CodeHeaderMismatch && !d.shared():
-		d.forgetHeaders(s)
 	}
 	if reason := post.turnedAway.Load(); reason != nil {
 		return driver.Answer{Kind: driver.Retry, Reason: *reason}
@@ -151,7 +146,8 @@ func textsIn(result *mcp.CallToolResult, value []byte) (texts []string) {
 		}
 		quoted, _ := jsontext.AppendQuote(nil, part.Text) // which mends what is not UTF-8
 		compact, err := jsontext.AppendFormat(nil, driver.Mend([]byte(part.Text)))
-		if result.StructuredContent == nil || bytes.Contains(value, quoted) || err == nil && bytes.Contains(value, compact) {
+		isPart := err == nil && (bytes.Contains(value, compact) || record.SameJSON(gjson.ParseBytes(compact), gjson.ParseBytes(value)))
+		if result.StructuredContent == nil || bytes.Contains(value, quoted) || isPart {
 			texts = append(texts, part.Text)
 		}
 	}

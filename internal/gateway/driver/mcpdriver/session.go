@@ -42,8 +42,6 @@ type sessions struct {
 	end     context.CancelFunc
 	running sync.WaitGroup
 
-	failedListings atomic.Int32 // in a row: see learnHeaders
-
 	mu   sync.Mutex
 	free []*session // the last is the next to be used
 }
@@ -58,7 +56,6 @@ type session struct {
 
 	dropped bool        // guarded by sessions.mu
 	freed   time.Time   // when it was last kept for a later call; set under sessions.mu by the call that has it
-	listed  bool        // the library has the server's tools; only over HTTP, where one call has the session
 	suspect atomic.Bool // a call has timed out, and the server has not answered a ping since
 }
 

@@ -65,6 +65,7 @@ func TestContainsIsLookedForInTheServersOwnText(t *testing.T) {
 		{[]string{`Sorry`, `{"status": "declined"}`}, nil, driver.Refused},
 		{[]string{`The hall is "full"`}, map[string]any{"result": `The hall is "full"`}, driver.Refused},
 		{[]string{"{\n  \"status\": \"declined\"\n}"}, map[string]any{"status": "declined"}, driver.Refused},
+		{[]string{`{"status": "declined", "fee": 5e-05}`}, map[string]any{"fee": 0.00005, "status": "declined"}, driver.Refused},
 		{[]string{`Booked. Now the hall is "full"`}, map[string]any{"status": "booked"}, driver.Done}, // no part of the result
 	} {
 		result := &mcp.CallToolResult{StructuredContent: test.structured}

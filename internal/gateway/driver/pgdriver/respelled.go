@@ -44,7 +44,7 @@ func sameMeaning(a, b gjson.Result) bool {
 		var x, y big.Rat
 		_, hasX := x.SetString(a.Raw)
 		_, hasY := y.SetString(b.Raw)
-		return hasX && hasY && x.Cmp(&y) == 0
+		return hasX && hasY && x.Cmp(&y) == 0 && (a.Raw[0] == '-') == (b.Raw[0] == '-') // a float has two zeros
 	}
 	return a.Str == b.Str && !strings.ContainsRune(a.Str, utf8.RuneError) // which stands for any lone surrogate
 }

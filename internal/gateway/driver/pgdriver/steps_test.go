@@ -179,6 +179,10 @@ func respelledColumns(l *lab) {
 
 	l.one("accepted", l.get("lists/a"), l.put("lists/a", strings.Replace(respelled, "1.5", "1.50000000000000000001", 1)))
 	l.want("SELECT prices FROM lists", "{1.50000000000000000001,2}")
+	for _, zero := range []string{"0", "-0"} {
+		l.one("accepted", l.get("lists/a"), l.put("lists/a", strings.Replace(respelled, "0.00001", zero, 1)))
+		l.want("SELECT (part).f::text FROM lists", zero)
+	}
 }
 
 func newColumn(l *lab) {
