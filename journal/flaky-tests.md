@@ -81,7 +81,7 @@ The command's tests, the Python scenarios and suite, the reproductions and the d
 - The tests of homes last longest, so on a busy machine they came to fill every parallel place, and then starved each other. At most four now run at once. No test's limit, timing or workload has changed.
   With under two cores for the whole package, several still find no leader. With five cores none failed for that reason.
 
-The next failures came only while eleven other tests shared the process. The first three tests now run alone, with the same limits and checks. The last two are unchanged.
+The next failures came only while eleven other tests shared the process. The third now runs alone, with the same limits and checks. The others are unchanged. The first two are fault tests whose causes are not known, so they may still fail on a starved machine.
 
 - `TestDetailsShowCallsStepsRepairsAndDeliveries` missed a workflow's details in two of three runs, one of them on five cores. A gateway drops details when its connection to a replica fails or takes a second to open, which would explain it.
 - `TestADeadCallersQueuedAttemptsDoNotEachGetTheIdleLimit/paused before its repairs` failed in two runs, one of them on five cores, because its holder was aborted after the idle limit of 4 s. What delayed the holder was not established.

@@ -117,6 +117,12 @@ Most of [the README's known issues](../README.md#known-issues) break a promise i
 | D60 | held | Paths, SQL and the stored configuration are checked. |
 | D61 | held | Only commits and `redact` are checked. |
 
+## A tester's partial run at 8371b97a
+
+With the seeds 3256821059 and 811072, it ran 21 of the 26 trials, with 30 to 36 s of faults each, and all 34 probes: 239,189 workflows, 340 faults and no violation. It left out `crowded`, `clocks`, `upgrade`, `overload_home` and `overload_gateway`.
+The tester's own scripts showed three new bugs and 18 of the known issues. Together those break B1, B2, B8, B9, B11, B12, B14, R1, D5, D7, D11, D13, D14, D17, D20, D23, D33, D35, D36, D40 and D41. B4 was not checked.
+The runtime has changed since, and no whole run has followed.
+
 ## A tester's partial run at ac2fae30
 
 Another tester ran 13 of the 26 load trials and all 34 probes, with seed 440917 and 30 to 36 s of faults. They had 4 saturated cores of a machine whose load was 110 to 140.

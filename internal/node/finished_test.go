@@ -209,8 +209,8 @@ func TestEveryCommitIsListedOnceThoughReplicasFailUnderLoad(t *testing.T) {
 	t.Logf("%d of %d commits have details", detailed, len(load.epochs))
 }
 
-// It is not parallel, since details are dropped if other tests keep their connection waiting for a second.
 func TestDetailsShowCallsStepsRepairsAndDeliveries(t *testing.T) {
+	t.Parallel()
 	for _, homes := range []uint32{0, 2} {
 		c := withHistory(t, "details = ['*']")
 		groups := c.startWithHomes(homes)

@@ -95,8 +95,8 @@ func pausedInAnRPC(w attempt, workflow string) func() {
 	return pause
 }
 
-// It is not parallel, since it has five clusters, and a live holder counts as idle if other tests starve its gateway.
 func TestADeadCallersQueuedAttemptsDoNotEachGetTheIdleLimit(t *testing.T) {
+	t.Parallel()
 	var cases sync.WaitGroup // they mostly sleep, so all run at once however few the cores
 	defer cases.Wait()
 	for name, caller := range map[string]deadCaller{

@@ -20,3 +20,7 @@ To give each step a key was rejected, because a relay of the last release would 
 ## Cost
 
 Such a tool cannot be called until it is changed. A workflow that an older gateway has taken is still applied with the empty key.
+
+## The attempt to break it
+
+A tester only read the change, and did not try it on a running cluster. That found nothing.

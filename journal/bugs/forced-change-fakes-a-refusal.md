@@ -21,3 +21,7 @@ An intent gets a retryable verdict, as in [rate-limit-refuses-a-commit](rate-lim
 ## Cost
 
 A job has one more field. An operator must resolve such a call, and its reason says that it has had no effect.
+
+## The attempt to break it
+
+A tester only read the change, and did not try it on a running cluster. That found nothing.

@@ -19,3 +19,7 @@ A call is refused if a parameter has only some of its values. One that has none 
 ## Cost
 
 Such a call must give all of the values.
+
+## The attempt to break it
+
+A tester only read the change, and did not try it on a running cluster. That found nothing.

@@ -20,3 +20,7 @@ An irreversible statement's parameters are vetted at the call too. Those with a 
 
 Such a call takes its turn after its workflow's earlier calls, and asks the database unless its values plainly fit. If the database is silent, the call waits for a quarter of its `timeout`, and is then accepted unchecked.
 A label that an earlier statement of the same workflow would add to an enum is refused; add it in an earlier workflow.
+
+## The attempt to break it
+
+A tester only read the change, and did not try it on a running cluster. While a database is silent, the waits of a workflow's irreversible statements add up, and can outlast a short deadline.

@@ -19,3 +19,7 @@ The check renders the mail with a stand-in as long as the longest key, and passe
 ## Cost
 
 A subject or an address with `{@key}` is refused about 25 bytes before its real limit.
+
+## The attempt to break it
+
+A tester only read the change, and did not try it on a running cluster. That found nothing.

@@ -18,8 +18,13 @@ The safe way is `params = [["{v}"]]` with `$1::jsonb -> 0`.
 
 ## Tests
 
-`TestAnUndoPutsBackTheJSONThatItsCallReturned` and `TestAWrappedArgumentKeepsItsTypeInJSON` in pgdriver. `TestAStringArgumentStaysAStringInJSON` is expected to fail. Nobody else has yet tried to break the fix.
+`TestAnUndoPutsBackTheJSONThatItsCallReturned` and `TestAWrappedArgumentKeepsItsTypeInJSON` in pgdriver. `TestAStringArgumentStaysAStringInJSON` is expected to fail.
 
 ## Cost
 
 Such an undo takes three more round trips, and one with a string for an enum or a domain takes two. A relay of the last release still sends the bare text.
+
+## The attempt to break it
+
+A tester only read the change, and found that a `json` value with a repeated name, which is returned as a string, was put back as a string. That is fixed, and is among the test's values.
+JSON text that a statement returns as a string within a JSON document is now put back as that string. CHANGELOG.md says what to write.

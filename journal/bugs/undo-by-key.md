@@ -23,3 +23,7 @@ Any other stored undo goes out as before, until `sluice tools check` or the next
 ## Cost
 
 An undo that rightly passes its own key must be respelled at the next change of the configuration. That does not change its tool's terms. `{@undo_key}` needs protocol level 3.
+
+## The attempt to break it
+
+A tester only read the change, and did not try it on a running cluster. That found nothing.

@@ -20,3 +20,7 @@ A value that the runtime will supply counts as given, in queries and headers. `{
 ## Cost
 
 Such a call must give the argument. The undo of a call that an older gateway has taken still goes out as it did.
+
+## The attempt to break it
+
+A tester only read the change, and did not try it on a running cluster. That found nothing.

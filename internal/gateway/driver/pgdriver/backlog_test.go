@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"sluice/internal/gateway/driver"
 	"sluice/internal/gateway/driver/pgdriver/pgtest"
@@ -24,18 +25,19 @@ func TestAPlainIntentCostsFewStatements(t *testing.T) {
 // as any may on a busy machine. So each further request may cost what one with a single intent does.
 func (l *lab) wantFewStatements(step driver.Step) {
 	l.Helper()
-	cost := func(intents int) (requests, statements int) {
+	cost := func(intents int) (further, statements int) {
+		began := time.Now()
 		_, before := l.driver.LaneTraffic()
 		l.requests.Store(0)
 		l.finish(l.batch(slices.Repeat([]steps{{step}}, intents)...))
 		_, after := l.driver.LaneTraffic()
-		return int(l.requests.Load()), after - before
+		return l.furtherRequests(began), after - before
 	}
 	l.one("accepted", l.add("stock/a", -1))
-	requests, statements := cost(50)
+	further, statements := cost(50)
 	_, alone := cost(1)
-	if statements > 50*6+(requests-1)*alone {
-		l.Fatalf("50 intents took %d statements in %d requests", statements, requests)
+	if statements > 50*6+further*alone {
+		l.Fatalf("50 intents took %d statements, with %d further requests allowed", statements, further)
 	}
 }
 

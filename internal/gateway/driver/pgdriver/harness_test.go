@@ -114,6 +114,11 @@ func (l *lab) request(d *pgdriver.Driver, deadline time.Time, batch *driver.Batc
 	return verdicts, answer
 }
 
+// furtherRequests returns how many requests beyond the first the lane has been sent since began, as far as the time that they took explains.
+func (l *lab) furtherRequests(began time.Time) int {
+	return min(int(l.requests.Load())-1, int(time.Since(began)/pgdriver.QuickLimit))
+}
+
 func newLab(t testing.TB, db *pgtest.Database) *lab {
 	return &lab{TB: t, db: db, url: db.URL, timeout: "1m", connections: 4, grant: 1}
 }

@@ -61,8 +61,9 @@ func TestIntentsThatAreStaleTogetherAreNotEachPipelinedFirst(t *testing.T) {
 		toldNo := slices.Repeat([]steps{{refused(l.add("stock/a", -1))}}, 50)
 		intents := append(toldNo, steps{l.add("stock/a", -1)})
 		l.requests.Store(0)
+		began := time.Now()
 		verdicts := l.finish(l.batch(intents...))
-		further := 3 * int(l.requests.Load()-1) // a busy machine splits the batch, and each part begins, pipelines and commits
+		further := 3 * l.furtherRequests(began) // a busy machine splits the batch, and each part begins, pipelines and commits
 		if after, _ := l.driver.LaneTraffic(); after-before > 75+further {
 			l.Fatalf("50 stale intents took %d round trips", after-before)
 		}

@@ -2,8 +2,10 @@ package pgdriver
 
 import (
 	"context"
+	"encoding/json"
 	"slices"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgtype"
 
@@ -40,10 +42,17 @@ func requote(ctx context.Context, conn *pgconn.PgConn, call *driver.Call, types 
 		if err != nil {
 			return err
 		}
-		if i := slices.Index(memberNames(source.Fields), s.Column); i >= 0 && isJSON(source.Fields[i].DataTypeOID) {
+		if i := slices.Index(memberNames(source.Fields), s.Column); i >= 0 && isJSON(source.Fields[i].DataTypeOID) &&
+			!isUnformatted(source.Fields[i].DataTypeOID, q.params[s.Param]) {
 			q.params[s.Param] = []byte(s.JSON)
 		}
 	}
 	_, err := conn.Prepare(ctx, "", q.sql, nil)
 	return err
+}
+
+// isUnformatted reports whether a string stands for a whole json value that appendValue could not format, as for a repeated name.
+func isUnformatted(oid uint32, text []byte) bool {
+	_, err := jsontext.AppendFormat(nil, text)
+	return oid == pgtype.JSONOID && err != nil && json.Valid(text)
 }

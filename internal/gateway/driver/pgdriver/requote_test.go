@@ -30,7 +30,7 @@ func TestAnUndoPutsBackTheJSONThatItsCallReturned(t *testing.T) {
 	documents := []string{`"90210"`, `"true"`, `"dark"`, `"a\"b"`, `5`, `{"a": "1"}`}
 	runAll(t, map[string]func(*lab){
 		"jsonb":         restores("jsonb", "v", documents...),
-		"json":          restores("json", "v", `"90210"`, `5`),
+		"json":          restores("json", "v", `"90210"`, `5`, `"dark"`, `{"a":1,"a":2}`),
 		"a domain":      restores("document", "v", documents...),
 		"jsonb as text": restores("jsonb", "v::text", documents...),
 		"text":          restores("text", "v", "dark", `"dark"`),
