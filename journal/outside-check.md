@@ -117,6 +117,15 @@ Most of [the README's known issues](../README.md#known-issues) break a promise i
 | D60 | held | Paths, SQL and the stored configuration are checked. |
 | D61 | held | Only commits and `redact` are checked. |
 
+## A short run at 8859ce94, which failed
+
+A checker who wrote no fix ran six of the 26 trials and all 34 probes with the seed 183559, on 8 cores beside other tests: 105,538 workflows and 257 faults. B4, D1 and D30 were not checked, nor were the forged records.
+`holds`, `chaos`, `retyped`, `wild_waits`, `single` and the probes had no violation.
+
+**`database` did not drain within its 150 s,** while it shared those cores with another trial, and was still committing about 20 workflows a second. Its record has 4,462 violations of 30 promises.
+Those of confirmed commits and of held effects all date from after that limit, and the others were not traced one by one. Too little CPU is the likely cause, and that is not proven.
+Alone on the same cores and with the same seed, it drained in 90 s and had no violation. That does not cancel the failure.
+
 ## A tester's partial run at 8371b97a
 
 With the seeds 3256821059 and 811072, it ran 21 of the 26 trials, with 30 to 36 s of faults each, and all 34 probes: 239,189 workflows, 340 faults and no violation. It left out `crowded`, `clocks`, `upgrade`, `overload_home` and `overload_gateway`.
