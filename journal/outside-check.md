@@ -125,6 +125,7 @@ A checker who wrote no fix ran six of the 26 trials and all 34 probes with the s
 **`database` did not drain within its 150 s,** while it shared those cores with another trial, and was still committing about 20 workflows a second. Its record has 4,462 violations of 30 promises.
 Those of confirmed commits and of held effects all date from after that limit, and the others were not traced one by one. Too little CPU is the likely cause, and that is not proven.
 Alone on the same cores and with the same seed, it drained in 90 s and had no violation. That does not cancel the failure.
+To look for a slowdown, a developer ran that trial once at 8371b97a and once at f20ac8b0, side by side on 8 cores each. Neither had a violation, and they committed 7,650 and 8,125 workflows.
 
 ## A tester's partial run at 8371b97a
 
