@@ -2221,12 +2221,16 @@ type ToolDeclaration struct {
 	KeyLifetimeMs     int64                  `protobuf:"varint,11,opt,name=key_lifetime_ms,json=keyLifetimeMs,proto3" json:"key_lifetime_ms,omitempty"` // 0 means a day
 	// A function that changes something must be keyed or unkeyed, and have resources or no_resources.
 	// An irreversible one must have never_refuses or may_refuse. None of these four is part of the contract.
-	Unkeyed       bool `protobuf:"varint,12,opt,name=unkeyed,proto3" json:"unkeyed,omitempty"`
-	NoResources   bool `protobuf:"varint,13,opt,name=no_resources,json=noResources,proto3" json:"no_resources,omitempty"`
-	NeverRefuses  bool `protobuf:"varint,14,opt,name=never_refuses,json=neverRefuses,proto3" json:"never_refuses,omitempty"`
-	MayRefuse     bool `protobuf:"varint,15,opt,name=may_refuse,json=mayRefuse,proto3" json:"may_refuse,omitempty"` // a refusal is parked, and the rest of its workflow stands
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unkeyed      bool `protobuf:"varint,12,opt,name=unkeyed,proto3" json:"unkeyed,omitempty"`
+	NoResources  bool `protobuf:"varint,13,opt,name=no_resources,json=noResources,proto3" json:"no_resources,omitempty"`
+	NeverRefuses bool `protobuf:"varint,14,opt,name=never_refuses,json=neverRefuses,proto3" json:"never_refuses,omitempty"`
+	MayRefuse    bool `protobuf:"varint,15,opt,name=may_refuse,json=mayRefuse,proto3" json:"may_refuse,omitempty"` // a refusal is parked, and the rest of its workflow stands
+	// Whether a later read or call can tell that a reversible function was called and undone, as when a cancelled order
+	// is still listed, or its number is refused. An SDK requires it of a reversible function, and sends it for no other.
+	// It is no part of the contract, so a worker may add or change it. Where no worker has stated it, it is true.
+	UndoLeavesTrace *bool `protobuf:"varint,1000,opt,name=undo_leaves_trace,json=undoLeavesTrace,proto3,oneof" json:"undo_leaves_trace,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ToolDeclaration) Reset() {
@@ -2360,6 +2364,13 @@ func (x *ToolDeclaration) GetNeverRefuses() bool {
 func (x *ToolDeclaration) GetMayRefuse() bool {
 	if x != nil {
 		return x.MayRefuse
+	}
+	return false
+}
+
+func (x *ToolDeclaration) GetUndoLeavesTrace() bool {
+	if x != nil && x.UndoLeavesTrace != nil {
+		return *x.UndoLeavesTrace
 	}
 	return false
 }
@@ -3869,9 +3880,12 @@ type Outcome struct {
 	Attempt    uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"` // the attempt that was decided, which for COMMITTED may be another branch
 	Epoch      uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`     // epoch order is the serial order
 	ResultJson string                 `protobuf:"bytes,4,opt,name=result_json,json=resultJson,proto3" json:"result_json,omitempty"`
-	Error      *Error                 `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`                             // why it aborted
-	Declined   bool                   `protobuf:"varint,60,opt,name=declined,proto3" json:"declined,omitempty"`                     // it aborted on CommitRequest.decline, and what that run saw was valid
-	ApprovedBy string                 `protobuf:"bytes,6,opt,name=approved_by,json=approvedBy,proto3" json:"approved_by,omitempty"` // if it committed with a tool that needs approval
+	Error      *Error                 `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`         // why it aborted
+	Declined   bool                   `protobuf:"varint,60,opt,name=declined,proto3" json:"declined,omitempty"` // it aborted on CommitRequest.decline, and what that run saw was valid
+	// With declined: the sorted names of the tools whose read failed, or whose answer another program could have changed
+	// unseen. All other answers of the run were true together. An SDK attaches this list to the function's error.
+	Unchecked  []string `protobuf:"bytes,1000,rep,name=unchecked,proto3" json:"unchecked,omitempty"`
+	ApprovedBy string   `protobuf:"bytes,6,opt,name=approved_by,json=approvedBy,proto3" json:"approved_by,omitempty"` // if it committed with a tool that needs approval
 	// Set in a COMMITTED answer to a Call, Commit or Abort if the gateway no longer has the attempt,
 	// and so could not compare inputs. If it is not the one that Begin gave, the id has
 	// committed with other input: treat that as ID_REUSED, and not as a success.
@@ -3951,6 +3965,13 @@ func (x *Outcome) GetDeclined() bool {
 		return x.Declined
 	}
 	return false
+}
+
+func (x *Outcome) GetUnchecked() []string {
+	if x != nil {
+		return x.Unchecked
+	}
+	return nil
 }
 
 func (x *Outcome) GetApprovedBy() string {
@@ -8979,7 +9000,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"approvalMs\x12$\n" +
 	"\vqueue_reads\x18\x04 \x01(\bH\x00R\n" +
 	"queueReads\x88\x01\x01B\x0e\n" +
-	"\f_queue_reads\"\xe2\x03\n" +
+	"\f_queue_reads\"\xaa\x04\n" +
 	"\x0fToolDeclaration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12 \n" +
@@ -9000,7 +9021,9 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\fno_resources\x18\r \x01(\bR\vnoResources\x12#\n" +
 	"\rnever_refuses\x18\x0e \x01(\bR\fneverRefuses\x12\x1d\n" +
 	"\n" +
-	"may_refuse\x18\x0f \x01(\bR\tmayRefuse\"\xee\x01\n" +
+	"may_refuse\x18\x0f \x01(\bR\tmayRefuse\x120\n" +
+	"\x11undo_leaves_trace\x18\xe8\a \x01(\bH\x00R\x0fundoLeavesTrace\x88\x01\x01B\x14\n" +
+	"\x12_undo_leaves_trace\"\xee\x01\n" +
 	"\n" +
 	"Invocation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -9148,7 +9171,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x05grant\x18\x90\x03 \x01(\x04R\x05grant\x12\x1b\n" +
 	"\bstepless\x18\xbc\x05 \x01(\bR\bstepless\"/\n" +
 	"\x11GetOutcomeRequest\x12\x1a\n" +
-	"\bworkflow\x18\x01 \x01(\tR\bworkflow\"\x8c\x03\n" +
+	"\bworkflow\x18\x01 \x01(\tR\bworkflow\"\xab\x03\n" +
 	"\aOutcome\x12.\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x18.sluice.v1.Outcome.StateR\x05state\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
@@ -9156,7 +9179,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\vresult_json\x18\x04 \x01(\tR\n" +
 	"resultJson\x12&\n" +
 	"\x05error\x18\x05 \x01(\v2\x10.sluice.v1.ErrorR\x05error\x12\x1a\n" +
-	"\bdeclined\x18< \x01(\bR\bdeclined\x12\x1f\n" +
+	"\bdeclined\x18< \x01(\bR\bdeclined\x12\x1d\n" +
+	"\tunchecked\x18\xe8\a \x03(\tR\tunchecked\x12\x1f\n" +
 	"\vapproved_by\x18\x06 \x01(\tR\n" +
 	"approvedBy\x12&\n" +
 	"\finput_digest\x18F \x01(\x06H\x00R\vinputDigest\x88\x01\x01\x12&\n" +
@@ -10042,6 +10066,7 @@ func file_api_sluice_proto_init() {
 		(*Declaration_Collection)(nil),
 	}
 	file_api_sluice_proto_msgTypes[11].OneofWrappers = []any{}
+	file_api_sluice_proto_msgTypes[12].OneofWrappers = []any{}
 	file_api_sluice_proto_msgTypes[22].OneofWrappers = []any{}
 	file_api_sluice_proto_msgTypes[25].OneofWrappers = []any{}
 	file_api_sluice_proto_msgTypes[31].OneofWrappers = []any{}

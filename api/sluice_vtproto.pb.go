@@ -1432,6 +1432,18 @@ func (m *ToolDeclaration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UndoLeavesTrace != nil {
+		i--
+		if *m.UndoLeavesTrace {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3e
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.MayRefuse {
 		i--
 		if m.MayRefuse {
@@ -2927,6 +2939,17 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Unchecked) > 0 {
+		for iNdEx := len(m.Unchecked) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Unchecked[iNdEx])
+			copy(dAtA[i:], m.Unchecked[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Unchecked[iNdEx])))
+			i--
+			dAtA[i] = 0x3e
+			i--
+			dAtA[i] = 0xc2
+		}
 	}
 	if len(m.AnswerDigests) > 0 {
 		for iNdEx := len(m.AnswerDigests) - 1; iNdEx >= 0; iNdEx-- {
@@ -8122,6 +8145,9 @@ func (m *ToolDeclaration) SizeVT() (n int) {
 	if m.MayRefuse {
 		n += 2
 	}
+	if m.UndoLeavesTrace != nil {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8709,6 +8735,12 @@ func (m *Outcome) SizeVT() (n int) {
 	}
 	if len(m.AnswerDigests) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.AnswerDigests)*8)) + len(m.AnswerDigests)*8
+	}
+	if len(m.Unchecked) > 0 {
+		for _, s := range m.Unchecked {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13964,6 +13996,27 @@ func (m *ToolDeclaration) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayRefuse = bool(v != 0)
+		case 1000:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndoLeavesTrace", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.UndoLeavesTrace = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17726,6 +17779,38 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field AnswerDigests", wireType)
 			}
+		case 1000:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unchecked", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Unchecked = append(m.Unchecked, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -209,7 +209,7 @@ class CollectionDeclaration(_message.Message):
     def __init__(self, name: _Optional[str] = ..., index: _Optional[_Iterable[str]] = ..., approval_ms: _Optional[int] = ..., queue_reads: bool = ...) -> None: ...
 
 class ToolDeclaration(_message.Message):
-    __slots__ = ("name", "version", "description", "tier", "schema_json", "keyed", "remembers_refusals", "resources", "approval_ms", "timeout_ms", "key_lifetime_ms", "unkeyed", "no_resources", "never_refuses", "may_refuse")
+    __slots__ = ("name", "version", "description", "tier", "schema_json", "keyed", "remembers_refusals", "resources", "approval_ms", "timeout_ms", "key_lifetime_ms", "unkeyed", "no_resources", "never_refuses", "may_refuse", "undo_leaves_trace")
     NAME_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
     DESCRIPTION_FIELD_NUMBER: _ClassVar[int]
@@ -225,6 +225,7 @@ class ToolDeclaration(_message.Message):
     NO_RESOURCES_FIELD_NUMBER: _ClassVar[int]
     NEVER_REFUSES_FIELD_NUMBER: _ClassVar[int]
     MAY_REFUSE_FIELD_NUMBER: _ClassVar[int]
+    UNDO_LEAVES_TRACE_FIELD_NUMBER: _ClassVar[int]
     name: str
     version: int
     description: str
@@ -240,7 +241,8 @@ class ToolDeclaration(_message.Message):
     no_resources: bool
     never_refuses: bool
     may_refuse: bool
-    def __init__(self, name: _Optional[str] = ..., version: _Optional[int] = ..., description: _Optional[str] = ..., tier: _Optional[str] = ..., schema_json: _Optional[str] = ..., keyed: bool = ..., remembers_refusals: bool = ..., resources: _Optional[_Iterable[str]] = ..., approval_ms: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., key_lifetime_ms: _Optional[int] = ..., unkeyed: bool = ..., no_resources: bool = ..., never_refuses: bool = ..., may_refuse: bool = ...) -> None: ...
+    undo_leaves_trace: bool
+    def __init__(self, name: _Optional[str] = ..., version: _Optional[int] = ..., description: _Optional[str] = ..., tier: _Optional[str] = ..., schema_json: _Optional[str] = ..., keyed: bool = ..., remembers_refusals: bool = ..., resources: _Optional[_Iterable[str]] = ..., approval_ms: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., key_lifetime_ms: _Optional[int] = ..., unkeyed: bool = ..., no_resources: bool = ..., never_refuses: bool = ..., may_refuse: bool = ..., undo_leaves_trace: bool = ...) -> None: ...
 
 class Invocation(_message.Message):
     __slots__ = ("id", "name", "arguments_json", "key", "undo", "result_json", "workflow", "ticket", "complete")
@@ -537,7 +539,7 @@ class GetOutcomeRequest(_message.Message):
     def __init__(self, workflow: _Optional[str] = ...) -> None: ...
 
 class Outcome(_message.Message):
-    __slots__ = ("state", "attempt", "epoch", "result_json", "error", "declined", "approved_by", "input_digest", "answer_digests")
+    __slots__ = ("state", "attempt", "epoch", "result_json", "error", "declined", "unchecked", "approved_by", "input_digest", "answer_digests")
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         UNKNOWN: _ClassVar[Outcome.State]
@@ -554,6 +556,7 @@ class Outcome(_message.Message):
     RESULT_JSON_FIELD_NUMBER: _ClassVar[int]
     ERROR_FIELD_NUMBER: _ClassVar[int]
     DECLINED_FIELD_NUMBER: _ClassVar[int]
+    UNCHECKED_FIELD_NUMBER: _ClassVar[int]
     APPROVED_BY_FIELD_NUMBER: _ClassVar[int]
     INPUT_DIGEST_FIELD_NUMBER: _ClassVar[int]
     ANSWER_DIGESTS_FIELD_NUMBER: _ClassVar[int]
@@ -563,10 +566,11 @@ class Outcome(_message.Message):
     result_json: str
     error: Error
     declined: bool
+    unchecked: _containers.RepeatedScalarFieldContainer[str]
     approved_by: str
     input_digest: int
     answer_digests: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, state: _Optional[_Union[Outcome.State, str]] = ..., attempt: _Optional[int] = ..., epoch: _Optional[int] = ..., result_json: _Optional[str] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., declined: bool = ..., approved_by: _Optional[str] = ..., input_digest: _Optional[int] = ..., answer_digests: _Optional[_Iterable[int]] = ...) -> None: ...
+    def __init__(self, state: _Optional[_Union[Outcome.State, str]] = ..., attempt: _Optional[int] = ..., epoch: _Optional[int] = ..., result_json: _Optional[str] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., declined: bool = ..., unchecked: _Optional[_Iterable[str]] = ..., approved_by: _Optional[str] = ..., input_digest: _Optional[int] = ..., answer_digests: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class SubmitRequest(_message.Message):
     __slots__ = ("workflow", "name", "input_json", "at_ms", "delay_ms", "first_tried_ms")
