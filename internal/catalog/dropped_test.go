@@ -21,7 +21,7 @@ func TestWhichLaterToolsOvertakeADroppedOne(t *testing.T) {
 	add, set := tool("add", "counter", "commutes_with = ['add']"), tool("set", "counter", "")
 	sub := tool("sub", "counter", "commutes_with = ['sub']")
 	friend := tool("add", "counter", "commutes_with = ['add', 'sub']")
-	undoable := "tier = 'reversible'\nundo = { path = '/' }"
+	undoable := "tier = 'reversible'\nundo_leaves_trace = false\nundo = { path = '/' }"
 	for name, test := range map[string]struct{ first, second, third, want string }{
 		"a rival":                       {add, "", set, "overtaken"},
 		"a rival with no keys":          {add, "", sub, "overtaken"},

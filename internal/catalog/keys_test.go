@@ -23,7 +23,7 @@ func TestABufferableStatementHasNoKey(t *testing.T) {
 	}
 }
 
-const undoneTool = "[tools.t]\nservice = 's'\ntier = 'reversible'\nresources = []\n"
+const undoneTool = "[tools.t]\nservice = 's'\ntier = 'reversible'\nundo_leaves_trace = false\nresources = []\n"
 
 func TestAnUndoCannotTakeItsKeyForThatOfItsCall(t *testing.T) {
 	const put, insert = "request = { method = 'PUT', path = '/{@key}' }\n", "request = { sql = 'INSERT INTO t VALUES ($1)', params = ['{@key}'] }\n"

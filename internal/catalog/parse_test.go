@@ -24,7 +24,7 @@ func opaque(name, more string) string {
 	return "[tools." + name + "]\nservice = 's'\nrequest = { path = '/' }\n" + more + "\n"
 }
 
-const reversible = "tier = 'reversible'\nlifetime = 'forever'\nundo = { path = '/' }\n"
+const reversible = "tier = 'reversible'\nundo_leaves_trace = false\nlifetime = 'forever'\nundo = { path = '/' }\n"
 
 const database = `
 [services.db]
@@ -62,9 +62,9 @@ var mistakes = map[string]string{
 	"[services.s.lookup]\npath = '/'":                                                   "services.s.lookup.found: is required",
 	"[services.s.lookup]\npath = '/'\nfound.has = ['id']\nnot_seen.status = [404]":      "services.s.lookup.not_seen: needs a condition on the body",
 	"[services.m]\ndriver = 'mcp'\ncommand = ['m']\nerrors_refuse = true":               "services.m.errors_refuse: is no longer accepted",
-	opaque("a", "hold = 'b'") + opaque("b", "tier = 'reversible'\nundo.path = '/'"):     "tools.a.hold: tools.b must say how long",
+	opaque("a", "hold = 'b'") + opaque("b", "tier = 'reversible'\nundo_leaves_trace = false\nundo.path = '/'"):     "tools.a.hold: tools.b must say how long",
 	"[services.s.refused]\nstatus = 404":                                                "services.s.refused.status: must be a list",
-	opaque("x", "tier = 'reversible'\nundo = { path = '/', done.status = [204, 404] }"): "tools.x.undo.done: a status outside 2xx needs",
+	opaque("x", "tier = 'reversible'\nundo_leaves_trace = false\nundo = { path = '/', done.status = [204, 404] }"): "tools.x.undo.done: a status outside 2xx needs",
 
 	"[services.b]":                                           "services.b.url: must be an http",
 	"[services.'a/b']\nurl = 'http://b'":                     "services.a/b: a name must be",
@@ -96,7 +96,7 @@ var mistakes = map[string]string{
 	"[services.b]\ndriver = 'mcp'\ncommand = ['b']\n[records.a]\nservice = 'b'":                    "records.a.service: must have the driver",
 
 	opaque("a", "tier = 'reversible'"): "tools.a.undo.path: is required",
-	opaque("a", "hold = 'b'") + opaque("b", "tier = 'reversible'\nlifetime = '2s'\nundo.path = '/'"): "more than twice the clock_error",
+	opaque("a", "hold = 'b'") + opaque("b", "tier = 'reversible'\nundo_leaves_trace = false\nlifetime = '2s'\nundo.path = '/'"): "more than twice the clock_error",
 
 	opaque("a", "hold = 'a'"):                                    "tools.a.hold: must name a reversible tool",
 	opaque("a", "resources = ['rows/{x}']"):                      "could name a resource of records.rows",

@@ -11,7 +11,7 @@ func TestNoOutcomeIsAssumedWithoutADeclaredSign(t *testing.T) {
 		records.rows = { service = "s", load.path = "/{@record}", store.path = "/" }
 		tools.look = { service = "s", tier = "read", request.path = "/" }
 		tools.send = { service = "s", request.path = "/" }
-		tools.book = { service = "s", tier = "reversible", request = { path = "/", done = "2xx" }, undo.path = "/" }`))
+		tools.book = { service = "s", tier = "reversible", undo_leaves_trace = false, request = { path = "/", done = "2xx" }, undo.path = "/" }`))
 	want := []string{
 		"records.rows.load.absent", "records.rows.store.done",
 		"tools.book.undo.done", "tools.look.request.done", "tools.send.request.done",

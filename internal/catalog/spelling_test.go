@@ -25,6 +25,7 @@ upstream = { service = "m", request.arguments.text = "Dear {v}, it has shipped" 
 [tools.undone]
 service = "s"
 tier = "reversible"
+undo_leaves_trace = false
 request.path = "/"
 undo = { path = "/", encoding = "form", body.id = "{@result.id}" }
 `
@@ -86,7 +87,7 @@ func TestRecordsCannotBeStoredByAForm(t *testing.T) {
 }
 
 func TestAValueOfTheRuntimeIsNotLostWithAMissingArgument(t *testing.T) {
-	const undone = "tier = 'reversible'\nrequest.path = '/'\nundo.path = '/'\n"
+	const undone = "tier = 'reversible'\nundo_leaves_trace = false\nrequest.path = '/'\nundo.path = '/'\n"
 	for _, rest := range []string{
 		undone + "undo.query.filter = 'id:{@result.id},site:{site}'",
 		undone + "undo.headers.Filter = '{@result.id} {site}'",

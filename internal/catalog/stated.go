@@ -234,7 +234,7 @@ func (c *Catalog) findNewKeys(file *table) {
 	})
 	file.each("records", func(_ string, t *table) { note(t, "may_refuse", "never_refuses_undo", "exact_bounds") })
 	file.each("tools", func(name string, t *table) {
-		if note(t, "may_refuse", "never_refuses", "always_integer", "touches_records", "late_undo", "undo_leaves_trace"); c.Tools[name].Service.Driver == DriverWorker {
+		if note(t, "may_refuse", "never_refuses", "always_integer", "touches_records", "late_undo"); c.Tools[name].Service.Driver == DriverWorker {
 			note(t, "decides")
 		}
 		if undo := c.Tools[name].Undo; undo != nil && slices.ContainsFunc(undo.holes, isUndoKey) {

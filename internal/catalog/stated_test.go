@@ -22,9 +22,9 @@ const (
 	plainService = "url = 'http://s'\ndone = '2xx'\n"
 	keyedService = plainService + "dedupe = 'key'\nremembers_refusals = true\n"
 	heldTool     = "[tools.t]\nservice = 's'\nrequest.path = '/'\n"
-	holdTool     = "[tools.h]\nservice = 's'\ntier = 'reversible'\nlifetime = 'forever'\nrequest.path = '/'\nundo.path = '/'\n"
+	holdTool     = "[tools.h]\nservice = 's'\ntier = 'reversible'\nundo_leaves_trace = false\nlifetime = 'forever'\nrequest.path = '/'\nundo.path = '/'\n"
 	storeTool    = "[tools.t]\nrecords = 'r'\nkey = '{k}'\nop = 'put'\nvalue = 'v'\n[records.r]\nservice = 's'\nload = { path = '/', absent.status = [404] }\n"
-	creditTool   = "[tools.t]\nrecords = 'r'\nkey = '{k}'\nop = 'add'\namount = 'n'\nfee = 0\nmax = inf\nrequest.path = '/'\nundo.path = '/'\n" +
+	creditTool   = "[tools.t]\nrecords = 'r'\nkey = '{k}'\nop = 'add'\namount = 'n'\nfee = 0\nmax = inf\nrequest.path = '/'\nundo_leaves_trace = false\nundo.path = '/'\n" +
 		"[records.r]\nservice = 's'\naccount = true\nload.path = '/'\n"
 	smtpService = "driver = 'smtp'\nurl = 'smtp://s'\n"
 	smtpTool    = "[tools.t]\nservice = 's'\nresources = []\nrequest = { from = 'a@b.c', to = 'a@b.c', subject = 's', text = 't' }\n"

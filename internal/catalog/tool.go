@@ -136,10 +136,6 @@ func (c *Catalog) parseOpaqueTool(tool *Tool, t *table) {
 		// are off because a false one gives a wrong answer, or undoes another workflow's call. Turn them on if neither the undo nor the
 		// result depends on those calls. They have no entry of their own; journal/bugs.md says why calls take turns by default.
 		tool.undoCommutes, tool.answerCommutes = t.flag("undo_commutes"), t.flag("answer_commutes")
-		// With it, a workflow cannot commit once its call has been undone. It gains no speed. It is off because any repair or retry that
-		// undoes the call then fails for good. Turn it on if the service still lists an undone call, or refuses its number. See
-		// journal/bugs/repair-commits-on-its-own-undo.md.
-		tool.UndoLeavesTrace = t.flag("undo_leaves_trace")
 		return
 	}
 	tool.Request = tool.parseRequest(t, "request", "@arguments", "@key", "@hold")
@@ -160,6 +156,7 @@ func (c *Catalog) parseOpaqueTool(tool *Tool, t *table) {
 func parseReversible(tool *Tool, t *table, runtime ...string) {
 	tool.Request = tool.parseRequest(t, "request", runtime...)
 	tool.Undo = tool.parseRequest(t, "undo", append(runtime, "@result", "@undo_key")...)
+	tool.UndoLeavesTrace = t.flag("undo_leaves_trace")
 }
 
 // parseRequest reads the table under key in the terms of the tool's driver.

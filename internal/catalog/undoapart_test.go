@@ -15,7 +15,7 @@ func TestAnUndoTellsTwoHoldsApartOnlyByValuesThatDiffer(t *testing.T) {
 	} {
 		c, err := Parse("test.toml", fmt.Appendf(nil, `
 services.venue = { url = "http://venue", done = "2xx", dedupe = "key" }
-tools.hold = { service = "venue", tier = "reversible", request = { path = "/holds" }, undo = { path = "/releases", body = { %s } } }
+tools.hold = { service = "venue", tier = "reversible", undo_leaves_trace = false, request = { path = "/holds" }, undo = { path = "/releases", body = { %s } } }
 `, body))
 		if err != nil {
 			t.Fatal(err)

@@ -264,6 +264,7 @@ const pinTool = `
 [tools.pin]
 service = "company"
 tier = "reversible"
+undo_leaves_trace = false
 resources = ["board/{key}"]
 request = { path = "/" }
 undo = { path = "/" }

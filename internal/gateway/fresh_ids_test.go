@@ -32,9 +32,9 @@ func (j journaling) Send(ctx context.Context, deadline time.Time, c *driver.Call
 const journalingTools = `
 statement = { service = "company", tier = "read", resources = ["customer/{key}"], request = { path = "/" } }
 entries = { service = "company", tier = "read", resources = ["funds/{key}"], request = { path = "/" } }
-swap = { service = "company", tier = "reversible", resources = ["customer/{key}"], request = { path = "/" }, undo = { path = "/" } }
-ticket = { service = "company", tier = "reversible", resources = [], request = { path = "/" }, undo = { path = "/" } }
-reserve = { service = "company", tier = "reversible", resources = ["customer/{key}/seat"], lifetime = "2m", late_undo = "send", request = { path = "/" }, undo = { path = "/{@result}" } }
+swap = { service = "company", tier = "reversible", undo_leaves_trace = false, resources = ["customer/{key}"], request = { path = "/" }, undo = { path = "/" } }
+ticket = { service = "company", tier = "reversible", undo_leaves_trace = false, resources = [], request = { path = "/" }, undo = { path = "/" } }
+reserve = { service = "company", tier = "reversible", undo_leaves_trace = false, resources = ["customer/{key}/seat"], lifetime = "2m", late_undo = "send", request = { path = "/" }, undo = { path = "/{@result}" } }
 book = { service = "company", hold = "reserve", request = { path = "/" } }
 `
 

@@ -22,7 +22,7 @@ func (a *agent) callFresh(tool, key string, n int) string {
 
 // A new call undoes the later ones, so a client that answered those itself would be sent back in every run.
 func TestNoReversibleCallMayBeAnsweredFromATranscriptAfterAnotherHasChanged(t *testing.T) {
-	const tools = `ticket = { service = "company", tier = "reversible", resources = [], request = { path = "/" }, undo = { path = "/" } }`
+	const tools = `ticket = { service = "company", tier = "reversible", undo_leaves_trace = false, resources = [], request = { path = "/" }, undo = { path = "/" } }`
 	onRig(t, tools, func(r *rig) {
 		a := r.begin("a")
 		a.call("get", "price", 0)
@@ -39,7 +39,7 @@ func TestNoReversibleCallMayBeAnsweredFromATranscriptAfterAnotherHasChanged(t *t
 
 func TestRunsThatOutlastTheirHoldAreNotRepairedForEver(t *testing.T) {
 	const tools = `
-reserve = { service = "company", tier = "reversible", resources = ["seat/{key}"], lifetime = "2m", late_undo = "send", request = { path = "/" }, undo = { path = "/{@result}" } }
+reserve = { service = "company", tier = "reversible", undo_leaves_trace = false, resources = ["seat/{key}"], lifetime = "2m", late_undo = "send", request = { path = "/" }, undo = { path = "/{@result}" } }
 book = { service = "company", hold = "reserve", request = { path = "/" } }
 `
 	onRig(t, tools, func(r *rig) {
@@ -143,7 +143,7 @@ func (n *numbering) Send(ctx context.Context, deadline time.Time, c *driver.Call
 
 // The read can be repeated only once the swap has been undone, and a swap that was made again would have another id.
 func TestADeclineEndsThoughItsReadLiesUnderACallWithAFreshRequestID(t *testing.T) {
-	const tools = `swap = { service = "company", tier = "reversible", resources = ["customer/{key}"], request = { path = "/" }, undo = { path = "/" } }`
+	const tools = `swap = { service = "company", tier = "reversible", undo_leaves_trace = false, resources = ["customer/{key}"], request = { path = "/" }, undo = { path = "/" } }`
 	for _, limit := range []int64{0, 10} { // under which the charge is accepted, or refused
 		onRig(t, tools, func(r *rig) {
 			r.gateway.Relay.Reconfigure(r.gateway.Catalog(), map[string]driver.Driver{"company": &numbering{company: r.company}})

@@ -45,6 +45,7 @@ dedupe = "key"
 [tools.bump]
 service = "shop"
 tier = "reversible"
+undo_leaves_trace = false
 resources = ["tally"]
 request = { path = "/bump" }
 undo = { path = "/undo" }

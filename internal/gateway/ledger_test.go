@@ -15,6 +15,7 @@ negate = true
 min = 0
 fee = 2
 request = { path = "/" }
+undo_leaves_trace = false
 undo = { path = "/" }
 
 [tools.deposit]
@@ -25,6 +26,7 @@ amount = "n"
 fee = 2
 max = inf
 request = { path = "/" }
+undo_leaves_trace = false
 undo = { path = "/" }
 `
 

@@ -21,9 +21,9 @@ import (
 const counterTools = `
 paid = { service = "company", tier = "read", resources = ["invoice/{key}"], request = { path = "/" } }
 shipped = { service = "company", tier = "read", resources = ["parcel/{key}"], request = { path = "/" } }
-refund = { service = "company", tier = "reversible", resources = ["invoice/{key}"], request = { path = "/" }, undo = { path = "/" } }
-insure = { service = "company", tier = "reversible", resources = ["parcel/{key}"], request = { path = "/" }, undo = { path = "/" } }
-add_fee = { service = "company", tier = "reversible", resources = ["invoice/{key}"], request = { path = "/" }, undo = { path = "/" } }
+refund = { service = "company", tier = "reversible", undo_leaves_trace = false, resources = ["invoice/{key}"], request = { path = "/" }, undo = { path = "/" } }
+insure = { service = "company", tier = "reversible", undo_leaves_trace = false, resources = ["parcel/{key}"], request = { path = "/" }, undo = { path = "/" } }
+add_fee = { service = "company", tier = "reversible", undo_leaves_trace = false, resources = ["invoice/{key}"], request = { path = "/" }, undo = { path = "/" } }
 `
 
 // counters is a service whose numbers only rise. A workflow sees them through two opaque reads, a refusal's words (refund),
@@ -168,7 +168,7 @@ func playDeclines(t *testing.T, once bool) {
 	tools := counterTools
 	if once {
 		tools = strings.NewReplacer(`"reversible", resources = ["parcel/`, `"reversible", resources = ["cover/`,
-			`add_fee = { service = "company", tier = "reversible", resources = ["invoice/`, `add_fee = { service = "company", tier = "reversible", resources = ["fee/`).Replace(tools)
+			`add_fee = { service = "company", tier = "reversible", undo_leaves_trace = false, resources = ["invoice/`, `add_fee = { service = "company", tier = "reversible", resources = ["fee/`).Replace(tools)
 	}
 	for seed := range uint64(1000) {
 		onRig(t, tools, func(r *rig) {

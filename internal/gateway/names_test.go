@@ -47,7 +47,7 @@ func colliding() (ninety, ten string) {
 }
 
 const payTool = `
-pay = { records = "funds", key = "ann", op = "add", amount = "n", fee = 0, negate = true, min = 0, approval = "1h", request = { path = "/" }, undo = { path = "/" } }
+pay = { records = "funds", key = "ann", op = "add", amount = "n", fee = 0, negate = true, min = 0, approval = "1h", undo_leaves_trace = false, request = { path = "/" }, undo = { path = "/" } }
 `
 
 func (a *agent) callWith(tool, arguments string) {

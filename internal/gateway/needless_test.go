@@ -12,7 +12,7 @@ import (
 
 // Each rival's call makes the read stale, and is undone, so the read gets the same answer when it is repeated.
 func TestRepairsThatOthersUndoneCallsCauseAreNotCounted(t *testing.T) {
-	const tools = `swap = { service = "company", tier = "reversible", resources = ["customer/{key}"], request = { path = "/" }, undo = { path = "/" } }`
+	const tools = `swap = { service = "company", tier = "reversible", undo_leaves_trace = false, resources = ["customer/{key}"], request = { path = "/" }, undo = { path = "/" } }`
 	config := strings.Replace(companyConfig, "[runtime]", "[runtime]\nrepair_budget = \"5ms\"", 1)
 	onRigWith(t, config+tools, func(r *rig) {
 		a := r.begin("a")

@@ -68,7 +68,7 @@ func (r *rig) addTool(line string) {
 	}()
 }
 
-const addNote = `add_note = { service = "company", tier = "reversible", resources = ["order/{key}"], request = { path = "/" }, undo = { path = "/" } }`
+const addNote = `add_note = { service = "company", tier = "reversible", undo_leaves_trace = false, resources = ["order/{key}"], request = { path = "/" }, undo = { path = "/" } }`
 
 func TestAGatewayThatIsBehindWaitsForANewToolAndKeepsItsPlaceInTheRun(t *testing.T) {
 	onRig(t, "", func(r *rig) {

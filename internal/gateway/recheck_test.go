@@ -132,9 +132,9 @@ const invoiceTools = `
 shipped = { service = "company", tier = "read", resources = ["parcel/{key}"], request = { path = "/" } }
 paid = { service = "company", tier = "read", resources = ["invoice/{key}"], request = { path = "/" } }
 customer = { service = "company", tier = "read", resources = ["customer/{key}"], request = { path = "/" } }
-refund = { service = "company", tier = "reversible", resources = ["invoice/{key}"], request = { path = "/" }, undo = { path = "/" } }
-insure = { service = "company", tier = "reversible", resources = ["parcel/{key}"], request = { path = "/" }, undo = { path = "/" } }
-add_fee = { service = "company", tier = "reversible", resources = ["invoice/{key}"], request = { path = "/" }, undo = { path = "/" } }
+refund = { service = "company", tier = "reversible", undo_leaves_trace = false, resources = ["invoice/{key}"], request = { path = "/" }, undo = { path = "/" } }
+insure = { service = "company", tier = "reversible", undo_leaves_trace = false, resources = ["parcel/{key}"], request = { path = "/" }, undo = { path = "/" } }
+add_fee = { service = "company", tier = "reversible", undo_leaves_trace = false, resources = ["invoice/{key}"], request = { path = "/" }, undo = { path = "/" } }
 `
 
 // invoice is a service at which another program marks an invoice as paid, and only then ships. It knows no customer.

@@ -13,7 +13,7 @@ import (
 )
 
 const hotelTools = `
-book = { service = "company", tier = "reversible", resources = ["rooms"], request = { path = "/" }, undo = { path = "/" } }
+book = { service = "company", tier = "reversible", undo_leaves_trace = false, resources = ["rooms"], request = { path = "/" }, undo = { path = "/" } }
 vacancies = { service = "company", tier = "read", resources = ["rooms"], request = { path = "/" } }
 `
 

@@ -10,11 +10,11 @@ import (
 
 // The hold names a hall, and its purchase only a ticket.
 const hallTools = `
-hold = { service = "company", tier = "reversible", lifetime = "1h", resources = ["hall/{key}"], request = { path = "/" }, undo = { path = "/" } }
+hold = { service = "company", tier = "reversible", undo_leaves_trace = false, lifetime = "1h", resources = ["hall/{key}"], request = { path = "/" }, undo = { path = "/" } }
 buy = { service = "company", hold = "hold", resources = ["ticket/{key}/{n}"], request = { path = "/" } }
 close_sales = { service = "company", tier = "bufferable", resources = ["hall/{key}"], request = { path = "/" } }
-pause_sales = { service = "company", tier = "reversible", resources = ["hall/{key}"], request = { path = "/" }, undo = { path = "/" } }
-annotate = { service = "company", tier = "reversible", commutes_with = ["hold"], resources = ["hall/{key}"], request = { path = "/" }, undo = { path = "/" } }
+pause_sales = { service = "company", tier = "reversible", undo_leaves_trace = false, resources = ["hall/{key}"], request = { path = "/" }, undo = { path = "/" } }
+annotate = { service = "company", tier = "reversible", undo_leaves_trace = false, commutes_with = ["hold"], resources = ["hall/{key}"], request = { path = "/" }, undo = { path = "/" } }
 close_now = { service = "company", decides = true, resources = ["hall/{key}"], request = { path = "/" } }
 `
 

@@ -19,7 +19,7 @@ import (
 )
 
 const resumedTools = `
-pin = { service = "company", tier = "reversible", resources = ["board/{key}"], request = { path = "/" }, undo = { path = "/" } }
+pin = { service = "company", tier = "reversible", undo_leaves_trace = false, resources = ["board/{key}"], request = { path = "/" }, undo = { path = "/" } }
 note = { service = "company", resources = ["customer/{key}/notes"], request = { path = "/" } }
 `
 

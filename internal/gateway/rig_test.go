@@ -38,11 +38,11 @@ get = { records = "item", key = "{key}", op = "get" }
 put = { records = "item", key = "{key}", op = "put", value = "n" }
 balance = { records = "funds", key = "{key}", op = "get" }
 covers = { records = "funds", key = "{key}", op = "check", min = "n" }
-charge = { records = "funds", key = "{key}", op = "add", amount = "n", fee = 0, negate = true, min = 0, request = { path = "/" }, undo = { path = "/" } }
-credit = { records = "funds", key = "{key}", op = "add", amount = "n", fee = 0, max = inf, request = { path = "/" }, undo = { path = "/" } }
+charge = { records = "funds", key = "{key}", op = "add", amount = "n", fee = 0, negate = true, min = 0, undo_leaves_trace = false, request = { path = "/" }, undo = { path = "/" } }
+credit = { records = "funds", key = "{key}", op = "add", amount = "n", fee = 0, max = inf, undo_leaves_trace = false, request = { path = "/" }, undo = { path = "/" } }
 profile = { service = "company", tier = "read", resources = ["customer/{key}"], request = { path = "/" } }
-open_order = { service = "company", tier = "reversible", resources = ["customer/{key}/orders"], request = { path = "/" }, undo = { path = "/" } }
-add_line = { service = "company", tier = "reversible", resources = ["order/{key}"], request = { path = "/" }, undo = { path = "/" } }
+open_order = { service = "company", tier = "reversible", undo_leaves_trace = false, resources = ["customer/{key}/orders"], request = { path = "/" }, undo = { path = "/" } }
+add_line = { service = "company", tier = "reversible", undo_leaves_trace = false, resources = ["order/{key}"], request = { path = "/" }, undo = { path = "/" } }
 ship = { service = "company", approval = "24h", request = { path = "/" } }
 `
 

@@ -18,6 +18,7 @@ amount = "n"
 max = 100
 fee = 0
 request = { path = "/" }
+undo_leaves_trace = false
 undo = { path = "/" }
 `
 
@@ -205,6 +206,7 @@ amount = "n"
 fee = 0
 max = inf
 request = { path = "/" }
+undo_leaves_trace = false
 undo = { path = "/" }
 `
 	onExactRig(t, tools, func(r *rig) {

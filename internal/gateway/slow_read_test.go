@@ -98,7 +98,7 @@ func onSluggishRig(t *testing.T, story func(*rig, *sluggish)) {
 	const tools = `
 in_stock = { records = "item", key = "{key}", op = "check", min = "n" }
 credit_check = { service = "company", tier = "read", resources = ["customer/{key}"], request = { path = "/" } }
-swap = { service = "company", tier = "reversible", resources = ["customer/{key}"], request = { path = "/" }, undo = { path = "/" } }
+swap = { service = "company", tier = "reversible", undo_leaves_trace = false, resources = ["customer/{key}"], request = { path = "/" }, undo = { path = "/" } }
 `
 	onRigWith(t, strings.Replace(companyConfig, "[runtime]", "[runtime]\nrecord_memory = \"2s\"", 1)+tools, func(r *rig) {
 		s := &sluggish{rig: r}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -47,7 +48,7 @@ func (s *shop) Send(_ context.Context, _ time.Time, c *driver.Call) driver.Answe
 	return answer
 }
 
-var declaredInvoiceTools = strings.Replace(invoiceTools, "add_fee = {", "add_fee = { undo_leaves_trace = true,", 1)
+var declaredInvoiceTools = regexp.MustCompile(`(add_fee = .*undo_leaves_trace = )false`).ReplaceAllString(invoiceTools, "${1}true")
 
 func (s *shop) serve(t *testing.T, story func(*rig)) {
 	tools := invoiceTools

@@ -11,6 +11,7 @@ const pokeTool = `
 [tools.poke]
 service = "company"
 tier = "reversible"
+undo_leaves_trace = false
 dedupe = "none"
 resources = ["pokes/{key}"]
 request = { path = "/" }

@@ -19,6 +19,7 @@ func TestAForcedRenameOfResourcesDoesNotHideAPendingHold(t *testing.T) {
 [tools.keep]
 service = "shop"
 tier = "reversible"
+undo_leaves_trace = false
 lifetime = "forever"
 request = { path = "/sit" }
 undo = { path = "/stand", body = { key = "{@result.seat}" } }
@@ -61,6 +62,7 @@ func TestAForcedChangeMayAddAResourceButNotRenameOne(t *testing.T) {
 [tools.keep]
 service = "shop"
 tier = "reversible"
+undo_leaves_trace = false
 resources = ["berth/{key}"]
 request = { path = "/sit" }
 undo = { path = "/stand" }
@@ -113,6 +115,7 @@ func TestTheSuccessorOfADroppedToolWaitsForItsParkedUndo(t *testing.T) {
 [tools.keep]
 service = "shop"
 tier = "reversible"
+undo_leaves_trace = false
 resources = ["berth/{key}"]
 request = { path = "/sit" }
 undo = { path = "/stand" }
@@ -139,6 +142,7 @@ func TestAHoldCannotCeaseToExpireWhileItIsPending(t *testing.T) {
 [tools.keep]
 service = "shop"
 tier = "reversible"
+undo_leaves_trace = false
 lifetime = "17m"
 late_undo = "send"
 request = { path = "/sit-with-id" }
@@ -299,7 +303,7 @@ func TestAForcedChangeIsNoRefusal(t *testing.T) {
 	t.Parallel()
 	c := prepare(t)
 	const service = "\n[services.venue]\nurl = 'http://127.0.0.1:1'\ndone = '2xx'\ndedupe = 'key'\ntimeout = '1s'\nretry_timeout = '1s'\n"
-	c.text += service + "[tools.keep]\nservice = 'venue'\ntier = 'reversible'\nlifetime = 'forever'\nresources = []\nrequest = { path = '/keep' }\nundo = { path = '/free' }\n"
+	c.text += service + "[tools.keep]\nservice = 'venue'\ntier = 'reversible'\nundo_leaves_trace = false\nlifetime = 'forever'\nresources = []\nrequest = { path = '/keep' }\nundo = { path = '/free' }\n"
 	c.configure()
 	c.launch(replica.Config{Found: true}, vfs.NewMem())
 	first, answered := c.begin("first"), make(chan response, 1)

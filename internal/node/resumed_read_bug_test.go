@@ -25,7 +25,7 @@ remembers_refusals = true
 
 [tools]
 profile = { service = "book", tier = "read", resources = ["customer/{key}"], request = { path = "/profile" } }
-open_order = { service = "book", tier = "reversible", resources = ["customer/{key}/orders"], request = { path = "/open" }, undo = { path = "/cancel" } }
+open_order = { service = "book", tier = "reversible", undo_leaves_trace = false, resources = ["customer/{key}/orders"], request = { path = "/open" }, undo = { path = "/cancel" } }
 ship = { service = "book", approval = "1h", resources = [], may_refuse = true, request = { path = "/ship" } }
 `
 

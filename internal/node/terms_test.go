@@ -38,6 +38,7 @@ func TestAHoldKeepsTheResourcesThatItHasFromItsPurchase(t *testing.T) {
 [tools.keep]
 service = "shop"
 tier = "reversible"
+undo_leaves_trace = false
 lifetime = "forever"
 request = { path = "/sit" }
 undo = { path = "/stand", body = { key = "{@result.seat}" } }

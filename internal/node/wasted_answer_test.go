@@ -26,7 +26,7 @@ dedupe = "key"
 remembers_refusals = true
 
 [tools]
-book = { service = "hotel", tier = "reversible", resources = ["rooms"], request = { path = "/book/{n}" }, undo = { path = "/cancel/{n}" } }
+book = { service = "hotel", tier = "reversible", undo_leaves_trace = false, resources = ["rooms"], request = { path = "/book/{n}" }, undo = { path = "/cancel/{n}" } }
 `
 
 // hotel has three rooms, and numbers its bookings.

@@ -30,6 +30,7 @@ fee = 0
 negate = true
 min = 0
 request = { path = "/entries", body = { account = "{@record}", amount = "{@amount}" } }
+undo_leaves_trace = false
 undo = { path = "/reversals", body = { account = "{@record}", amount = "{@amount}" } }
 
 [tools.invoice]

@@ -15,6 +15,7 @@ const preamble = `# Drafted by "sluice tools import". It is safe and slow: every
 # Make sure that each tool with tier = "read" really changes nothing, and that no failure looks like a success,
 # as 200 {"ok": false} does. If one can, describe the body under "done".
 # No description says whether a service can refuse a write, so you must, for each: "sluice tools check" lists the choices.
+# If you make a tool reversible, say with undo_leaves_trace whether its service still shows a call that was undone.
 `
 
 // Service says how to reach the service that a draft is for.

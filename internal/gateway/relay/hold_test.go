@@ -52,7 +52,7 @@ func TestAResentPurchaseThatIsRefusedUnderARenewedHoldIsInDoubt(t *testing.T) {
 // Its purchase has gone on with another hold. Asking again may be what makes this one, so it must be possible to undo it alone.
 func TestAHoldThatNobodyWaitsForIsAskedForAgainOnlyIfItsUndoCanNameIt(t *testing.T) {
 	for body, requests := range map[string]int{`id = "{@result.id}"`: 1, `all = true`: 0} {
-		hold := "tier = 'reversible'\nundo = { path = '/release', body = { " + body + " } }\n[tools.ask]"
+		hold := "tier = 'reversible'\nundo_leaves_trace = false\nundo = { path = '/release', body = { " + body + " } }\n[tools.ask]"
 		w := worldOf(parse(t, strings.Replace(fmt.Sprintf(configuration, "key", true), "[tools.ask]", hold, 1)))
 		w.job.Effects[0].RenewedHold = []byte(`{"id":"first"}`)
 		if result, err := w.deliver(); err != nil || len(w.calls) != requests {
@@ -64,6 +64,7 @@ func TestAHoldThatNobodyWaitsForIsAskedForAgainOnlyIfItsUndoCanNameIt(t *testing
 // Were it taken for a new hold, the good one would be undone, and the purchase could not be sent.
 func TestARenewalWhoseAnswerLacksItsIDGivesThePurchaseNoHold(t *testing.T) {
 	const tools = `tier = 'reversible'
+undo_leaves_trace = false
 lifetime = '1m'
 undo = { path = '/release/{@result.id}' }
 [tools.buy]
@@ -89,7 +90,7 @@ request = { path = '/buy' }
 }
 
 func TestTheAnswerToAWorkflowsOwnHoldTellsItsLifetime(t *testing.T) {
-	hold := "tier = 'reversible'\nlifetime = '1m'\nlate_undo = 'skip'\nundo = { path = '/release' }\n[tools.ask]"
+	hold := "tier = 'reversible'\nundo_leaves_trace = false\nlifetime = '1m'\nlate_undo = 'skip'\nundo = { path = '/release' }\n[tools.ask]"
 	for level, want := range map[uint32]int64{2: 0, 3: 60_000} {
 		w := worldOf(parse(t, strings.Replace(fmt.Sprintf(configuration, "key", true), "[tools.ask]", hold, 1)))
 		c := w.relay()
@@ -101,7 +102,7 @@ func TestTheAnswerToAWorkflowsOwnHoldTellsItsLifetime(t *testing.T) {
 }
 
 func TestTheAnswerToAHoldTellsALifetimeThatWasLoweredSinceItsVersion(t *testing.T) {
-	hold := "tier = 'reversible'\nlifetime = '1m'\nlate_undo = 'skip'\nundo = { path = '/release' }\n[tools.ask]"
+	hold := "tier = 'reversible'\nundo_leaves_trace = false\nlifetime = '1m'\nlate_undo = 'skip'\nundo = { path = '/release' }\n[tools.ask]"
 	tools := parse(t, strings.Replace(fmt.Sprintf(configuration, "key", true), "[tools.ask]", hold, 1))
 	tools = tools.At(&wire.Configuration{
 		Version: 2, Routes: tools.Settings().Routes,
@@ -124,7 +125,7 @@ func TestTheAnswerToAHoldTellsALifetimeThatWasLoweredSinceItsVersion(t *testing.
 
 // Every copy of a renewal is the same request. Were its refusal doubted, a purchase that waits for it again would be parked, and not ask anew.
 func TestARefusedResendOfARenewalIsNotInDoubt(t *testing.T) {
-	hold := "tier = 'reversible'\nundo = { path = '/release/{@result.id}' }\n[tools.ask]"
+	hold := "tier = 'reversible'\nundo_leaves_trace = false\nundo = { path = '/release/{@result.id}' }\n[tools.ask]"
 	w := worldOf(parse(t, strings.Replace(fmt.Sprintf(configuration, "key", true), "[tools.ask]", hold, 1)))
 	w.job.Effects[0].RenewedHold, w.job.Effects[0].Grants, w.fates = []byte(`{"id":"first"}`), 1, []fate{refused}
 	if result, err := w.deliver(); err != nil || result.Kind != wire.Result_REFUSED {
@@ -198,7 +199,7 @@ func TestALateUndoIsSentLeftOrParkedAsItsToolSays(t *testing.T) {
 		requests      int
 		left, expired bool
 	}{"late_undo = 'send'": {requests: 1}, "late_undo = 'skip'": {left: true}, "late_undo = 'park'": {expired: true}, "": {expired: true}} {
-		hold := "tier = 'reversible'\nlifetime = '1m'\nundo.path = '/release'\n" + statement + "\n[tools.ask]"
+		hold := "tier = 'reversible'\nundo_leaves_trace = false\nlifetime = '1m'\nundo.path = '/release'\n" + statement + "\n[tools.ask]"
 		tools := parse(t, strings.Replace(fmt.Sprintf(configuration, "key", true), "[tools.ask]", hold, 1))
 		if asked := strings.Contains(fmt.Sprint(tools.CheckStated("f")), "late_undo"); asked != (statement == "") {
 			t.Errorf("with %q, a new configuration is told %v", statement, tools.CheckStated("f"))
@@ -234,7 +235,7 @@ func TestAnUndoThatIsTakenOverHasItsOldKeyUntilAnOperatorRetriesIt(t *testing.T)
 func TestAnUndoThatMayNotComeLateNeedsItsWholeTimeOutBeforeItsHoldEnds(t *testing.T) {
 	for _, dedupe := range []string{"key", "lookup", "none"} {
 		for spare, want := range map[time.Duration]int{-time.Second: 0, time.Second: 1} {
-			hold := "tier = 'reversible'\nlifetime = '1m'\nundo.path = '/release'\nlate_undo = 'skip'\n[tools.ask]"
+			hold := "tier = 'reversible'\nundo_leaves_trace = false\nlifetime = '1m'\nundo.path = '/release'\nlate_undo = 'skip'\n[tools.ask]"
 			w := worldOf(parse(t, strings.Replace(fmt.Sprintf(configuration, dedupe, true), "[tools.ask]", hold, 1)))
 			e := w.job.Effects[0]
 			e.Undo, e.HoldExpiresWallMs = true, w.now.Add(w.service.Timeout+w.service.ClockError+spare).UnixMilli()
@@ -247,7 +248,7 @@ func TestAnUndoThatMayNotComeLateNeedsItsWholeTimeOutBeforeItsHoldEnds(t *testin
 
 func TestAnUndoThatIsInTimeIsNotSentIfItWouldNameTheNewHoldToo(t *testing.T) {
 	for renewed, want := range map[string]int{`{"cart":"ann"}`: 0, `{"cart":"other"}`: 1} {
-		hold := "tier = 'reversible'\nlifetime = '1h'\nundo.path = '/release/{@result.cart}'\nlate_undo = 'skip'\n[tools.ask]"
+		hold := "tier = 'reversible'\nundo_leaves_trace = false\nlifetime = '1h'\nundo.path = '/release/{@result.cart}'\nlate_undo = 'skip'\n[tools.ask]"
 		w := worldOf(parse(t, strings.Replace(fmt.Sprintf(configuration, "key", true), "[tools.ask]", hold, 1)))
 		e := w.job.Effects[0]
 		e.Undo, e.HoldExpiresWallMs = true, w.now.Add(time.Hour).UnixMilli()

@@ -162,6 +162,7 @@ fee = 0
 negate = true
 min = 0
 request = { path = "/entries" }
+undo_leaves_trace = false
 undo = { path = "/reversals" }
 `
 

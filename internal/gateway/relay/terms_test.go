@@ -32,7 +32,7 @@ func wantMisfit(t *testing.T, w *world) {
 const plainService = "[services.s]\nurl = 'http://service'\ndone = '2xx'\ndedupe = 'key'\n"
 
 func TestARetryOnNewTermsIsSentOnlyIfItFitsThem(t *testing.T) {
-	const reversible = "tier = 'reversible'\nrequest = { path = '/do' }\n"
+	const reversible = "tier = 'reversible'\nundo_leaves_trace = false\nrequest = { path = '/do' }\n"
 	for name, c := range map[string]struct {
 		tool, arguments  string
 		undo, reversible bool

@@ -79,7 +79,7 @@ func ForLevel2(text []byte) []byte {
 	}
 	for _, kind := range []string{"records", "tools"} {
 		for name := range section(config, kind) {
-			for _, key := range []string{"never_refuses", "never_refuses_undo", "may_refuse", "always_integer", "late_undo"} {
+			for _, key := range []string{"never_refuses", "never_refuses_undo", "may_refuse", "always_integer", "late_undo", "undo_leaves_trace"} {
 				delete(section(config, kind, name), key)
 			}
 		}

@@ -27,6 +27,7 @@ refused = { status = [422], has = ["error"] }
 [tools.hold_item]
 service = "venue"
 tier = "reversible"
+undo_leaves_trace = false
 lifetime = "%v"
 late_undo = "skip"
 request = { path = "/hold" }

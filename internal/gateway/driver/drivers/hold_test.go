@@ -29,6 +29,7 @@ func TestAHoldWhoseResultCannotFillThePurchaseFailsTheCall(t *testing.T) {
 		[tools.hold]
 		service = "s"
 		tier = "reversible"
+		undo_leaves_trace = false
 		lifetime = "forever"
 		request.path = "/hold"
 		undo = { path = "/release", body.name = "released" }

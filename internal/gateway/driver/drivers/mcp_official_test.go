@@ -89,6 +89,7 @@ func TestAnMCPToolsLongIDIsUndoneExactly(t *testing.T) {
 			c := startCluster(t, s.service+`[tools.reserve]
 				service = "s"
 				tier = "reversible"
+				undo_leaves_trace = false
 				undo = { tool = "release", arguments.id = "{@result.result}" }`)
 			if err := c.run([]call{{"reserve", nil}}, func() error { return errSecondThoughts }); err != errSecondThoughts {
 				t.Fatal(err)

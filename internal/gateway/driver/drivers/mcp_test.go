@@ -128,7 +128,7 @@ func TestAReversibleMCPToolIsUndone(t *testing.T) {
 	effects := newTally()
 	address, _ := serveMCP(t, effects, true)
 	c := startCluster(t, strings.ReplaceAll(mcpConfig, "ADDRESS", address)+
-		"tier = 'reversible'\nundo = { tool = 'act', arguments.name = 'undo {@result.id}' }")
+		"tier = 'reversible'\nundo_leaves_trace = false\nundo = { tool = 'act', arguments.name = 'undo {@result.id}' }")
 	if err := c.run([]call{{"act", client.Args{"name": "a"}}}, func() error { return errSecondThoughts }); err != errSecondThoughts {
 		t.Fatal(err)
 	}

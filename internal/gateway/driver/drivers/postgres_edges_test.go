@@ -93,6 +93,7 @@ const pgEdgeOwnCodeTools = `
 	[tools.hold]
 	service = "s"
 	tier = "reversible"
+	undo_leaves_trace = false
 	resources = ["show/{k}"]
 	request = { sql = "INSERT INTO seats VALUES ($1, $2)", params = ["{k}", "{n}"] }
 	undo = { sql = "DELETE FROM seats WHERE k = $1", params = ["{k}"] }`

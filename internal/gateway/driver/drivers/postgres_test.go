@@ -143,6 +143,7 @@ const shopConfig = `
 	[tools.pin]
 	service = "s"
 	tier = "reversible"
+	undo_leaves_trace = false
 	resources = []
 	request = { sql = "INSERT INTO notes (note) SELECT $1::text WHERE $1 <> 'taken' RETURNING id", params = ["{note}"], min_rows = 1 }
 	undo = { sql = "DELETE FROM notes WHERE id = $1", params = ["{@result.rows.0.id}"] }`

@@ -50,6 +50,7 @@ amount = "amount"
 fee = 0
 max = inf
 request = { path = "/entries", body = { account = "{@record}", amount = "{@amount}" } }
+undo_leaves_trace = false
 undo = { method = "DELETE", path = "/entries/{@result.id}" }
 
 [tools.by_status]

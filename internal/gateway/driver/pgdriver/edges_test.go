@@ -343,6 +343,7 @@ func raisedCodes(l *lab) {
 const takeConfig = `[tools.take]
 	service = 's'
 	tier = 'reversible'
+	undo_leaves_trace = false
 	request.sql = "UPDATE stock SET n = n - 1 WHERE k = 'a'"
 	undo.sql = "UPDATE stock SET n = n + 1 WHERE k = 'a'"
 `

@@ -47,6 +47,7 @@ refused = {{ status = [422], has = ["error"] }}
 [tools.hold]
 service = "venue"
 tier = "reversible"
+undo_leaves_trace = false
 lifetime = "{lifetime}s"
 late_undo = "skip"
 resources = ["seat"]

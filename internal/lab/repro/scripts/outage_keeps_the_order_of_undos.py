@@ -6,6 +6,7 @@ TOML = '[services.shop]\nurl = "URL"\ndedupe = "key"\ndone = { has = ["id"] }\nr
 [tools.{name}]
 service = "shop"
 tier = "reversible"
+undo_leaves_trace = false
 resources = []
 request = {{ path = "/{name}" }}
 undo = {{ path = "/undo/{name}" }}
