@@ -253,9 +253,11 @@ const (
 	Submission_AWAITING_APPROVAL Submission_State = 3
 	Submission_APPROVED          Submission_State = 4 // its seal is being decided, with no worker
 	Submission_PAUSED            Submission_State = 5 // until its question is answered
-	Submission_PARKED            Submission_State = 6 // until an operator retries or cancels it
-	Submission_COMMITTED         Submission_State = 7
-	Submission_FAILED            Submission_State = 8
+	// Sluice has given up on it, for `reason`. It stays listed and never expires, until it is retried or cancelled.
+	// A caller that waits for its result gets an error of its own kind (ParkedError), since the workflow may yet commit.
+	Submission_PARKED    Submission_State = 6
+	Submission_COMMITTED Submission_State = 7
+	Submission_FAILED    Submission_State = 8 // somebody has said no: its function, a service, an approver, or whoever cancelled it
 )
 
 // Enum value maps for Submission_State.
@@ -366,25 +368,42 @@ func (SteerRequest_Action) EnumDescriptor() ([]byte, []int) {
 type Release_Kind int32
 
 const (
-	Release_RETRY Release_Kind = 0 // its attempt failed for a reason that may pass, or the worker is stopping
-	Release_HUNG  Release_Kind = 1 // its attempt ran out of time, which counts as a lost one
-	Release_FAIL  Release_Kind = 2 // for good. If the function failed, have that validated first: see CommitRequest.decline
+	// An outage, which costs no try: a retryable Error, also as the cause of the function's own exception. A model
+	// provider's 429 is reported so. Also SUSPENDED, an unknown outcome, and a worker that is stopping.
+	Release_RETRY Release_Kind = 0
+	Release_HUNG  Release_Kind = 1 // DEADLINE, which counts as a lost attempt
+	// A deliberate no, which is final: the SDK's Fail, a refusal that the function let through, or REFUSED_AT_COMMIT.
+	// Have the first two validated first: see CommitRequest.decline.
+	Release_FAIL  Release_Kind = 2
 	Release_PAUSE Release_Kind = 3 // the attempt stays open, with its reversible calls
+	// Any other exception of the function, validated likewise. It costs one of Offer.tries. The
+	// cluster waits 1 s, then 10 s, and then 100 s before each further try.
+	Release_RAISED Release_Kind = 1040
+	Release_PARK   Release_Kind = 1041 // any other Error, since that says that another attempt is useless or unsafe. Also a PAUSE that was refused
+	// The worker cannot parse the whole input: a member is missing or wrong, or its type would drop one, at any depth.
+	// Begin no attempt, and name the member in `reason`. It costs no try, and goes to a worker with another Offer.schema.
+	Release_UNFIT Release_Kind = 1042
 )
 
 // Enum value maps for Release_Kind.
 var (
 	Release_Kind_name = map[int32]string{
-		0: "RETRY",
-		1: "HUNG",
-		2: "FAIL",
-		3: "PAUSE",
+		0:    "RETRY",
+		1:    "HUNG",
+		2:    "FAIL",
+		3:    "PAUSE",
+		1040: "RAISED",
+		1041: "PARK",
+		1042: "UNFIT",
 	}
 	Release_Kind_value = map[string]int32{
-		"RETRY": 0,
-		"HUNG":  1,
-		"FAIL":  2,
-		"PAUSE": 3,
+		"RETRY":  0,
+		"HUNG":   1,
+		"FAIL":   2,
+		"PAUSE":  3,
+		"RAISED": 1040,
+		"PARK":   1041,
+		"UNFIT":  1042,
 	}
 )
 
@@ -412,7 +431,7 @@ func (x Release_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Release_Kind.Descriptor instead.
 func (Release_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{42, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{43, 0}
 }
 
 type Error_Code int32
@@ -516,7 +535,7 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{46, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{47, 0}
 }
 
 type Replica_State int32
@@ -571,7 +590,7 @@ func (x Replica_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Replica_State.Descriptor instead.
 func (Replica_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{55, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{56, 0}
 }
 
 type Event_Kind int32
@@ -638,7 +657,7 @@ func (x Event_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Kind.Descriptor instead.
 func (Event_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{65, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{66, 0}
 }
 
 type ResolveRequest_Action int32
@@ -695,7 +714,7 @@ func (x ResolveRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ResolveRequest_Action.Descriptor instead.
 func (ResolveRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{75, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{76, 0}
 }
 
 type ApprovalDecision_Kind int32
@@ -744,7 +763,7 @@ func (x ApprovalDecision_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ApprovalDecision_Kind.Descriptor instead.
 func (ApprovalDecision_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{90, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{91, 0}
 }
 
 type ListHistoryRequest_State int32
@@ -799,7 +818,7 @@ func (x ListHistoryRequest_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ListHistoryRequest_State.Descriptor instead.
 func (ListHistoryRequest_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{92, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{93, 0}
 }
 
 type HistoryDelivery_Result int32
@@ -854,7 +873,7 @@ func (x HistoryDelivery_Result) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HistoryDelivery_Result.Descriptor instead.
 func (HistoryDelivery_Result) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{100, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{101, 0}
 }
 
 // Welcome tells a worker what it may call.
@@ -864,6 +883,7 @@ type Welcome struct {
 	Shortcuts     map[string]*Shortcut   `protobuf:"bytes,4,rep,name=shortcuts,proto3" json:"shortcuts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by tool
 	MaxCalls      uint32                 `protobuf:"varint,5,opt,name=max_calls,json=maxCalls,proto3" json:"max_calls,omitempty"`                                                            // in a run
 	ClaimsAtBegin bool                   `protobuf:"varint,6,opt,name=claims_at_begin,json=claimsAtBegin,proto3" json:"claims_at_begin,omitempty"`                                           // every Begin takes a timestamp, with or without a scope
+	Level         uint32                 `protobuf:"varint,1040,opt,name=level,proto3" json:"level,omitempty"`                                                                               // the newest protocol level that this gateway knows, or 0 from one of 0.2.0: see "Unset fields"
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -924,6 +944,13 @@ func (x *Welcome) GetClaimsAtBegin() bool {
 		return x.ClaimsAtBegin
 	}
 	return false
+}
+
+func (x *Welcome) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
 }
 
 // Shortcut says when a client may answer a call in the first run, and send a Note instead. It answers
@@ -1800,6 +1827,7 @@ type Heartbeat struct {
 	// The first Lease.cluster seen. A gateway of a cluster with another name ends the stream,
 	// since a workflow that has committed in one cluster would commit again in the other.
 	Cluster       string `protobuf:"bytes,240,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Level         uint32 `protobuf:"varint,1040,opt,name=level,proto3" json:"level,omitempty"` // the protocol level that the worker was written for, which is 4. With 0 it is served as one of 0.2.0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1862,6 +1890,13 @@ func (x *Heartbeat) GetCluster() string {
 	return ""
 }
 
+func (x *Heartbeat) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
 type Lease struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Id         uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1870,12 +1905,11 @@ type Lease struct {
 	Backlogged bool                   `protobuf:"varint,4,opt,name=backlogged,proto3" json:"backlogged,omitempty"` // some service refuses new effects, so take no Shortcut
 	// The gateway is overloaded, so give it twice as long to answer a heartbeat.
 	// Workers that left it would resume their attempts, which is more work still.
-	Busy bool `protobuf:"varint,5,opt,name=busy,proto3" json:"busy,omitempty"`
-	// From level 3, a hosted function's arguments and a submitted workflow's input may have a member "$unset", which says
-	// what their JSON cannot: which fields nobody gave. It is a list of [paths, names] or [paths, names, omitted]. The
-	// object at each path has the members `names` only by default. It lacks those of `omitted`, which are empty defaults.
-	// No schema is asked about that member, and only a worker that says reads_unset is given it.
-	CarriesUnset  bool   `protobuf:"varint,6,opt,name=carries_unset,json=carriesUnset,proto3" json:"carries_unset,omitempty"`
+	Busy         bool `protobuf:"varint,5,opt,name=busy,proto3" json:"busy,omitempty"`
+	CarriesUnset bool `protobuf:"varint,6,opt,name=carries_unset,json=carriesUnset,proto3" json:"carries_unset,omitempty"` // always true; for SDKs of 0.2.0
+	// The protocol level in force, or 0 from a gateway of 0.2.0. Until the latest Lease has 4 or more,
+	// run only branch 0 of a submitted workflow, and send no `expect`. Nothing else depends on it.
+	Level         uint32 `protobuf:"varint,1040,opt,name=level,proto3" json:"level,omitempty"`
 	Cluster       string `protobuf:"bytes,240,opt,name=cluster,proto3" json:"cluster,omitempty"` // set on a new lease: the cluster's name, in quotes so that it is never empty
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1953,6 +1987,13 @@ func (x *Lease) GetCarriesUnset() bool {
 	return false
 }
 
+func (x *Lease) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
 func (x *Lease) GetCluster() string {
 	if x != nil {
 		return x.Cluster
@@ -1973,8 +2014,8 @@ type Register struct {
 	// workers' calls. Its own workflows' reads and reversible calls are not limited.
 	Slots         uint32 `protobuf:"varint,2,opt,name=slots,proto3" json:"slots,omitempty"`
 	First         bool   `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`                             // the worker has just started, so its descriptions replace the cluster's
-	Completes     bool   `protobuf:"varint,4,opt,name=completes,proto3" json:"completes,omitempty"`                     // it answers Invocation.complete
-	ReadsUnset    bool   `protobuf:"varint,5,opt,name=reads_unset,json=readsUnset,proto3" json:"reads_unset,omitempty"` // see Lease.carries_unset
+	Completes     bool   `protobuf:"varint,4,opt,name=completes,proto3" json:"completes,omitempty"`                     // it answers Invocation.complete. From level 4, only such a worker may offer an irreversible function
+	ReadsUnset    bool   `protobuf:"varint,5,opt,name=reads_unset,json=readsUnset,proto3" json:"reads_unset,omitempty"` // it wants lists of unset fields: see "Unset fields"
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2133,7 +2174,9 @@ func (*Declaration_Collection) isDeclaration_Kind() {}
 // A collection has these tools, which are not listed. A value is any JSON but null.
 //
 //	NAME.get     {"key"}           the value, or null. With "queue": false it never waits in a read queue
-//	NAME.put     {"key", "value"}
+//	NAME.put     {"key", "value"}  with "expect", it is a get and a put in one call. It writes only if a get would now give that
+//	             JSON, in any spelling, or null for no record. Otherwise it is REFUSED, with the record in value_json, and the
+//	             run may go on. Such a call is not blind, and has no Shortcut: ask it, as a get. See Lease.level.
 //	NAME.delete  {"key"}
 //	NAME.find    {"field", "equals", "prefix", "after", "limit"}, all optional. It returns up to limit records, which is at
 //	             most 1000, as [{"key", "value"}] in the order of their keys' bytes, with the run's own writes.
@@ -2387,10 +2430,10 @@ type Invocation struct {
 	Workflow      string                 `protobuf:"bytes,7,opt,name=workflow,proto3" json:"workflow,omitempty"`                       // the cluster's id of the workflow that made the call. Empty for a read
 	Ticket        []byte                 `protobuf:"bytes,8,opt,name=ticket,proto3" json:"ticket,omitempty"`                           // opaque; empty for a read
 	// Run nothing, and return the arguments with their defaults filled in, or null if they have them all.
-	// They may gain a member "$unset": see Lease.carries_unset.
 	// For an irreversible function, return null, or REFUSED if the function could not be given the arguments.
 	// It is asked only of a worker that has registered with completes.
-	Complete      bool `protobuf:"varint,9,opt,name=complete,proto3" json:"complete,omitempty"`
+	Complete      bool   `protobuf:"varint,9,opt,name=complete,proto3" json:"complete,omitempty"`
+	UnsetJson     string `protobuf:"bytes,1040,opt,name=unset_json,json=unsetJson,proto3" json:"unset_json,omitempty"` // of arguments_json: see "Unset fields"
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2488,6 +2531,13 @@ func (x *Invocation) GetComplete() bool {
 	return false
 }
 
+func (x *Invocation) GetUnsetJson() string {
+	if x != nil {
+		return x.UnsetJson
+	}
+	return ""
+}
+
 // Return says how an Invocation ended. If it has a ticket and its stream ends before the answer, send it again on the
 // next stream, with the invocation 0. That settles a call which would otherwise be in doubt.
 type Return struct {
@@ -2501,6 +2551,7 @@ type Return struct {
 	// The reason for any other kind. With DONE it says why the result is of no use to the workflow: a value is then only for the undo.
 	Message       string `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"`
 	RetryAfterMs  uint32 `protobuf:"varint,6,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	UnsetJson     string `protobuf:"bytes,1040,opt,name=unset_json,json=unsetJson,proto3" json:"unset_json,omitempty"` // of the arguments that answer Invocation.complete
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2575,6 +2626,13 @@ func (x *Return) GetRetryAfterMs() uint32 {
 		return x.RetryAfterMs
 	}
 	return 0
+}
+
+func (x *Return) GetUnsetJson() string {
+	if x != nil {
+		return x.UnsetJson
+	}
+	return ""
 }
 
 // Returned says that the worker may forget a Return.
@@ -2867,6 +2925,7 @@ type CallRequest struct {
 	Index uint32 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
 	// Answered calls of this run that the gateway has not seen on this stream.
 	Made          []*MadeCall `protobuf:"bytes,7,rep,name=made,proto3" json:"made,omitempty"`
+	UnsetJson     string      `protobuf:"bytes,1040,opt,name=unset_json,json=unsetJson,proto3" json:"unset_json,omitempty"` // of arguments_json: see "Unset fields"
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2950,6 +3009,13 @@ func (x *CallRequest) GetMade() []*MadeCall {
 	return nil
 }
 
+func (x *CallRequest) GetUnsetJson() string {
+	if x != nil {
+		return x.UnsetJson
+	}
+	return ""
+}
+
 // Note reports calls that the client answered. Nobody waits for it, so it can ride with
 // the stream's next message. One that does not fit its attempt is dropped, and the attempt's next request fails.
 type Note struct {
@@ -3029,6 +3095,7 @@ type MadeCall struct {
 	// Answer.tag of what the function was told. A run commits only if all its tags
 	// are right, so a client that answers wrongly gets a repair and does no harm.
 	Tag           uint64 `protobuf:"fixed64,4,opt,name=tag,proto3" json:"tag,omitempty"`
+	UnsetJson     string `protobuf:"bytes,1040,opt,name=unset_json,json=unsetJson,proto3" json:"unset_json,omitempty"` // as in CallRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3089,6 +3156,13 @@ func (x *MadeCall) GetTag() uint64 {
 		return x.Tag
 	}
 	return 0
+}
+
+func (x *MadeCall) GetUnsetJson() string {
+	if x != nil {
+		return x.UnsetJson
+	}
+	return ""
 }
 
 type CallResponse struct {
@@ -4005,7 +4079,8 @@ type SubmitRequest struct {
 	DelayMs   int64                  `protobuf:"varint,5,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"` // or than this long from now
 	// Unless 0, the Unix time before which nobody submitted this id. If that is over half of outcome_memory
 	// ago and the id is not known, the request is FORGOTTEN, since the id may have run.
-	FirstTriedMs  int64 `protobuf:"varint,6,opt,name=first_tried_ms,json=firstTriedMs,proto3" json:"first_tried_ms,omitempty"`
+	FirstTriedMs  int64  `protobuf:"varint,6,opt,name=first_tried_ms,json=firstTriedMs,proto3" json:"first_tried_ms,omitempty"`
+	UnsetJson     string `protobuf:"bytes,1040,opt,name=unset_json,json=unsetJson,proto3" json:"unset_json,omitempty"` // of input_json: see "Unset fields"
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4082,6 +4157,13 @@ func (x *SubmitRequest) GetFirstTriedMs() int64 {
 	return 0
 }
 
+func (x *SubmitRequest) GetUnsetJson() string {
+	if x != nil {
+		return x.UnsetJson
+	}
+	return ""
+}
+
 // GetSubmissionRequest is NOT_FOUND unless the id is submitted, or has a final outcome that is still remembered.
 type GetSubmissionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4136,19 +4218,22 @@ func (x *GetSubmissionRequest) GetWaitMs() uint32 {
 }
 
 type Submission struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Workflow      string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
-	State         Submission_State       `protobuf:"varint,2,opt,name=state,proto3,enum=sluice.v1.Submission_State" json:"state,omitempty"`
-	Outcome       *Outcome               `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"` // once it has ended. The fields below are then not known
-	Name          string                 `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
-	Position      uint64                 `protobuf:"varint,5,opt,name=position,proto3" json:"position,omitempty"`        // at which it was submitted
-	DueMs         int64                  `protobuf:"varint,6,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"` // Unix time
-	Worker        string                 `protobuf:"bytes,7,opt,name=worker,proto3" json:"worker,omitempty"`             // while it is RUNNING
-	Starts        uint32                 `protobuf:"varint,8,opt,name=starts,proto3" json:"starts,omitempty"`            // how often a worker has been given it, and
-	Lost          uint32                 `protobuf:"varint,9,opt,name=lost,proto3" json:"lost,omitempty"`                // how many of those died or hung with it
-	Steps         uint32                 `protobuf:"varint,10,opt,name=steps,proto3" json:"steps,omitempty"`             // that are recorded
-	Reason        string                 `protobuf:"bytes,11,opt,name=reason,proto3" json:"reason,omitempty"`            // why its last attempt did not finish it
-	Question      *Question              `protobuf:"bytes,12,opt,name=question,proto3" json:"question,omitempty"`        // while it is PAUSED
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Workflow string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	State    Submission_State       `protobuf:"varint,2,opt,name=state,proto3,enum=sluice.v1.Submission_State" json:"state,omitempty"`
+	Outcome  *Outcome               `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"` // once it has ended. The fields below are then not known
+	Name     string                 `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	Position uint64                 `protobuf:"varint,5,opt,name=position,proto3" json:"position,omitempty"`        // at which it was submitted
+	DueMs    int64                  `protobuf:"varint,6,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"` // Unix time
+	Worker   string                 `protobuf:"bytes,7,opt,name=worker,proto3" json:"worker,omitempty"`             // while it is RUNNING
+	Starts   uint32                 `protobuf:"varint,8,opt,name=starts,proto3" json:"starts,omitempty"`            // how often a worker has been given it, and
+	Lost     uint32                 `protobuf:"varint,9,opt,name=lost,proto3" json:"lost,omitempty"`                // how many of those died or hung with it
+	Steps    uint32                 `protobuf:"varint,10,opt,name=steps,proto3" json:"steps,omitempty"`             // that are recorded
+	Reason   string                 `protobuf:"bytes,11,opt,name=reason,proto3" json:"reason,omitempty"`            // why its last attempt did not finish it
+	Question *Question              `protobuf:"bytes,12,opt,name=question,proto3" json:"question,omitempty"`        // while it is PAUSED
+	Raised   uint32                 `protobuf:"varint,1040,opt,name=raised,proto3" json:"raised,omitempty"`         // how many of its tries it has used: see Offer.tries
+	// It is PARKED because no live worker can parse its input. It also goes on by itself, once one offers another schema.
+	Unfit         bool `protobuf:"varint,1041,opt,name=unfit,proto3" json:"unfit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4265,6 +4350,20 @@ func (x *Submission) GetQuestion() *Question {
 		return x.Question
 	}
 	return nil
+}
+
+func (x *Submission) GetRaised() uint32 {
+	if x != nil {
+		return x.Raised
+	}
+	return 0
+}
+
+func (x *Submission) GetUnfit() bool {
+	if x != nil {
+		return x.Unfit
+	}
+	return false
 }
 
 // Question is what a paused workflow asks. The answer is recorded as the step with this key.
@@ -4403,8 +4502,9 @@ type Take struct {
 	Names []string               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
 	Slots uint32                 `protobuf:"varint,3,opt,name=slots,proto3" json:"slots,omitempty"` // how many the lease may hold at once. With 0 the names are only made known, and the answer does not wait
 	// The highest grant that the worker has heard of. It is told again of those above, so an answer can be lost.
-	After         uint64 `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"`
-	ReadsUnset    bool   `protobuf:"varint,5,opt,name=reads_unset,json=readsUnset,proto3" json:"reads_unset,omitempty"` // see Lease.carries_unset
+	After         uint64   `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"`
+	ReadsUnset    bool     `protobuf:"varint,5,opt,name=reads_unset,json=readsUnset,proto3" json:"reads_unset,omitempty"` // as in Register
+	Offers        []*Offer `protobuf:"bytes,1040,rep,name=offers,proto3" json:"offers,omitempty"`                         // one for each of names, in the same order. From level 4, a Take without them is INVALID
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4474,6 +4574,76 @@ func (x *Take) GetReadsUnset() bool {
 	return false
 }
 
+func (x *Take) GetOffers() []*Offer {
+	if x != nil {
+		return x.Offers
+	}
+	return nil
+}
+
+// Offer is how a worker runs the workflows of one name.
+type Offer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Stands for the inputs that it can parse, and is only compared. It must be the same in every process of one build, and
+	// should change with the input's type: use 8 bytes of the SHA-256 of its JSON Schema, or 0 if any JSON will do.
+	Schema        uint64 `protobuf:"fixed64,1,opt,name=schema,proto3" json:"schema,omitempty"`
+	Tries         uint32 `protobuf:"varint,2,opt,name=tries,proto3" json:"tries,omitempty"`       // the workflow is parked when it has been released as RAISED this often. 0 means 4
+	Branches      uint32 `protobuf:"varint,3,opt,name=branches,proto3" json:"branches,omitempty"` // 0 means 1, and the most is 128
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Offer) Reset() {
+	*x = Offer{}
+	mi := &file_api_sluice_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Offer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Offer) ProtoMessage() {}
+
+func (x *Offer) ProtoReflect() protoreflect.Message {
+	mi := &file_api_sluice_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Offer.ProtoReflect.Descriptor instead.
+func (*Offer) Descriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *Offer) GetSchema() uint64 {
+	if x != nil {
+		return x.Schema
+	}
+	return 0
+}
+
+func (x *Offer) GetTries() uint32 {
+	if x != nil {
+		return x.Tries
+	}
+	return 0
+}
+
+func (x *Offer) GetBranches() uint32 {
+	if x != nil {
+		return x.Branches
+	}
+	return 0
+}
+
 type Assignments struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Assignments   []*Assignment          `protobuf:"bytes,1,rep,name=assignments,proto3" json:"assignments,omitempty"` // by rising grant; may be empty
@@ -4483,7 +4653,7 @@ type Assignments struct {
 
 func (x *Assignments) Reset() {
 	*x = Assignments{}
-	mi := &file_api_sluice_proto_msgTypes[38]
+	mi := &file_api_sluice_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4495,7 +4665,7 @@ func (x *Assignments) String() string {
 func (*Assignments) ProtoMessage() {}
 
 func (x *Assignments) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[38]
+	mi := &file_api_sluice_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4508,7 +4678,7 @@ func (x *Assignments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignments.ProtoReflect.Descriptor instead.
 func (*Assignments) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{38}
+	return file_api_sluice_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Assignments) GetAssignments() []*Assignment {
@@ -4526,14 +4696,15 @@ type Assignment struct {
 	Grant         uint64                 `protobuf:"varint,4,opt,name=grant,proto3" json:"grant,omitempty"`     // a fencing token: requests that name an earlier one change nothing
 	Attempt       uint32                 `protobuf:"varint,5,opt,name=attempt,proto3" json:"attempt,omitempty"` // unless 0, an attempt that is still open, to be begun with BeginRequest.adopts
 	Steps         []*RecordedStep        `protobuf:"bytes,6,rep,name=steps,proto3" json:"steps,omitempty"`
-	Start         uint32                 `protobuf:"varint,7,opt,name=start,proto3" json:"start,omitempty"` // 1 for the first worker that is given it, and one more for each that follows
+	Start         uint32                 `protobuf:"varint,7,opt,name=start,proto3" json:"start,omitempty"`                            // 1 for the first worker that is given it, and one more for each that follows
+	UnsetJson     string                 `protobuf:"bytes,1040,opt,name=unset_json,json=unsetJson,proto3" json:"unset_json,omitempty"` // of input_json: see "Unset fields". BeginRequest takes input_json without it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_api_sluice_proto_msgTypes[39]
+	mi := &file_api_sluice_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4545,7 +4716,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[39]
+	mi := &file_api_sluice_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4558,7 +4729,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{39}
+	return file_api_sluice_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Assignment) GetWorkflow() string {
@@ -4610,6 +4781,13 @@ func (x *Assignment) GetStart() uint32 {
 	return 0
 }
 
+func (x *Assignment) GetUnsetJson() string {
+	if x != nil {
+		return x.UnsetJson
+	}
+	return ""
+}
+
 type RecordedStep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"` // 16 bytes of a digest of its name, its input and its occurrence in the run
@@ -4620,7 +4798,7 @@ type RecordedStep struct {
 
 func (x *RecordedStep) Reset() {
 	*x = RecordedStep{}
-	mi := &file_api_sluice_proto_msgTypes[40]
+	mi := &file_api_sluice_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4632,7 +4810,7 @@ func (x *RecordedStep) String() string {
 func (*RecordedStep) ProtoMessage() {}
 
 func (x *RecordedStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[40]
+	mi := &file_api_sluice_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4645,7 +4823,7 @@ func (x *RecordedStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedStep.ProtoReflect.Descriptor instead.
 func (*RecordedStep) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{40}
+	return file_api_sluice_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RecordedStep) GetKey() []byte {
@@ -4675,7 +4853,7 @@ type RecordSteps struct {
 
 func (x *RecordSteps) Reset() {
 	*x = RecordSteps{}
-	mi := &file_api_sluice_proto_msgTypes[41]
+	mi := &file_api_sluice_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4687,7 +4865,7 @@ func (x *RecordSteps) String() string {
 func (*RecordSteps) ProtoMessage() {}
 
 func (x *RecordSteps) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[41]
+	mi := &file_api_sluice_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4700,7 +4878,7 @@ func (x *RecordSteps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSteps.ProtoReflect.Descriptor instead.
 func (*RecordSteps) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{41}
+	return file_api_sluice_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RecordSteps) GetWorkflow() string {
@@ -4725,15 +4903,18 @@ func (x *RecordSteps) GetSteps() []*RecordedStep {
 }
 
 // Release ends a grant. Send it until it is answered.
+//
+// Send the same at every level. Before level 4, a cluster of either release takes RAISED, PARK and UNFIT for RETRY.
+// The workflow then stays listed with its reason, and is tried again without limit, so none is lost.
 type Release struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Workflow     string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
 	Grant        uint64                 `protobuf:"varint,2,opt,name=grant,proto3" json:"grant,omitempty"`
 	Kind         Release_Kind           `protobuf:"varint,3,opt,name=kind,proto3,enum=sluice.v1.Release_Kind" json:"kind,omitempty"`
 	Reason       string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
-	Question     *Question              `protobuf:"bytes,5,opt,name=question,proto3" json:"question,omitempty"` // for PAUSE
-	RetryAfterMs uint32                 `protobuf:"varint,6,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
-	Attempt      uint32                 `protobuf:"varint,7,opt,name=attempt,proto3" json:"attempt,omitempty"` // the one that it ran, which the gateway can then forget
+	Question     *Question              `protobuf:"bytes,5,opt,name=question,proto3" json:"question,omitempty"`                                // for PAUSE
+	RetryAfterMs uint32                 `protobuf:"varint,6,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"` // for RETRY. With RAISED and PARK send 10,000, which counts only before level 4
+	Attempt      uint32                 `protobuf:"varint,7,opt,name=attempt,proto3" json:"attempt,omitempty"`                                 // the one that it ran, which the gateway can then forget. Of several branches, the one whose kind this is
 	// For PAUSE, how many questions the run has come to, with this one. It shows whether the last answer got the workflow any further.
 	QuestionNumber uint32 `protobuf:"varint,8,opt,name=question_number,json=questionNumber,proto3" json:"question_number,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -4742,7 +4923,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_api_sluice_proto_msgTypes[42]
+	mi := &file_api_sluice_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4754,7 +4935,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[42]
+	mi := &file_api_sluice_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4767,7 +4948,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{42}
+	return file_api_sluice_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Release) GetWorkflow() string {
@@ -4834,7 +5015,7 @@ type Acknowledgement struct {
 
 func (x *Acknowledgement) Reset() {
 	*x = Acknowledgement{}
-	mi := &file_api_sluice_proto_msgTypes[43]
+	mi := &file_api_sluice_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4846,7 +5027,7 @@ func (x *Acknowledgement) String() string {
 func (*Acknowledgement) ProtoMessage() {}
 
 func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[43]
+	mi := &file_api_sluice_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4859,7 +5040,7 @@ func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
 func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{43}
+	return file_api_sluice_proto_rawDescGZIP(), []int{44}
 }
 
 type ListSubmissionsRequest struct {
@@ -4873,7 +5054,7 @@ type ListSubmissionsRequest struct {
 
 func (x *ListSubmissionsRequest) Reset() {
 	*x = ListSubmissionsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[44]
+	mi := &file_api_sluice_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4885,7 +5066,7 @@ func (x *ListSubmissionsRequest) String() string {
 func (*ListSubmissionsRequest) ProtoMessage() {}
 
 func (x *ListSubmissionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[44]
+	mi := &file_api_sluice_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4898,7 +5079,7 @@ func (x *ListSubmissionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubmissionsRequest.ProtoReflect.Descriptor instead.
 func (*ListSubmissionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{44}
+	return file_api_sluice_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListSubmissionsRequest) GetAfter() uint64 {
@@ -4931,7 +5112,7 @@ type ListSubmissionsResponse struct {
 
 func (x *ListSubmissionsResponse) Reset() {
 	*x = ListSubmissionsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[45]
+	mi := &file_api_sluice_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4943,7 +5124,7 @@ func (x *ListSubmissionsResponse) String() string {
 func (*ListSubmissionsResponse) ProtoMessage() {}
 
 func (x *ListSubmissionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[45]
+	mi := &file_api_sluice_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4956,7 +5137,7 @@ func (x *ListSubmissionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubmissionsResponse.ProtoReflect.Descriptor instead.
 func (*ListSubmissionsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{45}
+	return file_api_sluice_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListSubmissionsResponse) GetSubmissions() []*Submission {
@@ -4982,7 +5163,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_sluice_proto_msgTypes[46]
+	mi := &file_api_sluice_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4994,7 +5175,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[46]
+	mi := &file_api_sluice_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5007,7 +5188,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{46}
+	return file_api_sluice_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -5053,7 +5234,7 @@ type ListToolsRequest struct {
 
 func (x *ListToolsRequest) Reset() {
 	*x = ListToolsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[47]
+	mi := &file_api_sluice_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5065,7 +5246,7 @@ func (x *ListToolsRequest) String() string {
 func (*ListToolsRequest) ProtoMessage() {}
 
 func (x *ListToolsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[47]
+	mi := &file_api_sluice_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5078,7 +5259,7 @@ func (x *ListToolsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListToolsRequest.ProtoReflect.Descriptor instead.
 func (*ListToolsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{47}
+	return file_api_sluice_proto_rawDescGZIP(), []int{48}
 }
 
 type ListToolsResponse struct {
@@ -5090,7 +5271,7 @@ type ListToolsResponse struct {
 
 func (x *ListToolsResponse) Reset() {
 	*x = ListToolsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[48]
+	mi := &file_api_sluice_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5102,7 +5283,7 @@ func (x *ListToolsResponse) String() string {
 func (*ListToolsResponse) ProtoMessage() {}
 
 func (x *ListToolsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[48]
+	mi := &file_api_sluice_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5115,7 +5296,7 @@ func (x *ListToolsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListToolsResponse.ProtoReflect.Descriptor instead.
 func (*ListToolsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{48}
+	return file_api_sluice_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListToolsResponse) GetTools() []*Tool {
@@ -5137,14 +5318,14 @@ type Tool struct {
 	// The collection of documents whose records a call reads or changes, in its order among the run's calls. It is "*" for a statement
 	// that commits with those records, and may touch any. A client that keeps records or delays their writes must allow for such a call.
 	Collection    string `protobuf:"bytes,8,opt,name=collection,proto3" json:"collection,omitempty"`
-	Hosted        bool   `protobuf:"varint,4250,opt,name=hosted,proto3" json:"hosted,omitempty"` // it is a worker's function, so its arguments may have a member "$unset": see Lease.carries_unset
+	Hosted        bool   `protobuf:"varint,4250,opt,name=hosted,proto3" json:"hosted,omitempty"` // it is a worker's function, so a call may have unset_json
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tool) Reset() {
 	*x = Tool{}
-	mi := &file_api_sluice_proto_msgTypes[49]
+	mi := &file_api_sluice_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5156,7 +5337,7 @@ func (x *Tool) String() string {
 func (*Tool) ProtoMessage() {}
 
 func (x *Tool) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[49]
+	mi := &file_api_sluice_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5169,7 +5350,7 @@ func (x *Tool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tool.ProtoReflect.Descriptor instead.
 func (*Tool) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{49}
+	return file_api_sluice_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Tool) GetName() string {
@@ -5247,7 +5428,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_sluice_proto_msgTypes[50]
+	mi := &file_api_sluice_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5259,7 +5440,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[50]
+	mi := &file_api_sluice_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5272,7 +5453,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{50}
+	return file_api_sluice_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetStatusRequest) GetMembers() bool {
@@ -5309,7 +5490,8 @@ type Status struct {
 	Connected         []*Gateway             `protobuf:"bytes,16,rep,name=connected,proto3" json:"connected,omitempty"`                                            // to the leader
 	Approvals         uint64                 `protobuf:"varint,17,opt,name=approvals,proto3" json:"approvals,omitempty"`                                           // that wait for a person
 	Submissions       uint64                 `protobuf:"varint,400,opt,name=submissions,proto3" json:"submissions,omitempty"`                                      // submitted workflows that have not ended, and
-	ParkedSubmissions uint64                 `protobuf:"varint,401,opt,name=parked_submissions,json=parkedSubmissions,proto3" json:"parked_submissions,omitempty"` // those of them that need an operator
+	ParkedSubmissions uint64                 `protobuf:"varint,401,opt,name=parked_submissions,json=parkedSubmissions,proto3" json:"parked_submissions,omitempty"` // those of them that are PARKED, and
+	UnfitSubmissions  uint64                 `protobuf:"varint,1040,opt,name=unfit_submissions,json=unfitSubmissions,proto3" json:"unfit_submissions,omitempty"`   // those of the parked whose input no live worker can parse
 	// The accounts, or whole collections, whose service has contradicted sole_writer. It is no longer believed for them.
 	SoleWriterContradicted []string `protobuf:"bytes,230,rep,name=sole_writer_contradicted,json=soleWriterContradicted,proto3" json:"sole_writer_contradicted,omitempty"`
 	// Likewise, those whose service has refused an undo that the declared min and max allow. Their debits and credits now take turns.
@@ -5322,7 +5504,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_api_sluice_proto_msgTypes[51]
+	mi := &file_api_sluice_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5334,7 +5516,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[51]
+	mi := &file_api_sluice_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5347,7 +5529,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{51}
+	return file_api_sluice_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Status) GetLeader() uint64 {
@@ -5483,6 +5665,13 @@ func (x *Status) GetParkedSubmissions() uint64 {
 	return 0
 }
 
+func (x *Status) GetUnfitSubmissions() uint64 {
+	if x != nil {
+		return x.UnfitSubmissions
+	}
+	return 0
+}
+
 func (x *Status) GetSoleWriterContradicted() []string {
 	if x != nil {
 		return x.SoleWriterContradicted
@@ -5528,7 +5717,7 @@ type Home struct {
 
 func (x *Home) Reset() {
 	*x = Home{}
-	mi := &file_api_sluice_proto_msgTypes[52]
+	mi := &file_api_sluice_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5540,7 +5729,7 @@ func (x *Home) String() string {
 func (*Home) ProtoMessage() {}
 
 func (x *Home) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[52]
+	mi := &file_api_sluice_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5553,7 +5742,7 @@ func (x *Home) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Home.ProtoReflect.Descriptor instead.
 func (*Home) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{52}
+	return file_api_sluice_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Home) GetNumber() uint32 {
@@ -5622,7 +5811,7 @@ type AddHomeRequest struct {
 
 func (x *AddHomeRequest) Reset() {
 	*x = AddHomeRequest{}
-	mi := &file_api_sluice_proto_msgTypes[53]
+	mi := &file_api_sluice_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5634,7 +5823,7 @@ func (x *AddHomeRequest) String() string {
 func (*AddHomeRequest) ProtoMessage() {}
 
 func (x *AddHomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[53]
+	mi := &file_api_sluice_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5647,7 +5836,7 @@ func (x *AddHomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHomeRequest.ProtoReflect.Descriptor instead.
 func (*AddHomeRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{53}
+	return file_api_sluice_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *AddHomeRequest) GetNumber() uint32 {
@@ -5672,7 +5861,7 @@ type AddHomeResponse struct {
 
 func (x *AddHomeResponse) Reset() {
 	*x = AddHomeResponse{}
-	mi := &file_api_sluice_proto_msgTypes[54]
+	mi := &file_api_sluice_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5684,7 +5873,7 @@ func (x *AddHomeResponse) String() string {
 func (*AddHomeResponse) ProtoMessage() {}
 
 func (x *AddHomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[54]
+	mi := &file_api_sluice_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5697,7 +5886,7 @@ func (x *AddHomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHomeResponse.ProtoReflect.Descriptor instead.
 func (*AddHomeResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{54}
+	return file_api_sluice_proto_rawDescGZIP(), []int{55}
 }
 
 // Replica is what a replica says of itself to the gateway that was asked.
@@ -5716,7 +5905,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_api_sluice_proto_msgTypes[55]
+	mi := &file_api_sluice_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5728,7 +5917,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[55]
+	mi := &file_api_sluice_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5741,7 +5930,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{55}
+	return file_api_sluice_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Replica) GetId() uint64 {
@@ -5801,7 +5990,7 @@ type UpgradeRequest struct {
 
 func (x *UpgradeRequest) Reset() {
 	*x = UpgradeRequest{}
-	mi := &file_api_sluice_proto_msgTypes[56]
+	mi := &file_api_sluice_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5813,7 +6002,7 @@ func (x *UpgradeRequest) String() string {
 func (*UpgradeRequest) ProtoMessage() {}
 
 func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[56]
+	mi := &file_api_sluice_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5826,7 +6015,7 @@ func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeRequest.ProtoReflect.Descriptor instead.
 func (*UpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{56}
+	return file_api_sluice_proto_rawDescGZIP(), []int{57}
 }
 
 type UpgradeResponse struct {
@@ -5838,7 +6027,7 @@ type UpgradeResponse struct {
 
 func (x *UpgradeResponse) Reset() {
 	*x = UpgradeResponse{}
-	mi := &file_api_sluice_proto_msgTypes[57]
+	mi := &file_api_sluice_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5850,7 +6039,7 @@ func (x *UpgradeResponse) String() string {
 func (*UpgradeResponse) ProtoMessage() {}
 
 func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[57]
+	mi := &file_api_sluice_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5863,7 +6052,7 @@ func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeResponse.ProtoReflect.Descriptor instead.
 func (*UpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{57}
+	return file_api_sluice_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *UpgradeResponse) GetLevel() uint32 {
@@ -5884,7 +6073,7 @@ type Gateway struct {
 
 func (x *Gateway) Reset() {
 	*x = Gateway{}
-	mi := &file_api_sluice_proto_msgTypes[58]
+	mi := &file_api_sluice_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5896,7 +6085,7 @@ func (x *Gateway) String() string {
 func (*Gateway) ProtoMessage() {}
 
 func (x *Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[58]
+	mi := &file_api_sluice_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5909,7 +6098,7 @@ func (x *Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
 func (*Gateway) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{58}
+	return file_api_sluice_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Gateway) GetName() string {
@@ -5946,7 +6135,7 @@ type ServiceStatus struct {
 
 func (x *ServiceStatus) Reset() {
 	*x = ServiceStatus{}
-	mi := &file_api_sluice_proto_msgTypes[59]
+	mi := &file_api_sluice_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5958,7 +6147,7 @@ func (x *ServiceStatus) String() string {
 func (*ServiceStatus) ProtoMessage() {}
 
 func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[59]
+	mi := &file_api_sluice_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5971,7 +6160,7 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{59}
+	return file_api_sluice_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ServiceStatus) GetName() string {
@@ -6019,7 +6208,7 @@ type GetActivityRequest struct {
 
 func (x *GetActivityRequest) Reset() {
 	*x = GetActivityRequest{}
-	mi := &file_api_sluice_proto_msgTypes[60]
+	mi := &file_api_sluice_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6031,7 +6220,7 @@ func (x *GetActivityRequest) String() string {
 func (*GetActivityRequest) ProtoMessage() {}
 
 func (x *GetActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[60]
+	mi := &file_api_sluice_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6044,7 +6233,7 @@ func (x *GetActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetActivityRequest.ProtoReflect.Descriptor instead.
 func (*GetActivityRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{60}
+	return file_api_sluice_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *GetActivityRequest) GetWindowMs() uint32 {
@@ -6077,7 +6266,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_api_sluice_proto_msgTypes[61]
+	mi := &file_api_sluice_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6089,7 +6278,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[61]
+	mi := &file_api_sluice_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6102,7 +6291,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{61}
+	return file_api_sluice_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Activity) GetWindowMs() int64 {
@@ -6160,7 +6349,7 @@ type HotResource struct {
 
 func (x *HotResource) Reset() {
 	*x = HotResource{}
-	mi := &file_api_sluice_proto_msgTypes[62]
+	mi := &file_api_sluice_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6172,7 +6361,7 @@ func (x *HotResource) String() string {
 func (*HotResource) ProtoMessage() {}
 
 func (x *HotResource) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[62]
+	mi := &file_api_sluice_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6185,7 +6374,7 @@ func (x *HotResource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotResource.ProtoReflect.Descriptor instead.
 func (*HotResource) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{62}
+	return file_api_sluice_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *HotResource) GetResource() string {
@@ -6232,7 +6421,7 @@ type GetTimelineRequest struct {
 
 func (x *GetTimelineRequest) Reset() {
 	*x = GetTimelineRequest{}
-	mi := &file_api_sluice_proto_msgTypes[63]
+	mi := &file_api_sluice_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6244,7 +6433,7 @@ func (x *GetTimelineRequest) String() string {
 func (*GetTimelineRequest) ProtoMessage() {}
 
 func (x *GetTimelineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[63]
+	mi := &file_api_sluice_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6257,7 +6446,7 @@ func (x *GetTimelineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimelineRequest.ProtoReflect.Descriptor instead.
 func (*GetTimelineRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{63}
+	return file_api_sluice_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *GetTimelineRequest) GetWorkflow() string {
@@ -6278,7 +6467,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_api_sluice_proto_msgTypes[64]
+	mi := &file_api_sluice_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6290,7 +6479,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[64]
+	mi := &file_api_sluice_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6303,7 +6492,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{64}
+	return file_api_sluice_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Timeline) GetEvents() []*Event {
@@ -6338,7 +6527,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_sluice_proto_msgTypes[65]
+	mi := &file_api_sluice_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6350,7 +6539,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[65]
+	mi := &file_api_sluice_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6363,7 +6552,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{65}
+	return file_api_sluice_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Event) GetKind() Event_Kind {
@@ -6437,7 +6626,7 @@ type ListLeasesRequest struct {
 
 func (x *ListLeasesRequest) Reset() {
 	*x = ListLeasesRequest{}
-	mi := &file_api_sluice_proto_msgTypes[66]
+	mi := &file_api_sluice_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6449,7 +6638,7 @@ func (x *ListLeasesRequest) String() string {
 func (*ListLeasesRequest) ProtoMessage() {}
 
 func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[66]
+	mi := &file_api_sluice_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6462,7 +6651,7 @@ func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesRequest.ProtoReflect.Descriptor instead.
 func (*ListLeasesRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{66}
+	return file_api_sluice_proto_rawDescGZIP(), []int{67}
 }
 
 type ListLeasesResponse struct {
@@ -6474,7 +6663,7 @@ type ListLeasesResponse struct {
 
 func (x *ListLeasesResponse) Reset() {
 	*x = ListLeasesResponse{}
-	mi := &file_api_sluice_proto_msgTypes[67]
+	mi := &file_api_sluice_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6486,7 +6675,7 @@ func (x *ListLeasesResponse) String() string {
 func (*ListLeasesResponse) ProtoMessage() {}
 
 func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[67]
+	mi := &file_api_sluice_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6499,7 +6688,7 @@ func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesResponse.ProtoReflect.Descriptor instead.
 func (*ListLeasesResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{67}
+	return file_api_sluice_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ListLeasesResponse) GetLeases() []*Lease {
@@ -6520,7 +6709,7 @@ type ListWorkflowsRequest struct {
 
 func (x *ListWorkflowsRequest) Reset() {
 	*x = ListWorkflowsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[68]
+	mi := &file_api_sluice_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6532,7 +6721,7 @@ func (x *ListWorkflowsRequest) String() string {
 func (*ListWorkflowsRequest) ProtoMessage() {}
 
 func (x *ListWorkflowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[68]
+	mi := &file_api_sluice_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6545,7 +6734,7 @@ func (x *ListWorkflowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkflowsRequest.ProtoReflect.Descriptor instead.
 func (*ListWorkflowsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{68}
+	return file_api_sluice_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ListWorkflowsRequest) GetWorkflow() string {
@@ -6578,7 +6767,7 @@ type ListWorkflowsResponse struct {
 
 func (x *ListWorkflowsResponse) Reset() {
 	*x = ListWorkflowsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[69]
+	mi := &file_api_sluice_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6590,7 +6779,7 @@ func (x *ListWorkflowsResponse) String() string {
 func (*ListWorkflowsResponse) ProtoMessage() {}
 
 func (x *ListWorkflowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[69]
+	mi := &file_api_sluice_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6603,7 +6792,7 @@ func (x *ListWorkflowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkflowsResponse.ProtoReflect.Descriptor instead.
 func (*ListWorkflowsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{69}
+	return file_api_sluice_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ListWorkflowsResponse) GetWorkflows() []*Workflow {
@@ -6633,7 +6822,7 @@ type Workflow struct {
 
 func (x *Workflow) Reset() {
 	*x = Workflow{}
-	mi := &file_api_sluice_proto_msgTypes[70]
+	mi := &file_api_sluice_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6645,7 +6834,7 @@ func (x *Workflow) String() string {
 func (*Workflow) ProtoMessage() {}
 
 func (x *Workflow) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[70]
+	mi := &file_api_sluice_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6658,7 +6847,7 @@ func (x *Workflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Workflow.ProtoReflect.Descriptor instead.
 func (*Workflow) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{70}
+	return file_api_sluice_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Workflow) GetWorkflow() string {
@@ -6750,7 +6939,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_api_sluice_proto_msgTypes[71]
+	mi := &file_api_sluice_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6762,7 +6951,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[71]
+	mi := &file_api_sluice_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6775,7 +6964,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{71}
+	return file_api_sluice_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Wait) GetResource() string {
@@ -6820,7 +7009,7 @@ type ListParkedRequest struct {
 
 func (x *ListParkedRequest) Reset() {
 	*x = ListParkedRequest{}
-	mi := &file_api_sluice_proto_msgTypes[72]
+	mi := &file_api_sluice_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6832,7 +7021,7 @@ func (x *ListParkedRequest) String() string {
 func (*ListParkedRequest) ProtoMessage() {}
 
 func (x *ListParkedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[72]
+	mi := &file_api_sluice_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6845,7 +7034,7 @@ func (x *ListParkedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListParkedRequest.ProtoReflect.Descriptor instead.
 func (*ListParkedRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{72}
+	return file_api_sluice_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ListParkedRequest) GetAfter() uint64 {
@@ -6885,7 +7074,7 @@ type ListParkedResponse struct {
 
 func (x *ListParkedResponse) Reset() {
 	*x = ListParkedResponse{}
-	mi := &file_api_sluice_proto_msgTypes[73]
+	mi := &file_api_sluice_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6897,7 +7086,7 @@ func (x *ListParkedResponse) String() string {
 func (*ListParkedResponse) ProtoMessage() {}
 
 func (x *ListParkedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[73]
+	mi := &file_api_sluice_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6910,7 +7099,7 @@ func (x *ListParkedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListParkedResponse.ProtoReflect.Descriptor instead.
 func (*ListParkedResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{73}
+	return file_api_sluice_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ListParkedResponse) GetParked() []*Parked {
@@ -6940,7 +7129,7 @@ type Parked struct {
 
 func (x *Parked) Reset() {
 	*x = Parked{}
-	mi := &file_api_sluice_proto_msgTypes[74]
+	mi := &file_api_sluice_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6952,7 +7141,7 @@ func (x *Parked) String() string {
 func (*Parked) ProtoMessage() {}
 
 func (x *Parked) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[74]
+	mi := &file_api_sluice_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6965,7 +7154,7 @@ func (x *Parked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parked.ProtoReflect.Descriptor instead.
 func (*Parked) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{74}
+	return file_api_sluice_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Parked) GetEffect() uint64 {
@@ -7068,7 +7257,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_api_sluice_proto_msgTypes[75]
+	mi := &file_api_sluice_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7080,7 +7269,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[75]
+	mi := &file_api_sluice_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7093,7 +7282,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{75}
+	return file_api_sluice_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ResolveRequest) GetService() string {
@@ -7146,7 +7335,7 @@ type ResolveResponse struct {
 
 func (x *ResolveResponse) Reset() {
 	*x = ResolveResponse{}
-	mi := &file_api_sluice_proto_msgTypes[76]
+	mi := &file_api_sluice_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7158,7 +7347,7 @@ func (x *ResolveResponse) String() string {
 func (*ResolveResponse) ProtoMessage() {}
 
 func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[76]
+	mi := &file_api_sluice_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7171,7 +7360,7 @@ func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveResponse.ProtoReflect.Descriptor instead.
 func (*ResolveResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{76}
+	return file_api_sluice_proto_rawDescGZIP(), []int{77}
 }
 
 type GetConfigurationRequest struct {
@@ -7182,7 +7371,7 @@ type GetConfigurationRequest struct {
 
 func (x *GetConfigurationRequest) Reset() {
 	*x = GetConfigurationRequest{}
-	mi := &file_api_sluice_proto_msgTypes[77]
+	mi := &file_api_sluice_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7194,7 +7383,7 @@ func (x *GetConfigurationRequest) String() string {
 func (*GetConfigurationRequest) ProtoMessage() {}
 
 func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[77]
+	mi := &file_api_sluice_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7207,7 +7396,7 @@ func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConfigurationRequest.ProtoReflect.Descriptor instead.
 func (*GetConfigurationRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{77}
+	return file_api_sluice_proto_rawDescGZIP(), []int{78}
 }
 
 // Configuration is the sluice.toml that every gateway of the cluster uses.
@@ -7223,7 +7412,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_api_sluice_proto_msgTypes[78]
+	mi := &file_api_sluice_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7235,7 +7424,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[78]
+	mi := &file_api_sluice_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7248,7 +7437,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{78}
+	return file_api_sluice_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Configuration) GetVersion() uint64 {
@@ -7289,7 +7478,7 @@ type ForgetRequest struct {
 
 func (x *ForgetRequest) Reset() {
 	*x = ForgetRequest{}
-	mi := &file_api_sluice_proto_msgTypes[79]
+	mi := &file_api_sluice_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7301,7 +7490,7 @@ func (x *ForgetRequest) String() string {
 func (*ForgetRequest) ProtoMessage() {}
 
 func (x *ForgetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[79]
+	mi := &file_api_sluice_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7314,7 +7503,7 @@ func (x *ForgetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetRequest.ProtoReflect.Descriptor instead.
 func (*ForgetRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{79}
+	return file_api_sluice_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ForgetRequest) GetTool() string {
@@ -7343,7 +7532,7 @@ type Revision struct {
 
 func (x *Revision) Reset() {
 	*x = Revision{}
-	mi := &file_api_sluice_proto_msgTypes[80]
+	mi := &file_api_sluice_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7355,7 +7544,7 @@ func (x *Revision) String() string {
 func (*Revision) ProtoMessage() {}
 
 func (x *Revision) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[80]
+	mi := &file_api_sluice_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7368,7 +7557,7 @@ func (x *Revision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revision.ProtoReflect.Descriptor instead.
 func (*Revision) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{80}
+	return file_api_sluice_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Revision) GetVersion() uint64 {
@@ -7413,7 +7602,7 @@ type ConfigureRequest struct {
 
 func (x *ConfigureRequest) Reset() {
 	*x = ConfigureRequest{}
-	mi := &file_api_sluice_proto_msgTypes[81]
+	mi := &file_api_sluice_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7425,7 +7614,7 @@ func (x *ConfigureRequest) String() string {
 func (*ConfigureRequest) ProtoMessage() {}
 
 func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[81]
+	mi := &file_api_sluice_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7438,7 +7627,7 @@ func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{81}
+	return file_api_sluice_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ConfigureRequest) GetText() string {
@@ -7478,7 +7667,7 @@ type ListResolutionsRequest struct {
 
 func (x *ListResolutionsRequest) Reset() {
 	*x = ListResolutionsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[82]
+	mi := &file_api_sluice_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7490,7 +7679,7 @@ func (x *ListResolutionsRequest) String() string {
 func (*ListResolutionsRequest) ProtoMessage() {}
 
 func (x *ListResolutionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[82]
+	mi := &file_api_sluice_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7503,7 +7692,7 @@ func (x *ListResolutionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResolutionsRequest.ProtoReflect.Descriptor instead.
 func (*ListResolutionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{82}
+	return file_api_sluice_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ListResolutionsRequest) GetLimit() uint32 {
@@ -7522,7 +7711,7 @@ type ListResolutionsResponse struct {
 
 func (x *ListResolutionsResponse) Reset() {
 	*x = ListResolutionsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[83]
+	mi := &file_api_sluice_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7534,7 +7723,7 @@ func (x *ListResolutionsResponse) String() string {
 func (*ListResolutionsResponse) ProtoMessage() {}
 
 func (x *ListResolutionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[83]
+	mi := &file_api_sluice_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7547,7 +7736,7 @@ func (x *ListResolutionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResolutionsResponse.ProtoReflect.Descriptor instead.
 func (*ListResolutionsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{83}
+	return file_api_sluice_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ListResolutionsResponse) GetResolutions() []*Resolution {
@@ -7572,7 +7761,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_api_sluice_proto_msgTypes[84]
+	mi := &file_api_sluice_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7584,7 +7773,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[84]
+	mi := &file_api_sluice_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7597,7 +7786,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{84}
+	return file_api_sluice_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Resolution) GetEffect() uint64 {
@@ -7652,7 +7841,7 @@ type ListApprovalsRequest struct {
 
 func (x *ListApprovalsRequest) Reset() {
 	*x = ListApprovalsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[85]
+	mi := &file_api_sluice_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7664,7 +7853,7 @@ func (x *ListApprovalsRequest) String() string {
 func (*ListApprovalsRequest) ProtoMessage() {}
 
 func (x *ListApprovalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[85]
+	mi := &file_api_sluice_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7677,7 +7866,7 @@ func (x *ListApprovalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApprovalsRequest.ProtoReflect.Descriptor instead.
 func (*ListApprovalsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{85}
+	return file_api_sluice_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ListApprovalsRequest) GetAfter() uint64 {
@@ -7704,7 +7893,7 @@ type ListApprovalsResponse struct {
 
 func (x *ListApprovalsResponse) Reset() {
 	*x = ListApprovalsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[86]
+	mi := &file_api_sluice_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7716,7 +7905,7 @@ func (x *ListApprovalsResponse) String() string {
 func (*ListApprovalsResponse) ProtoMessage() {}
 
 func (x *ListApprovalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[86]
+	mi := &file_api_sluice_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7729,7 +7918,7 @@ func (x *ListApprovalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApprovalsResponse.ProtoReflect.Descriptor instead.
 func (*ListApprovalsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{86}
+	return file_api_sluice_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ListApprovalsResponse) GetPending() []*Approval {
@@ -7762,7 +7951,7 @@ type Approval struct {
 
 func (x *Approval) Reset() {
 	*x = Approval{}
-	mi := &file_api_sluice_proto_msgTypes[87]
+	mi := &file_api_sluice_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7774,7 +7963,7 @@ func (x *Approval) String() string {
 func (*Approval) ProtoMessage() {}
 
 func (x *Approval) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[87]
+	mi := &file_api_sluice_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7787,7 +7976,7 @@ func (x *Approval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Approval.ProtoReflect.Descriptor instead.
 func (*Approval) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{87}
+	return file_api_sluice_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Approval) GetWorkflow() string {
@@ -7849,7 +8038,7 @@ type Preview struct {
 
 func (x *Preview) Reset() {
 	*x = Preview{}
-	mi := &file_api_sluice_proto_msgTypes[88]
+	mi := &file_api_sluice_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7861,7 +8050,7 @@ func (x *Preview) String() string {
 func (*Preview) ProtoMessage() {}
 
 func (x *Preview) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[88]
+	mi := &file_api_sluice_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7874,7 +8063,7 @@ func (x *Preview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preview.ProtoReflect.Descriptor instead.
 func (*Preview) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{88}
+	return file_api_sluice_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Preview) GetEffects() []*Effect {
@@ -7898,7 +8087,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_api_sluice_proto_msgTypes[89]
+	mi := &file_api_sluice_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7910,7 +8099,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[89]
+	mi := &file_api_sluice_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7923,7 +8112,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{89}
+	return file_api_sluice_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Effect) GetTool() string {
@@ -7984,7 +8173,7 @@ type ApprovalDecision struct {
 
 func (x *ApprovalDecision) Reset() {
 	*x = ApprovalDecision{}
-	mi := &file_api_sluice_proto_msgTypes[90]
+	mi := &file_api_sluice_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7996,7 +8185,7 @@ func (x *ApprovalDecision) String() string {
 func (*ApprovalDecision) ProtoMessage() {}
 
 func (x *ApprovalDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[90]
+	mi := &file_api_sluice_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8009,7 +8198,7 @@ func (x *ApprovalDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalDecision.ProtoReflect.Descriptor instead.
 func (*ApprovalDecision) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{90}
+	return file_api_sluice_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *ApprovalDecision) GetWorkflow() string {
@@ -8062,7 +8251,7 @@ type JudgeResponse struct {
 
 func (x *JudgeResponse) Reset() {
 	*x = JudgeResponse{}
-	mi := &file_api_sluice_proto_msgTypes[91]
+	mi := &file_api_sluice_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8074,7 +8263,7 @@ func (x *JudgeResponse) String() string {
 func (*JudgeResponse) ProtoMessage() {}
 
 func (x *JudgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[91]
+	mi := &file_api_sluice_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8087,7 +8276,7 @@ func (x *JudgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeResponse.ProtoReflect.Descriptor instead.
 func (*JudgeResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{91}
+	return file_api_sluice_proto_rawDescGZIP(), []int{92}
 }
 
 type ListHistoryRequest struct {
@@ -8105,7 +8294,7 @@ type ListHistoryRequest struct {
 
 func (x *ListHistoryRequest) Reset() {
 	*x = ListHistoryRequest{}
-	mi := &file_api_sluice_proto_msgTypes[92]
+	mi := &file_api_sluice_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8117,7 +8306,7 @@ func (x *ListHistoryRequest) String() string {
 func (*ListHistoryRequest) ProtoMessage() {}
 
 func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[92]
+	mi := &file_api_sluice_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8130,7 +8319,7 @@ func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ListHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{92}
+	return file_api_sluice_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *ListHistoryRequest) GetPrefix() string {
@@ -8195,7 +8384,7 @@ type ListHistoryResponse struct {
 
 func (x *ListHistoryResponse) Reset() {
 	*x = ListHistoryResponse{}
-	mi := &file_api_sluice_proto_msgTypes[93]
+	mi := &file_api_sluice_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8207,7 +8396,7 @@ func (x *ListHistoryResponse) String() string {
 func (*ListHistoryResponse) ProtoMessage() {}
 
 func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[93]
+	mi := &file_api_sluice_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8220,7 +8409,7 @@ func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryResponse.ProtoReflect.Descriptor instead.
 func (*ListHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{93}
+	return file_api_sluice_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *ListHistoryResponse) GetFinished() []*Finished {
@@ -8267,7 +8456,7 @@ type Finished struct {
 
 func (x *Finished) Reset() {
 	*x = Finished{}
-	mi := &file_api_sluice_proto_msgTypes[94]
+	mi := &file_api_sluice_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8279,7 +8468,7 @@ func (x *Finished) String() string {
 func (*Finished) ProtoMessage() {}
 
 func (x *Finished) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[94]
+	mi := &file_api_sluice_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8292,7 +8481,7 @@ func (x *Finished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finished.ProtoReflect.Descriptor instead.
 func (*Finished) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{94}
+	return file_api_sluice_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *Finished) GetWorkflow() string {
@@ -8339,7 +8528,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_api_sluice_proto_msgTypes[95]
+	mi := &file_api_sluice_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8351,7 +8540,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[95]
+	mi := &file_api_sluice_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8364,7 +8553,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{95}
+	return file_api_sluice_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *GetHistoryRequest) GetWorkflow() string {
@@ -8391,7 +8580,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_api_sluice_proto_msgTypes[96]
+	mi := &file_api_sluice_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8403,7 +8592,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[96]
+	mi := &file_api_sluice_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8416,7 +8605,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{96}
+	return file_api_sluice_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *History) GetOutcome() *Outcome {
@@ -8480,7 +8669,7 @@ type HistoryRun struct {
 
 func (x *HistoryRun) Reset() {
 	*x = HistoryRun{}
-	mi := &file_api_sluice_proto_msgTypes[97]
+	mi := &file_api_sluice_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8492,7 +8681,7 @@ func (x *HistoryRun) String() string {
 func (*HistoryRun) ProtoMessage() {}
 
 func (x *HistoryRun) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[97]
+	mi := &file_api_sluice_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8505,7 +8694,7 @@ func (x *HistoryRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRun.ProtoReflect.Descriptor instead.
 func (*HistoryRun) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{97}
+	return file_api_sluice_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *HistoryRun) GetAttempt() uint32 {
@@ -8593,7 +8782,7 @@ type HistoryCall struct {
 
 func (x *HistoryCall) Reset() {
 	*x = HistoryCall{}
-	mi := &file_api_sluice_proto_msgTypes[98]
+	mi := &file_api_sluice_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8605,7 +8794,7 @@ func (x *HistoryCall) String() string {
 func (*HistoryCall) ProtoMessage() {}
 
 func (x *HistoryCall) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[98]
+	mi := &file_api_sluice_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8618,7 +8807,7 @@ func (x *HistoryCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryCall.ProtoReflect.Descriptor instead.
 func (*HistoryCall) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{98}
+	return file_api_sluice_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *HistoryCall) GetIndex() uint32 {
@@ -8684,7 +8873,7 @@ type HistoryStep struct {
 
 func (x *HistoryStep) Reset() {
 	*x = HistoryStep{}
-	mi := &file_api_sluice_proto_msgTypes[99]
+	mi := &file_api_sluice_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8696,7 +8885,7 @@ func (x *HistoryStep) String() string {
 func (*HistoryStep) ProtoMessage() {}
 
 func (x *HistoryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[99]
+	mi := &file_api_sluice_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8709,7 +8898,7 @@ func (x *HistoryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryStep.ProtoReflect.Descriptor instead.
 func (*HistoryStep) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{99}
+	return file_api_sluice_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *HistoryStep) GetName() string {
@@ -8775,7 +8964,7 @@ type HistoryDelivery struct {
 
 func (x *HistoryDelivery) Reset() {
 	*x = HistoryDelivery{}
-	mi := &file_api_sluice_proto_msgTypes[100]
+	mi := &file_api_sluice_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8787,7 +8976,7 @@ func (x *HistoryDelivery) String() string {
 func (*HistoryDelivery) ProtoMessage() {}
 
 func (x *HistoryDelivery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[100]
+	mi := &file_api_sluice_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8800,7 +8989,7 @@ func (x *HistoryDelivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryDelivery.ProtoReflect.Descriptor instead.
 func (*HistoryDelivery) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{100}
+	return file_api_sluice_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *HistoryDelivery) GetEffect() uint64 {
@@ -8891,12 +9080,13 @@ var File_api_sluice_proto protoreflect.FileDescriptor
 
 const file_api_sluice_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/sluice.proto\x12\tsluice.v1\"\x95\x02\n" +
+	"\x10api/sluice.proto\x12\tsluice.v1\"\xac\x02\n" +
 	"\aWelcome\x12%\n" +
 	"\x05tools\x18\x03 \x03(\v2\x0f.sluice.v1.ToolR\x05tools\x12?\n" +
 	"\tshortcuts\x18\x04 \x03(\v2!.sluice.v1.Welcome.ShortcutsEntryR\tshortcuts\x12\x1b\n" +
 	"\tmax_calls\x18\x05 \x01(\rR\bmaxCalls\x12&\n" +
-	"\x0fclaims_at_begin\x18\x06 \x01(\bR\rclaimsAtBegin\x1aQ\n" +
+	"\x0fclaims_at_begin\x18\x06 \x01(\bR\rclaimsAtBegin\x12\x15\n" +
+	"\x05level\x18\x90\b \x01(\rR\x05level\x1aQ\n" +
 	"\x0eShortcutsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
 	"\x05value\x18\x02 \x01(\v2\x13.sluice.v1.ShortcutR\x05value:\x028\x01J\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xac\x02\n" +
@@ -8964,12 +9154,13 @@ const file_api_sluice_proto_rawDesc = "" +
 	"registered\x122\n" +
 	"\breturned\x18\x85\x02 \x01(\v2\x13.sluice.v1.ReturnedH\x00R\breturned\x120\n" +
 	"\x06invoke\x18\x86\x02 \x01(\v2\x15.sluice.v1.InvocationH\x00R\x06invokeB\x06\n" +
-	"\x04body\"o\n" +
+	"\x04body\"\x86\x01\n" +
 	"\tHeartbeat\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x19\n" +
 	"\bclock_us\x18\x03 \x01(\x03R\aclockUs\x12\x19\n" +
-	"\acluster\x18\xf0\x01 \x01(\tR\acluster\"\xbe\x01\n" +
+	"\acluster\x18\xf0\x01 \x01(\tR\acluster\x12\x15\n" +
+	"\x05level\x18\x90\b \x01(\rR\x05level\"\xd5\x01\n" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bclock_us\x18\x02 \x01(\x03R\aclockUs\x12\x16\n" +
@@ -8978,7 +9169,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"backlogged\x18\x04 \x01(\bR\n" +
 	"backlogged\x12\x12\n" +
 	"\x04busy\x18\x05 \x01(\bR\x04busy\x12#\n" +
-	"\rcarries_unset\x18\x06 \x01(\bR\fcarriesUnset\x12\x19\n" +
+	"\rcarries_unset\x18\x06 \x01(\bR\fcarriesUnset\x12\x15\n" +
+	"\x05level\x18\x90\b \x01(\rR\x05level\x12\x19\n" +
 	"\acluster\x18\xf0\x01 \x01(\tR\acluster\"\xb1\x01\n" +
 	"\bRegister\x12:\n" +
 	"\fdeclarations\x18\x01 \x03(\v2\x16.sluice.v1.DeclarationR\fdeclarations\x12\x14\n" +
@@ -9023,7 +9215,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\n" +
 	"may_refuse\x18\x0f \x01(\bR\tmayRefuse\x120\n" +
 	"\x11undo_leaves_trace\x18\xe8\a \x01(\bH\x00R\x0fundoLeavesTrace\x88\x01\x01B\x14\n" +
-	"\x12_undo_leaves_trace\"\xee\x01\n" +
+	"\x12_undo_leaves_trace\"\x8e\x02\n" +
 	"\n" +
 	"Invocation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -9035,7 +9227,9 @@ const file_api_sluice_proto_rawDesc = "" +
 	"resultJson\x12\x1a\n" +
 	"\bworkflow\x18\a \x01(\tR\bworkflow\x12\x16\n" +
 	"\x06ticket\x18\b \x01(\fR\x06ticket\x12\x1a\n" +
-	"\bcomplete\x18\t \x01(\bR\bcomplete\"\x80\x02\n" +
+	"\bcomplete\x18\t \x01(\bR\bcomplete\x12\x1e\n" +
+	"\n" +
+	"unset_json\x18\x90\b \x01(\tR\tunsetJson\"\xa0\x02\n" +
 	"\x06Return\x12\x1e\n" +
 	"\n" +
 	"invocation\x18\x01 \x01(\x04R\n" +
@@ -9045,7 +9239,9 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\n" +
 	"value_json\x18\x04 \x01(\tR\tvalueJson\x12\x18\n" +
 	"\amessage\x18\x05 \x01(\tR\amessage\x12$\n" +
-	"\x0eretry_after_ms\x18\x06 \x01(\rR\fretryAfterMs\"3\n" +
+	"\x0eretry_after_ms\x18\x06 \x01(\rR\fretryAfterMs\x12\x1e\n" +
+	"\n" +
+	"unset_json\x18\x90\b \x01(\tR\tunsetJson\"3\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05ERROR\x10\x00\x12\b\n" +
 	"\x04DONE\x10\x01\x12\v\n" +
@@ -9075,7 +9271,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\aoutcome\x18\x02 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\x12-\n" +
 	"\x12placeholder_prefix\x18Z \x01(\tR\x11placeholderPrefix\x12!\n" +
 	"\finput_digest\x18F \x01(\x06R\vinputDigest\x12\x19\n" +
-	"\adetails\x18\xbc\x05 \x01(\bR\adetails\"\xcf\x01\n" +
+	"\adetails\x18\xbc\x05 \x01(\bR\adetails\"\xef\x01\n" +
 	"\vCallRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x12\n" +
@@ -9083,17 +9279,21 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x0earguments_json\x18\x04 \x01(\tR\rargumentsJson\x12\x10\n" +
 	"\x03run\x18\x05 \x01(\rR\x03run\x12\x14\n" +
 	"\x05index\x18\x06 \x01(\rR\x05index\x12'\n" +
-	"\x04made\x18\a \x03(\v2\x13.sluice.v1.MadeCallR\x04made\"w\n" +
+	"\x04made\x18\a \x03(\v2\x13.sluice.v1.MadeCallR\x04made\x12\x1e\n" +
+	"\n" +
+	"unset_json\x18\x90\b \x01(\tR\tunsetJson\"w\n" +
 	"\x04Note\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\rR\x03run\x12'\n" +
-	"\x04made\x18\x04 \x03(\v2\x13.sluice.v1.MadeCallR\x04made\"m\n" +
+	"\x04made\x18\x04 \x03(\v2\x13.sluice.v1.MadeCallR\x04made\"\x8d\x01\n" +
 	"\bMadeCall\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04tool\x18\x02 \x01(\tR\x04tool\x12%\n" +
 	"\x0earguments_json\x18\x03 \x01(\tR\rargumentsJson\x12\x10\n" +
-	"\x03tag\x18\x04 \x01(\x06R\x03tag\"g\n" +
+	"\x03tag\x18\x04 \x01(\x06R\x03tag\x12\x1e\n" +
+	"\n" +
+	"unset_json\x18\x90\b \x01(\tR\tunsetJson\"g\n" +
 	"\fCallResponse\x12)\n" +
 	"\x06answer\x18\x01 \x01(\v2\x11.sluice.v1.AnswerR\x06answer\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\"\xd4\x04\n" +
@@ -9190,7 +9390,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x04OPEN\x10\x01\x12\r\n" +
 	"\tCOMMITTED\x10\x02\x12\v\n" +
 	"\aABORTED\x10\x03B\x0f\n" +
-	"\r_input_digest\"\xb4\x01\n" +
+	"\r_input_digest\"\xd4\x01\n" +
 	"\rSubmitRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -9198,10 +9398,12 @@ const file_api_sluice_proto_rawDesc = "" +
 	"input_json\x18\x03 \x01(\tR\tinputJson\x12\x13\n" +
 	"\x05at_ms\x18\x04 \x01(\x03R\x04atMs\x12\x19\n" +
 	"\bdelay_ms\x18\x05 \x01(\x03R\adelayMs\x12$\n" +
-	"\x0efirst_tried_ms\x18\x06 \x01(\x03R\ffirstTriedMs\"K\n" +
+	"\x0efirst_tried_ms\x18\x06 \x01(\x03R\ffirstTriedMs\x12\x1e\n" +
+	"\n" +
+	"unset_json\x18\x90\b \x01(\tR\tunsetJson\"K\n" +
 	"\x14GetSubmissionRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\x86\x04\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\xb6\x04\n" +
 	"\n" +
 	"Submission\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x121\n" +
@@ -9216,7 +9418,9 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x05steps\x18\n" +
 	" \x01(\rR\x05steps\x12\x16\n" +
 	"\x06reason\x18\v \x01(\tR\x06reason\x12/\n" +
-	"\bquestion\x18\f \x01(\v2\x13.sluice.v1.QuestionR\bquestion\"\x90\x01\n" +
+	"\bquestion\x18\f \x01(\v2\x13.sluice.v1.QuestionR\bquestion\x12\x17\n" +
+	"\x06raised\x18\x90\b \x01(\rR\x06raised\x12\x15\n" +
+	"\x05unfit\x18\x91\b \x01(\bR\x05unfit\"\x90\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aWAITING\x10\x01\x12\v\n" +
@@ -9247,16 +9451,21 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x06ANSWER\x10\x01\x12\n" +
 	"\n" +
 	"\x06CANCEL\x10\x02\x12\t\n" +
-	"\x05RETRY\x10\x03\"\x7f\n" +
+	"\x05RETRY\x10\x03\"\xaa\x01\n" +
 	"\x04Take\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12\x14\n" +
 	"\x05slots\x18\x03 \x01(\rR\x05slots\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\x04R\x05after\x12\x1f\n" +
 	"\vreads_unset\x18\x05 \x01(\bR\n" +
-	"readsUnset\"F\n" +
+	"readsUnset\x12)\n" +
+	"\x06offers\x18\x90\b \x03(\v2\x10.sluice.v1.OfferR\x06offers\"Q\n" +
+	"\x05Offer\x12\x16\n" +
+	"\x06schema\x18\x01 \x01(\x06R\x06schema\x12\x14\n" +
+	"\x05tries\x18\x02 \x01(\rR\x05tries\x12\x1a\n" +
+	"\bbranches\x18\x03 \x01(\rR\bbranches\"F\n" +
 	"\vAssignments\x127\n" +
-	"\vassignments\x18\x01 \x03(\v2\x15.sluice.v1.AssignmentR\vassignments\"\xd0\x01\n" +
+	"\vassignments\x18\x01 \x03(\v2\x15.sluice.v1.AssignmentR\vassignments\"\xf0\x01\n" +
 	"\n" +
 	"Assignment\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x12\n" +
@@ -9266,7 +9475,9 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x05grant\x18\x04 \x01(\x04R\x05grant\x12\x18\n" +
 	"\aattempt\x18\x05 \x01(\rR\aattempt\x12-\n" +
 	"\x05steps\x18\x06 \x03(\v2\x17.sluice.v1.RecordedStepR\x05steps\x12\x14\n" +
-	"\x05start\x18\a \x01(\rR\x05start\"A\n" +
+	"\x05start\x18\a \x01(\rR\x05start\x12\x1e\n" +
+	"\n" +
+	"unset_json\x18\x90\b \x01(\tR\tunsetJson\"A\n" +
 	"\fRecordedStep\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1f\n" +
 	"\vresult_json\x18\x02 \x01(\tR\n" +
@@ -9274,7 +9485,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\vRecordSteps\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x14\n" +
 	"\x05grant\x18\x02 \x01(\x04R\x05grant\x12-\n" +
-	"\x05steps\x18\x03 \x03(\v2\x17.sluice.v1.RecordedStepR\x05steps\"\xcc\x02\n" +
+	"\x05steps\x18\x03 \x03(\v2\x17.sluice.v1.RecordedStepR\x05steps\"\xf0\x02\n" +
 	"\aRelease\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x14\n" +
 	"\x05grant\x18\x02 \x01(\x04R\x05grant\x12+\n" +
@@ -9283,12 +9494,16 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\bquestion\x18\x05 \x01(\v2\x13.sluice.v1.QuestionR\bquestion\x12$\n" +
 	"\x0eretry_after_ms\x18\x06 \x01(\rR\fretryAfterMs\x12\x18\n" +
 	"\aattempt\x18\a \x01(\rR\aattempt\x12'\n" +
-	"\x0fquestion_number\x18\b \x01(\rR\x0equestionNumber\"0\n" +
+	"\x0fquestion_number\x18\b \x01(\rR\x0equestionNumber\"T\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05RETRY\x10\x00\x12\b\n" +
 	"\x04HUNG\x10\x01\x12\b\n" +
 	"\x04FAIL\x10\x02\x12\t\n" +
-	"\x05PAUSE\x10\x03\"\x11\n" +
+	"\x05PAUSE\x10\x03\x12\v\n" +
+	"\x06RAISED\x10\x90\b\x12\t\n" +
+	"\x04PARK\x10\x91\b\x12\n" +
+	"\n" +
+	"\x05UNFIT\x10\x92\b\"\x11\n" +
 	"\x0fAcknowledgement\"w\n" +
 	"\x16ListSubmissionsRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
@@ -9349,7 +9564,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x06hosted\x18\x9a! \x01(\bR\x06hosted\"M\n" +
 	"\x10GetStatusRequest\x12\x18\n" +
 	"\amembers\x18\x01 \x01(\bR\amembers\x12\x1f\n" +
-	"\vmay_be_owed\x18\x8e\a \x01(\bR\tmayBeOwed\"\x93\x06\n" +
+	"\vmay_be_owed\x18\x8e\a \x01(\bR\tmayBeOwed\"\xc1\x06\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\x04R\x06leader\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x19\n" +
@@ -9370,7 +9585,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\tconnected\x18\x10 \x03(\v2\x12.sluice.v1.GatewayR\tconnected\x12\x1c\n" +
 	"\tapprovals\x18\x11 \x01(\x04R\tapprovals\x12!\n" +
 	"\vsubmissions\x18\x90\x03 \x01(\x04R\vsubmissions\x12.\n" +
-	"\x12parked_submissions\x18\x91\x03 \x01(\x04R\x11parkedSubmissions\x129\n" +
+	"\x12parked_submissions\x18\x91\x03 \x01(\x04R\x11parkedSubmissions\x12,\n" +
+	"\x11unfit_submissions\x18\x90\b \x01(\x04R\x10unfitSubmissions\x129\n" +
 	"\x18sole_writer_contradicted\x18\xe6\x01 \x03(\tR\x16soleWriterContradicted\x120\n" +
 	"\x13bounds_contradicted\x18\xe7\x01 \x03(\tR\x12boundsContradicted\x12&\n" +
 	"\x05homes\x18\xac\x02 \x03(\v2\x0f.sluice.v1.HomeR\x05homes\x12\x15\n" +
@@ -9731,7 +9947,7 @@ func file_api_sluice_proto_rawDescGZIP() []byte {
 }
 
 var file_api_sluice_proto_enumTypes = make([]protoimpl.EnumInfo, 14)
-var file_api_sluice_proto_msgTypes = make([]protoimpl.MessageInfo, 102)
+var file_api_sluice_proto_msgTypes = make([]protoimpl.MessageInfo, 103)
 var file_api_sluice_proto_goTypes = []any{
 	(Return_Kind)(0),                // 0: sluice.v1.Return.Kind
 	(Answer_Kind)(0),                // 1: sluice.v1.Answer.Kind
@@ -9785,74 +10001,75 @@ var file_api_sluice_proto_goTypes = []any{
 	(*Question)(nil),                // 49: sluice.v1.Question
 	(*SteerRequest)(nil),            // 50: sluice.v1.SteerRequest
 	(*Take)(nil),                    // 51: sluice.v1.Take
-	(*Assignments)(nil),             // 52: sluice.v1.Assignments
-	(*Assignment)(nil),              // 53: sluice.v1.Assignment
-	(*RecordedStep)(nil),            // 54: sluice.v1.RecordedStep
-	(*RecordSteps)(nil),             // 55: sluice.v1.RecordSteps
-	(*Release)(nil),                 // 56: sluice.v1.Release
-	(*Acknowledgement)(nil),         // 57: sluice.v1.Acknowledgement
-	(*ListSubmissionsRequest)(nil),  // 58: sluice.v1.ListSubmissionsRequest
-	(*ListSubmissionsResponse)(nil), // 59: sluice.v1.ListSubmissionsResponse
-	(*Error)(nil),                   // 60: sluice.v1.Error
-	(*ListToolsRequest)(nil),        // 61: sluice.v1.ListToolsRequest
-	(*ListToolsResponse)(nil),       // 62: sluice.v1.ListToolsResponse
-	(*Tool)(nil),                    // 63: sluice.v1.Tool
-	(*GetStatusRequest)(nil),        // 64: sluice.v1.GetStatusRequest
-	(*Status)(nil),                  // 65: sluice.v1.Status
-	(*Home)(nil),                    // 66: sluice.v1.Home
-	(*AddHomeRequest)(nil),          // 67: sluice.v1.AddHomeRequest
-	(*AddHomeResponse)(nil),         // 68: sluice.v1.AddHomeResponse
-	(*Replica)(nil),                 // 69: sluice.v1.Replica
-	(*UpgradeRequest)(nil),          // 70: sluice.v1.UpgradeRequest
-	(*UpgradeResponse)(nil),         // 71: sluice.v1.UpgradeResponse
-	(*Gateway)(nil),                 // 72: sluice.v1.Gateway
-	(*ServiceStatus)(nil),           // 73: sluice.v1.ServiceStatus
-	(*GetActivityRequest)(nil),      // 74: sluice.v1.GetActivityRequest
-	(*Activity)(nil),                // 75: sluice.v1.Activity
-	(*HotResource)(nil),             // 76: sluice.v1.HotResource
-	(*GetTimelineRequest)(nil),      // 77: sluice.v1.GetTimelineRequest
-	(*Timeline)(nil),                // 78: sluice.v1.Timeline
-	(*Event)(nil),                   // 79: sluice.v1.Event
-	(*ListLeasesRequest)(nil),       // 80: sluice.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),      // 81: sluice.v1.ListLeasesResponse
-	(*ListWorkflowsRequest)(nil),    // 82: sluice.v1.ListWorkflowsRequest
-	(*ListWorkflowsResponse)(nil),   // 83: sluice.v1.ListWorkflowsResponse
-	(*Workflow)(nil),                // 84: sluice.v1.Workflow
-	(*Wait)(nil),                    // 85: sluice.v1.Wait
-	(*ListParkedRequest)(nil),       // 86: sluice.v1.ListParkedRequest
-	(*ListParkedResponse)(nil),      // 87: sluice.v1.ListParkedResponse
-	(*Parked)(nil),                  // 88: sluice.v1.Parked
-	(*ResolveRequest)(nil),          // 89: sluice.v1.ResolveRequest
-	(*ResolveResponse)(nil),         // 90: sluice.v1.ResolveResponse
-	(*GetConfigurationRequest)(nil), // 91: sluice.v1.GetConfigurationRequest
-	(*Configuration)(nil),           // 92: sluice.v1.Configuration
-	(*ForgetRequest)(nil),           // 93: sluice.v1.ForgetRequest
-	(*Revision)(nil),                // 94: sluice.v1.Revision
-	(*ConfigureRequest)(nil),        // 95: sluice.v1.ConfigureRequest
-	(*ListResolutionsRequest)(nil),  // 96: sluice.v1.ListResolutionsRequest
-	(*ListResolutionsResponse)(nil), // 97: sluice.v1.ListResolutionsResponse
-	(*Resolution)(nil),              // 98: sluice.v1.Resolution
-	(*ListApprovalsRequest)(nil),    // 99: sluice.v1.ListApprovalsRequest
-	(*ListApprovalsResponse)(nil),   // 100: sluice.v1.ListApprovalsResponse
-	(*Approval)(nil),                // 101: sluice.v1.Approval
-	(*Preview)(nil),                 // 102: sluice.v1.Preview
-	(*Effect)(nil),                  // 103: sluice.v1.Effect
-	(*ApprovalDecision)(nil),        // 104: sluice.v1.ApprovalDecision
-	(*JudgeResponse)(nil),           // 105: sluice.v1.JudgeResponse
-	(*ListHistoryRequest)(nil),      // 106: sluice.v1.ListHistoryRequest
-	(*ListHistoryResponse)(nil),     // 107: sluice.v1.ListHistoryResponse
-	(*Finished)(nil),                // 108: sluice.v1.Finished
-	(*GetHistoryRequest)(nil),       // 109: sluice.v1.GetHistoryRequest
-	(*History)(nil),                 // 110: sluice.v1.History
-	(*HistoryRun)(nil),              // 111: sluice.v1.HistoryRun
-	(*HistoryCall)(nil),             // 112: sluice.v1.HistoryCall
-	(*HistoryStep)(nil),             // 113: sluice.v1.HistoryStep
-	(*HistoryDelivery)(nil),         // 114: sluice.v1.HistoryDelivery
-	nil,                             // 115: sluice.v1.Welcome.ShortcutsEntry
+	(*Offer)(nil),                   // 52: sluice.v1.Offer
+	(*Assignments)(nil),             // 53: sluice.v1.Assignments
+	(*Assignment)(nil),              // 54: sluice.v1.Assignment
+	(*RecordedStep)(nil),            // 55: sluice.v1.RecordedStep
+	(*RecordSteps)(nil),             // 56: sluice.v1.RecordSteps
+	(*Release)(nil),                 // 57: sluice.v1.Release
+	(*Acknowledgement)(nil),         // 58: sluice.v1.Acknowledgement
+	(*ListSubmissionsRequest)(nil),  // 59: sluice.v1.ListSubmissionsRequest
+	(*ListSubmissionsResponse)(nil), // 60: sluice.v1.ListSubmissionsResponse
+	(*Error)(nil),                   // 61: sluice.v1.Error
+	(*ListToolsRequest)(nil),        // 62: sluice.v1.ListToolsRequest
+	(*ListToolsResponse)(nil),       // 63: sluice.v1.ListToolsResponse
+	(*Tool)(nil),                    // 64: sluice.v1.Tool
+	(*GetStatusRequest)(nil),        // 65: sluice.v1.GetStatusRequest
+	(*Status)(nil),                  // 66: sluice.v1.Status
+	(*Home)(nil),                    // 67: sluice.v1.Home
+	(*AddHomeRequest)(nil),          // 68: sluice.v1.AddHomeRequest
+	(*AddHomeResponse)(nil),         // 69: sluice.v1.AddHomeResponse
+	(*Replica)(nil),                 // 70: sluice.v1.Replica
+	(*UpgradeRequest)(nil),          // 71: sluice.v1.UpgradeRequest
+	(*UpgradeResponse)(nil),         // 72: sluice.v1.UpgradeResponse
+	(*Gateway)(nil),                 // 73: sluice.v1.Gateway
+	(*ServiceStatus)(nil),           // 74: sluice.v1.ServiceStatus
+	(*GetActivityRequest)(nil),      // 75: sluice.v1.GetActivityRequest
+	(*Activity)(nil),                // 76: sluice.v1.Activity
+	(*HotResource)(nil),             // 77: sluice.v1.HotResource
+	(*GetTimelineRequest)(nil),      // 78: sluice.v1.GetTimelineRequest
+	(*Timeline)(nil),                // 79: sluice.v1.Timeline
+	(*Event)(nil),                   // 80: sluice.v1.Event
+	(*ListLeasesRequest)(nil),       // 81: sluice.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),      // 82: sluice.v1.ListLeasesResponse
+	(*ListWorkflowsRequest)(nil),    // 83: sluice.v1.ListWorkflowsRequest
+	(*ListWorkflowsResponse)(nil),   // 84: sluice.v1.ListWorkflowsResponse
+	(*Workflow)(nil),                // 85: sluice.v1.Workflow
+	(*Wait)(nil),                    // 86: sluice.v1.Wait
+	(*ListParkedRequest)(nil),       // 87: sluice.v1.ListParkedRequest
+	(*ListParkedResponse)(nil),      // 88: sluice.v1.ListParkedResponse
+	(*Parked)(nil),                  // 89: sluice.v1.Parked
+	(*ResolveRequest)(nil),          // 90: sluice.v1.ResolveRequest
+	(*ResolveResponse)(nil),         // 91: sluice.v1.ResolveResponse
+	(*GetConfigurationRequest)(nil), // 92: sluice.v1.GetConfigurationRequest
+	(*Configuration)(nil),           // 93: sluice.v1.Configuration
+	(*ForgetRequest)(nil),           // 94: sluice.v1.ForgetRequest
+	(*Revision)(nil),                // 95: sluice.v1.Revision
+	(*ConfigureRequest)(nil),        // 96: sluice.v1.ConfigureRequest
+	(*ListResolutionsRequest)(nil),  // 97: sluice.v1.ListResolutionsRequest
+	(*ListResolutionsResponse)(nil), // 98: sluice.v1.ListResolutionsResponse
+	(*Resolution)(nil),              // 99: sluice.v1.Resolution
+	(*ListApprovalsRequest)(nil),    // 100: sluice.v1.ListApprovalsRequest
+	(*ListApprovalsResponse)(nil),   // 101: sluice.v1.ListApprovalsResponse
+	(*Approval)(nil),                // 102: sluice.v1.Approval
+	(*Preview)(nil),                 // 103: sluice.v1.Preview
+	(*Effect)(nil),                  // 104: sluice.v1.Effect
+	(*ApprovalDecision)(nil),        // 105: sluice.v1.ApprovalDecision
+	(*JudgeResponse)(nil),           // 106: sluice.v1.JudgeResponse
+	(*ListHistoryRequest)(nil),      // 107: sluice.v1.ListHistoryRequest
+	(*ListHistoryResponse)(nil),     // 108: sluice.v1.ListHistoryResponse
+	(*Finished)(nil),                // 109: sluice.v1.Finished
+	(*GetHistoryRequest)(nil),       // 110: sluice.v1.GetHistoryRequest
+	(*History)(nil),                 // 111: sluice.v1.History
+	(*HistoryRun)(nil),              // 112: sluice.v1.HistoryRun
+	(*HistoryCall)(nil),             // 113: sluice.v1.HistoryCall
+	(*HistoryStep)(nil),             // 114: sluice.v1.HistoryStep
+	(*HistoryDelivery)(nil),         // 115: sluice.v1.HistoryDelivery
+	nil,                             // 116: sluice.v1.Welcome.ShortcutsEntry
 }
 var file_api_sluice_proto_depIdxs = []int32{
-	63,  // 0: sluice.v1.Welcome.tools:type_name -> sluice.v1.Tool
-	115, // 1: sluice.v1.Welcome.shortcuts:type_name -> sluice.v1.Welcome.ShortcutsEntry
+	64,  // 0: sluice.v1.Welcome.tools:type_name -> sluice.v1.Tool
+	116, // 1: sluice.v1.Welcome.shortcuts:type_name -> sluice.v1.Welcome.ShortcutsEntry
 	16,  // 2: sluice.v1.Shortcut.arguments:type_name -> sluice.v1.ArgumentRule
 	19,  // 3: sluice.v1.WorkRequest.requests:type_name -> sluice.v1.Request
 	20,  // 4: sluice.v1.WorkResponse.responses:type_name -> sluice.v1.Response
@@ -9865,8 +10082,8 @@ var file_api_sluice_proto_depIdxs = []int32{
 	47,  // 11: sluice.v1.Request.submission:type_name -> sluice.v1.GetSubmissionRequest
 	50,  // 12: sluice.v1.Request.steer:type_name -> sluice.v1.SteerRequest
 	51,  // 13: sluice.v1.Request.take:type_name -> sluice.v1.Take
-	55,  // 14: sluice.v1.Request.record_steps:type_name -> sluice.v1.RecordSteps
-	56,  // 15: sluice.v1.Request.release:type_name -> sluice.v1.Release
+	56,  // 14: sluice.v1.Request.record_steps:type_name -> sluice.v1.RecordSteps
+	57,  // 15: sluice.v1.Request.release:type_name -> sluice.v1.Release
 	44,  // 16: sluice.v1.Request.outcome:type_name -> sluice.v1.GetOutcomeRequest
 	33,  // 17: sluice.v1.Request.note:type_name -> sluice.v1.Note
 	23,  // 18: sluice.v1.Request.register:type_name -> sluice.v1.Register
@@ -9877,9 +10094,9 @@ var file_api_sluice_proto_depIdxs = []int32{
 	40,  // 23: sluice.v1.Response.commit:type_name -> sluice.v1.CommitResponse
 	45,  // 24: sluice.v1.Response.abort:type_name -> sluice.v1.Outcome
 	48,  // 25: sluice.v1.Response.submission:type_name -> sluice.v1.Submission
-	52,  // 26: sluice.v1.Response.assignments:type_name -> sluice.v1.Assignments
-	57,  // 27: sluice.v1.Response.acknowledgement:type_name -> sluice.v1.Acknowledgement
-	60,  // 28: sluice.v1.Response.error:type_name -> sluice.v1.Error
+	53,  // 26: sluice.v1.Response.assignments:type_name -> sluice.v1.Assignments
+	58,  // 27: sluice.v1.Response.acknowledgement:type_name -> sluice.v1.Acknowledgement
+	61,  // 28: sluice.v1.Response.error:type_name -> sluice.v1.Error
 	45,  // 29: sluice.v1.Response.outcome:type_name -> sluice.v1.Outcome
 	14,  // 30: sluice.v1.Response.registered:type_name -> sluice.v1.Welcome
 	29,  // 31: sluice.v1.Response.returned:type_name -> sluice.v1.Returned
@@ -9894,134 +10111,135 @@ var file_api_sluice_proto_depIdxs = []int32{
 	36,  // 40: sluice.v1.CallResponse.answer:type_name -> sluice.v1.Answer
 	45,  // 41: sluice.v1.CallResponse.outcome:type_name -> sluice.v1.Outcome
 	1,   // 42: sluice.v1.Answer.kind:type_name -> sluice.v1.Answer.Kind
-	60,  // 43: sluice.v1.Answer.error:type_name -> sluice.v1.Error
+	61,  // 43: sluice.v1.Answer.error:type_name -> sluice.v1.Error
 	38,  // 44: sluice.v1.Answer.waits:type_name -> sluice.v1.ServiceWait
 	2,   // 45: sluice.v1.Answer.tool_kind:type_name -> sluice.v1.Answer.ToolKind
 	37,  // 46: sluice.v1.Answer.headroom:type_name -> sluice.v1.Headroom
 	34,  // 47: sluice.v1.CommitRequest.made:type_name -> sluice.v1.MadeCall
 	46,  // 48: sluice.v1.CommitRequest.submissions:type_name -> sluice.v1.SubmitRequest
-	113, // 49: sluice.v1.CommitRequest.steps:type_name -> sluice.v1.HistoryStep
-	63,  // 50: sluice.v1.CommitRequest.relied_on:type_name -> sluice.v1.Tool
+	114, // 49: sluice.v1.CommitRequest.steps:type_name -> sluice.v1.HistoryStep
+	64,  // 50: sluice.v1.CommitRequest.relied_on:type_name -> sluice.v1.Tool
 	45,  // 51: sluice.v1.CommitResponse.outcome:type_name -> sluice.v1.Outcome
 	41,  // 52: sluice.v1.CommitResponse.repair:type_name -> sluice.v1.Repair
 	36,  // 53: sluice.v1.Repair.answers:type_name -> sluice.v1.Answer
 	42,  // 54: sluice.v1.Repair.changes:type_name -> sluice.v1.Change
-	63,  // 55: sluice.v1.Repair.tools:type_name -> sluice.v1.Tool
+	64,  // 55: sluice.v1.Repair.tools:type_name -> sluice.v1.Tool
 	3,   // 56: sluice.v1.Outcome.state:type_name -> sluice.v1.Outcome.State
-	60,  // 57: sluice.v1.Outcome.error:type_name -> sluice.v1.Error
+	61,  // 57: sluice.v1.Outcome.error:type_name -> sluice.v1.Error
 	4,   // 58: sluice.v1.Submission.state:type_name -> sluice.v1.Submission.State
 	45,  // 59: sluice.v1.Submission.outcome:type_name -> sluice.v1.Outcome
 	49,  // 60: sluice.v1.Submission.question:type_name -> sluice.v1.Question
 	5,   // 61: sluice.v1.SteerRequest.action:type_name -> sluice.v1.SteerRequest.Action
-	53,  // 62: sluice.v1.Assignments.assignments:type_name -> sluice.v1.Assignment
-	54,  // 63: sluice.v1.Assignment.steps:type_name -> sluice.v1.RecordedStep
-	54,  // 64: sluice.v1.RecordSteps.steps:type_name -> sluice.v1.RecordedStep
-	6,   // 65: sluice.v1.Release.kind:type_name -> sluice.v1.Release.Kind
-	49,  // 66: sluice.v1.Release.question:type_name -> sluice.v1.Question
-	4,   // 67: sluice.v1.ListSubmissionsRequest.state:type_name -> sluice.v1.Submission.State
-	48,  // 68: sluice.v1.ListSubmissionsResponse.submissions:type_name -> sluice.v1.Submission
-	7,   // 69: sluice.v1.Error.code:type_name -> sluice.v1.Error.Code
-	63,  // 70: sluice.v1.ListToolsResponse.tools:type_name -> sluice.v1.Tool
-	73,  // 71: sluice.v1.Status.services:type_name -> sluice.v1.ServiceStatus
-	69,  // 72: sluice.v1.Status.replicas:type_name -> sluice.v1.Replica
-	72,  // 73: sluice.v1.Status.connected:type_name -> sluice.v1.Gateway
-	66,  // 74: sluice.v1.Status.homes:type_name -> sluice.v1.Home
-	69,  // 75: sluice.v1.Home.replicas:type_name -> sluice.v1.Replica
-	73,  // 76: sluice.v1.Home.services:type_name -> sluice.v1.ServiceStatus
-	8,   // 77: sluice.v1.Replica.state:type_name -> sluice.v1.Replica.State
-	76,  // 78: sluice.v1.Activity.resources:type_name -> sluice.v1.HotResource
-	79,  // 79: sluice.v1.Timeline.events:type_name -> sluice.v1.Event
-	9,   // 80: sluice.v1.Event.kind:type_name -> sluice.v1.Event.Kind
-	22,  // 81: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
-	84,  // 82: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
-	85,  // 83: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
-	101, // 84: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
-	88,  // 85: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
-	10,  // 86: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
-	94,  // 87: sluice.v1.Configuration.history:type_name -> sluice.v1.Revision
-	24,  // 88: sluice.v1.Configuration.declarations:type_name -> sluice.v1.Declaration
-	98,  // 89: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
-	10,  // 90: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
-	101, // 91: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
-	104, // 92: sluice.v1.ListApprovalsResponse.decisions:type_name -> sluice.v1.ApprovalDecision
-	102, // 93: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
-	103, // 94: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
-	11,  // 95: sluice.v1.ApprovalDecision.kind:type_name -> sluice.v1.ApprovalDecision.Kind
-	12,  // 96: sluice.v1.ListHistoryRequest.state:type_name -> sluice.v1.ListHistoryRequest.State
-	108, // 97: sluice.v1.ListHistoryResponse.finished:type_name -> sluice.v1.Finished
-	45,  // 98: sluice.v1.Finished.outcome:type_name -> sluice.v1.Outcome
-	45,  // 99: sluice.v1.History.outcome:type_name -> sluice.v1.Outcome
-	111, // 100: sluice.v1.History.runs:type_name -> sluice.v1.HistoryRun
-	114, // 101: sluice.v1.History.deliveries:type_name -> sluice.v1.HistoryDelivery
-	88,  // 102: sluice.v1.History.parked:type_name -> sluice.v1.Parked
-	98,  // 103: sluice.v1.History.resolutions:type_name -> sluice.v1.Resolution
-	112, // 104: sluice.v1.HistoryRun.calls:type_name -> sluice.v1.HistoryCall
-	113, // 105: sluice.v1.HistoryRun.steps:type_name -> sluice.v1.HistoryStep
-	112, // 106: sluice.v1.HistoryRun.changes:type_name -> sluice.v1.HistoryCall
-	45,  // 107: sluice.v1.HistoryRun.outcome:type_name -> sluice.v1.Outcome
-	1,   // 108: sluice.v1.HistoryCall.kind:type_name -> sluice.v1.Answer.Kind
-	60,  // 109: sluice.v1.HistoryCall.error:type_name -> sluice.v1.Error
-	13,  // 110: sluice.v1.HistoryDelivery.result:type_name -> sluice.v1.HistoryDelivery.Result
-	15,  // 111: sluice.v1.Welcome.ShortcutsEntry.value:type_name -> sluice.v1.Shortcut
-	30,  // 112: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
-	32,  // 113: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
-	39,  // 114: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
-	43,  // 115: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
-	46,  // 116: sluice.v1.Sluice.Submit:input_type -> sluice.v1.SubmitRequest
-	47,  // 117: sluice.v1.Sluice.GetSubmission:input_type -> sluice.v1.GetSubmissionRequest
-	50,  // 118: sluice.v1.Sluice.Steer:input_type -> sluice.v1.SteerRequest
-	44,  // 119: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
-	61,  // 120: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
-	64,  // 121: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
-	74,  // 122: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
-	77,  // 123: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
-	80,  // 124: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
-	82,  // 125: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
-	106, // 126: sluice.v1.Admin.ListHistory:input_type -> sluice.v1.ListHistoryRequest
-	109, // 127: sluice.v1.Admin.GetHistory:input_type -> sluice.v1.GetHistoryRequest
-	58,  // 128: sluice.v1.Admin.ListSubmissions:input_type -> sluice.v1.ListSubmissionsRequest
-	86,  // 129: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
-	89,  // 130: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
-	96,  // 131: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
-	99,  // 132: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
-	104, // 133: sluice.v1.Admin.Judge:input_type -> sluice.v1.ApprovalDecision
-	91,  // 134: sluice.v1.Admin.GetConfiguration:input_type -> sluice.v1.GetConfigurationRequest
-	95,  // 135: sluice.v1.Admin.Configure:input_type -> sluice.v1.ConfigureRequest
-	93,  // 136: sluice.v1.Admin.Forget:input_type -> sluice.v1.ForgetRequest
-	67,  // 137: sluice.v1.Admin.AddHome:input_type -> sluice.v1.AddHomeRequest
-	70,  // 138: sluice.v1.Admin.Upgrade:input_type -> sluice.v1.UpgradeRequest
-	31,  // 139: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
-	35,  // 140: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
-	40,  // 141: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
-	45,  // 142: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
-	48,  // 143: sluice.v1.Sluice.Submit:output_type -> sluice.v1.Submission
-	48,  // 144: sluice.v1.Sluice.GetSubmission:output_type -> sluice.v1.Submission
-	48,  // 145: sluice.v1.Sluice.Steer:output_type -> sluice.v1.Submission
-	45,  // 146: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
-	62,  // 147: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
-	65,  // 148: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
-	75,  // 149: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
-	78,  // 150: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
-	81,  // 151: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
-	83,  // 152: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
-	107, // 153: sluice.v1.Admin.ListHistory:output_type -> sluice.v1.ListHistoryResponse
-	110, // 154: sluice.v1.Admin.GetHistory:output_type -> sluice.v1.History
-	59,  // 155: sluice.v1.Admin.ListSubmissions:output_type -> sluice.v1.ListSubmissionsResponse
-	87,  // 156: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
-	90,  // 157: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
-	97,  // 158: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
-	100, // 159: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
-	105, // 160: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
-	92,  // 161: sluice.v1.Admin.GetConfiguration:output_type -> sluice.v1.Configuration
-	92,  // 162: sluice.v1.Admin.Configure:output_type -> sluice.v1.Configuration
-	92,  // 163: sluice.v1.Admin.Forget:output_type -> sluice.v1.Configuration
-	68,  // 164: sluice.v1.Admin.AddHome:output_type -> sluice.v1.AddHomeResponse
-	71,  // 165: sluice.v1.Admin.Upgrade:output_type -> sluice.v1.UpgradeResponse
-	139, // [139:166] is the sub-list for method output_type
-	112, // [112:139] is the sub-list for method input_type
-	112, // [112:112] is the sub-list for extension type_name
-	112, // [112:112] is the sub-list for extension extendee
-	0,   // [0:112] is the sub-list for field type_name
+	52,  // 62: sluice.v1.Take.offers:type_name -> sluice.v1.Offer
+	54,  // 63: sluice.v1.Assignments.assignments:type_name -> sluice.v1.Assignment
+	55,  // 64: sluice.v1.Assignment.steps:type_name -> sluice.v1.RecordedStep
+	55,  // 65: sluice.v1.RecordSteps.steps:type_name -> sluice.v1.RecordedStep
+	6,   // 66: sluice.v1.Release.kind:type_name -> sluice.v1.Release.Kind
+	49,  // 67: sluice.v1.Release.question:type_name -> sluice.v1.Question
+	4,   // 68: sluice.v1.ListSubmissionsRequest.state:type_name -> sluice.v1.Submission.State
+	48,  // 69: sluice.v1.ListSubmissionsResponse.submissions:type_name -> sluice.v1.Submission
+	7,   // 70: sluice.v1.Error.code:type_name -> sluice.v1.Error.Code
+	64,  // 71: sluice.v1.ListToolsResponse.tools:type_name -> sluice.v1.Tool
+	74,  // 72: sluice.v1.Status.services:type_name -> sluice.v1.ServiceStatus
+	70,  // 73: sluice.v1.Status.replicas:type_name -> sluice.v1.Replica
+	73,  // 74: sluice.v1.Status.connected:type_name -> sluice.v1.Gateway
+	67,  // 75: sluice.v1.Status.homes:type_name -> sluice.v1.Home
+	70,  // 76: sluice.v1.Home.replicas:type_name -> sluice.v1.Replica
+	74,  // 77: sluice.v1.Home.services:type_name -> sluice.v1.ServiceStatus
+	8,   // 78: sluice.v1.Replica.state:type_name -> sluice.v1.Replica.State
+	77,  // 79: sluice.v1.Activity.resources:type_name -> sluice.v1.HotResource
+	80,  // 80: sluice.v1.Timeline.events:type_name -> sluice.v1.Event
+	9,   // 81: sluice.v1.Event.kind:type_name -> sluice.v1.Event.Kind
+	22,  // 82: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
+	85,  // 83: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
+	86,  // 84: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
+	102, // 85: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
+	89,  // 86: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
+	10,  // 87: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
+	95,  // 88: sluice.v1.Configuration.history:type_name -> sluice.v1.Revision
+	24,  // 89: sluice.v1.Configuration.declarations:type_name -> sluice.v1.Declaration
+	99,  // 90: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
+	10,  // 91: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
+	102, // 92: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
+	105, // 93: sluice.v1.ListApprovalsResponse.decisions:type_name -> sluice.v1.ApprovalDecision
+	103, // 94: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
+	104, // 95: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
+	11,  // 96: sluice.v1.ApprovalDecision.kind:type_name -> sluice.v1.ApprovalDecision.Kind
+	12,  // 97: sluice.v1.ListHistoryRequest.state:type_name -> sluice.v1.ListHistoryRequest.State
+	109, // 98: sluice.v1.ListHistoryResponse.finished:type_name -> sluice.v1.Finished
+	45,  // 99: sluice.v1.Finished.outcome:type_name -> sluice.v1.Outcome
+	45,  // 100: sluice.v1.History.outcome:type_name -> sluice.v1.Outcome
+	112, // 101: sluice.v1.History.runs:type_name -> sluice.v1.HistoryRun
+	115, // 102: sluice.v1.History.deliveries:type_name -> sluice.v1.HistoryDelivery
+	89,  // 103: sluice.v1.History.parked:type_name -> sluice.v1.Parked
+	99,  // 104: sluice.v1.History.resolutions:type_name -> sluice.v1.Resolution
+	113, // 105: sluice.v1.HistoryRun.calls:type_name -> sluice.v1.HistoryCall
+	114, // 106: sluice.v1.HistoryRun.steps:type_name -> sluice.v1.HistoryStep
+	113, // 107: sluice.v1.HistoryRun.changes:type_name -> sluice.v1.HistoryCall
+	45,  // 108: sluice.v1.HistoryRun.outcome:type_name -> sluice.v1.Outcome
+	1,   // 109: sluice.v1.HistoryCall.kind:type_name -> sluice.v1.Answer.Kind
+	61,  // 110: sluice.v1.HistoryCall.error:type_name -> sluice.v1.Error
+	13,  // 111: sluice.v1.HistoryDelivery.result:type_name -> sluice.v1.HistoryDelivery.Result
+	15,  // 112: sluice.v1.Welcome.ShortcutsEntry.value:type_name -> sluice.v1.Shortcut
+	30,  // 113: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
+	32,  // 114: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
+	39,  // 115: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
+	43,  // 116: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
+	46,  // 117: sluice.v1.Sluice.Submit:input_type -> sluice.v1.SubmitRequest
+	47,  // 118: sluice.v1.Sluice.GetSubmission:input_type -> sluice.v1.GetSubmissionRequest
+	50,  // 119: sluice.v1.Sluice.Steer:input_type -> sluice.v1.SteerRequest
+	44,  // 120: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
+	62,  // 121: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
+	65,  // 122: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
+	75,  // 123: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
+	78,  // 124: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
+	81,  // 125: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
+	83,  // 126: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
+	107, // 127: sluice.v1.Admin.ListHistory:input_type -> sluice.v1.ListHistoryRequest
+	110, // 128: sluice.v1.Admin.GetHistory:input_type -> sluice.v1.GetHistoryRequest
+	59,  // 129: sluice.v1.Admin.ListSubmissions:input_type -> sluice.v1.ListSubmissionsRequest
+	87,  // 130: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
+	90,  // 131: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
+	97,  // 132: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
+	100, // 133: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
+	105, // 134: sluice.v1.Admin.Judge:input_type -> sluice.v1.ApprovalDecision
+	92,  // 135: sluice.v1.Admin.GetConfiguration:input_type -> sluice.v1.GetConfigurationRequest
+	96,  // 136: sluice.v1.Admin.Configure:input_type -> sluice.v1.ConfigureRequest
+	94,  // 137: sluice.v1.Admin.Forget:input_type -> sluice.v1.ForgetRequest
+	68,  // 138: sluice.v1.Admin.AddHome:input_type -> sluice.v1.AddHomeRequest
+	71,  // 139: sluice.v1.Admin.Upgrade:input_type -> sluice.v1.UpgradeRequest
+	31,  // 140: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
+	35,  // 141: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
+	40,  // 142: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
+	45,  // 143: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
+	48,  // 144: sluice.v1.Sluice.Submit:output_type -> sluice.v1.Submission
+	48,  // 145: sluice.v1.Sluice.GetSubmission:output_type -> sluice.v1.Submission
+	48,  // 146: sluice.v1.Sluice.Steer:output_type -> sluice.v1.Submission
+	45,  // 147: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
+	63,  // 148: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
+	66,  // 149: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
+	76,  // 150: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
+	79,  // 151: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
+	82,  // 152: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
+	84,  // 153: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
+	108, // 154: sluice.v1.Admin.ListHistory:output_type -> sluice.v1.ListHistoryResponse
+	111, // 155: sluice.v1.Admin.GetHistory:output_type -> sluice.v1.History
+	60,  // 156: sluice.v1.Admin.ListSubmissions:output_type -> sluice.v1.ListSubmissionsResponse
+	88,  // 157: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
+	91,  // 158: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
+	98,  // 159: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
+	101, // 160: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
+	106, // 161: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
+	93,  // 162: sluice.v1.Admin.GetConfiguration:output_type -> sluice.v1.Configuration
+	93,  // 163: sluice.v1.Admin.Configure:output_type -> sluice.v1.Configuration
+	93,  // 164: sluice.v1.Admin.Forget:output_type -> sluice.v1.Configuration
+	69,  // 165: sluice.v1.Admin.AddHome:output_type -> sluice.v1.AddHomeResponse
+	72,  // 166: sluice.v1.Admin.Upgrade:output_type -> sluice.v1.UpgradeResponse
+	140, // [140:167] is the sub-list for method output_type
+	113, // [113:140] is the sub-list for method input_type
+	113, // [113:113] is the sub-list for extension type_name
+	113, // [113:113] is the sub-list for extension extendee
+	0,   // [0:113] is the sub-list for field type_name
 }
 
 func init() { file_api_sluice_proto_init() }
@@ -10070,14 +10288,14 @@ func file_api_sluice_proto_init() {
 	file_api_sluice_proto_msgTypes[22].OneofWrappers = []any{}
 	file_api_sluice_proto_msgTypes[25].OneofWrappers = []any{}
 	file_api_sluice_proto_msgTypes[31].OneofWrappers = []any{}
-	file_api_sluice_proto_msgTypes[46].OneofWrappers = []any{}
+	file_api_sluice_proto_msgTypes[47].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_sluice_proto_rawDesc), len(file_api_sluice_proto_rawDesc)),
 			NumEnums:      14,
-			NumMessages:   102,
+			NumMessages:   103,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -7,7 +7,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Welcome(_message.Message):
-    __slots__ = ("tools", "shortcuts", "max_calls", "claims_at_begin")
+    __slots__ = ("tools", "shortcuts", "max_calls", "claims_at_begin", "level")
     class ShortcutsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -19,11 +19,13 @@ class Welcome(_message.Message):
     SHORTCUTS_FIELD_NUMBER: _ClassVar[int]
     MAX_CALLS_FIELD_NUMBER: _ClassVar[int]
     CLAIMS_AT_BEGIN_FIELD_NUMBER: _ClassVar[int]
+    LEVEL_FIELD_NUMBER: _ClassVar[int]
     tools: _containers.RepeatedCompositeFieldContainer[Tool]
     shortcuts: _containers.MessageMap[str, Shortcut]
     max_calls: int
     claims_at_begin: bool
-    def __init__(self, tools: _Optional[_Iterable[_Union[Tool, _Mapping]]] = ..., shortcuts: _Optional[_Mapping[str, Shortcut]] = ..., max_calls: _Optional[int] = ..., claims_at_begin: bool = ...) -> None: ...
+    level: int
+    def __init__(self, tools: _Optional[_Iterable[_Union[Tool, _Mapping]]] = ..., shortcuts: _Optional[_Mapping[str, Shortcut]] = ..., max_calls: _Optional[int] = ..., claims_at_begin: bool = ..., level: _Optional[int] = ...) -> None: ...
 
 class Shortcut(_message.Message):
     __slots__ = ("max_bytes", "required", "paths", "segments", "record_prefix", "record_key", "arguments", "amount", "needs_no_load")
@@ -145,25 +147,28 @@ class Response(_message.Message):
     def __init__(self, id: _Optional[int] = ..., lease: _Optional[_Union[Lease, _Mapping]] = ..., begin: _Optional[_Union[BeginResponse, _Mapping]] = ..., call: _Optional[_Union[CallResponse, _Mapping]] = ..., commit: _Optional[_Union[CommitResponse, _Mapping]] = ..., abort: _Optional[_Union[Outcome, _Mapping]] = ..., submission: _Optional[_Union[Submission, _Mapping]] = ..., assignments: _Optional[_Union[Assignments, _Mapping]] = ..., acknowledgement: _Optional[_Union[Acknowledgement, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., outcome: _Optional[_Union[Outcome, _Mapping]] = ..., registered: _Optional[_Union[Welcome, _Mapping]] = ..., returned: _Optional[_Union[Returned, _Mapping]] = ..., invoke: _Optional[_Union[Invocation, _Mapping]] = ...) -> None: ...
 
 class Heartbeat(_message.Message):
-    __slots__ = ("lease", "worker", "clock_us", "cluster")
+    __slots__ = ("lease", "worker", "clock_us", "cluster", "level")
     LEASE_FIELD_NUMBER: _ClassVar[int]
     WORKER_FIELD_NUMBER: _ClassVar[int]
     CLOCK_US_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    LEVEL_FIELD_NUMBER: _ClassVar[int]
     lease: int
     worker: str
     clock_us: int
     cluster: str
-    def __init__(self, lease: _Optional[int] = ..., worker: _Optional[str] = ..., clock_us: _Optional[int] = ..., cluster: _Optional[str] = ...) -> None: ...
+    level: int
+    def __init__(self, lease: _Optional[int] = ..., worker: _Optional[str] = ..., clock_us: _Optional[int] = ..., cluster: _Optional[str] = ..., level: _Optional[int] = ...) -> None: ...
 
 class Lease(_message.Message):
-    __slots__ = ("id", "clock_us", "worker", "backlogged", "busy", "carries_unset", "cluster")
+    __slots__ = ("id", "clock_us", "worker", "backlogged", "busy", "carries_unset", "level", "cluster")
     ID_FIELD_NUMBER: _ClassVar[int]
     CLOCK_US_FIELD_NUMBER: _ClassVar[int]
     WORKER_FIELD_NUMBER: _ClassVar[int]
     BACKLOGGED_FIELD_NUMBER: _ClassVar[int]
     BUSY_FIELD_NUMBER: _ClassVar[int]
     CARRIES_UNSET_FIELD_NUMBER: _ClassVar[int]
+    LEVEL_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     id: int
     clock_us: int
@@ -171,8 +176,9 @@ class Lease(_message.Message):
     backlogged: bool
     busy: bool
     carries_unset: bool
+    level: int
     cluster: str
-    def __init__(self, id: _Optional[int] = ..., clock_us: _Optional[int] = ..., worker: _Optional[str] = ..., backlogged: bool = ..., busy: bool = ..., carries_unset: bool = ..., cluster: _Optional[str] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., clock_us: _Optional[int] = ..., worker: _Optional[str] = ..., backlogged: bool = ..., busy: bool = ..., carries_unset: bool = ..., level: _Optional[int] = ..., cluster: _Optional[str] = ...) -> None: ...
 
 class Register(_message.Message):
     __slots__ = ("declarations", "slots", "first", "completes", "reads_unset")
@@ -245,7 +251,7 @@ class ToolDeclaration(_message.Message):
     def __init__(self, name: _Optional[str] = ..., version: _Optional[int] = ..., description: _Optional[str] = ..., tier: _Optional[str] = ..., schema_json: _Optional[str] = ..., keyed: bool = ..., remembers_refusals: bool = ..., resources: _Optional[_Iterable[str]] = ..., approval_ms: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., key_lifetime_ms: _Optional[int] = ..., unkeyed: bool = ..., no_resources: bool = ..., never_refuses: bool = ..., may_refuse: bool = ..., undo_leaves_trace: bool = ...) -> None: ...
 
 class Invocation(_message.Message):
-    __slots__ = ("id", "name", "arguments_json", "key", "undo", "result_json", "workflow", "ticket", "complete")
+    __slots__ = ("id", "name", "arguments_json", "key", "undo", "result_json", "workflow", "ticket", "complete", "unset_json")
     ID_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     ARGUMENTS_JSON_FIELD_NUMBER: _ClassVar[int]
@@ -255,6 +261,7 @@ class Invocation(_message.Message):
     WORKFLOW_FIELD_NUMBER: _ClassVar[int]
     TICKET_FIELD_NUMBER: _ClassVar[int]
     COMPLETE_FIELD_NUMBER: _ClassVar[int]
+    UNSET_JSON_FIELD_NUMBER: _ClassVar[int]
     id: int
     name: str
     arguments_json: str
@@ -264,10 +271,11 @@ class Invocation(_message.Message):
     workflow: str
     ticket: bytes
     complete: bool
-    def __init__(self, id: _Optional[int] = ..., name: _Optional[str] = ..., arguments_json: _Optional[str] = ..., key: _Optional[str] = ..., undo: bool = ..., result_json: _Optional[str] = ..., workflow: _Optional[str] = ..., ticket: _Optional[bytes] = ..., complete: bool = ...) -> None: ...
+    unset_json: str
+    def __init__(self, id: _Optional[int] = ..., name: _Optional[str] = ..., arguments_json: _Optional[str] = ..., key: _Optional[str] = ..., undo: bool = ..., result_json: _Optional[str] = ..., workflow: _Optional[str] = ..., ticket: _Optional[bytes] = ..., complete: bool = ..., unset_json: _Optional[str] = ...) -> None: ...
 
 class Return(_message.Message):
-    __slots__ = ("invocation", "ticket", "kind", "value_json", "message", "retry_after_ms")
+    __slots__ = ("invocation", "ticket", "kind", "value_json", "message", "retry_after_ms", "unset_json")
     class Kind(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         ERROR: _ClassVar[Return.Kind]
@@ -284,13 +292,15 @@ class Return(_message.Message):
     VALUE_JSON_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     RETRY_AFTER_MS_FIELD_NUMBER: _ClassVar[int]
+    UNSET_JSON_FIELD_NUMBER: _ClassVar[int]
     invocation: int
     ticket: bytes
     kind: Return.Kind
     value_json: str
     message: str
     retry_after_ms: int
-    def __init__(self, invocation: _Optional[int] = ..., ticket: _Optional[bytes] = ..., kind: _Optional[_Union[Return.Kind, str]] = ..., value_json: _Optional[str] = ..., message: _Optional[str] = ..., retry_after_ms: _Optional[int] = ...) -> None: ...
+    unset_json: str
+    def __init__(self, invocation: _Optional[int] = ..., ticket: _Optional[bytes] = ..., kind: _Optional[_Union[Return.Kind, str]] = ..., value_json: _Optional[str] = ..., message: _Optional[str] = ..., retry_after_ms: _Optional[int] = ..., unset_json: _Optional[str] = ...) -> None: ...
 
 class Returned(_message.Message):
     __slots__ = ()
@@ -341,7 +351,7 @@ class BeginResponse(_message.Message):
     def __init__(self, attempt: _Optional[int] = ..., outcome: _Optional[_Union[Outcome, _Mapping]] = ..., placeholder_prefix: _Optional[str] = ..., input_digest: _Optional[int] = ..., details: bool = ...) -> None: ...
 
 class CallRequest(_message.Message):
-    __slots__ = ("workflow", "attempt", "tool", "arguments_json", "run", "index", "made")
+    __slots__ = ("workflow", "attempt", "tool", "arguments_json", "run", "index", "made", "unset_json")
     WORKFLOW_FIELD_NUMBER: _ClassVar[int]
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     TOOL_FIELD_NUMBER: _ClassVar[int]
@@ -349,6 +359,7 @@ class CallRequest(_message.Message):
     RUN_FIELD_NUMBER: _ClassVar[int]
     INDEX_FIELD_NUMBER: _ClassVar[int]
     MADE_FIELD_NUMBER: _ClassVar[int]
+    UNSET_JSON_FIELD_NUMBER: _ClassVar[int]
     workflow: str
     attempt: int
     tool: str
@@ -356,7 +367,8 @@ class CallRequest(_message.Message):
     run: int
     index: int
     made: _containers.RepeatedCompositeFieldContainer[MadeCall]
-    def __init__(self, workflow: _Optional[str] = ..., attempt: _Optional[int] = ..., tool: _Optional[str] = ..., arguments_json: _Optional[str] = ..., run: _Optional[int] = ..., index: _Optional[int] = ..., made: _Optional[_Iterable[_Union[MadeCall, _Mapping]]] = ...) -> None: ...
+    unset_json: str
+    def __init__(self, workflow: _Optional[str] = ..., attempt: _Optional[int] = ..., tool: _Optional[str] = ..., arguments_json: _Optional[str] = ..., run: _Optional[int] = ..., index: _Optional[int] = ..., made: _Optional[_Iterable[_Union[MadeCall, _Mapping]]] = ..., unset_json: _Optional[str] = ...) -> None: ...
 
 class Note(_message.Message):
     __slots__ = ("workflow", "attempt", "run", "made")
@@ -371,16 +383,18 @@ class Note(_message.Message):
     def __init__(self, workflow: _Optional[str] = ..., attempt: _Optional[int] = ..., run: _Optional[int] = ..., made: _Optional[_Iterable[_Union[MadeCall, _Mapping]]] = ...) -> None: ...
 
 class MadeCall(_message.Message):
-    __slots__ = ("index", "tool", "arguments_json", "tag")
+    __slots__ = ("index", "tool", "arguments_json", "tag", "unset_json")
     INDEX_FIELD_NUMBER: _ClassVar[int]
     TOOL_FIELD_NUMBER: _ClassVar[int]
     ARGUMENTS_JSON_FIELD_NUMBER: _ClassVar[int]
     TAG_FIELD_NUMBER: _ClassVar[int]
+    UNSET_JSON_FIELD_NUMBER: _ClassVar[int]
     index: int
     tool: str
     arguments_json: str
     tag: int
-    def __init__(self, index: _Optional[int] = ..., tool: _Optional[str] = ..., arguments_json: _Optional[str] = ..., tag: _Optional[int] = ...) -> None: ...
+    unset_json: str
+    def __init__(self, index: _Optional[int] = ..., tool: _Optional[str] = ..., arguments_json: _Optional[str] = ..., tag: _Optional[int] = ..., unset_json: _Optional[str] = ...) -> None: ...
 
 class CallResponse(_message.Message):
     __slots__ = ("answer", "outcome")
@@ -573,20 +587,22 @@ class Outcome(_message.Message):
     def __init__(self, state: _Optional[_Union[Outcome.State, str]] = ..., attempt: _Optional[int] = ..., epoch: _Optional[int] = ..., result_json: _Optional[str] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., declined: bool = ..., unchecked: _Optional[_Iterable[str]] = ..., approved_by: _Optional[str] = ..., input_digest: _Optional[int] = ..., answer_digests: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class SubmitRequest(_message.Message):
-    __slots__ = ("workflow", "name", "input_json", "at_ms", "delay_ms", "first_tried_ms")
+    __slots__ = ("workflow", "name", "input_json", "at_ms", "delay_ms", "first_tried_ms", "unset_json")
     WORKFLOW_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     INPUT_JSON_FIELD_NUMBER: _ClassVar[int]
     AT_MS_FIELD_NUMBER: _ClassVar[int]
     DELAY_MS_FIELD_NUMBER: _ClassVar[int]
     FIRST_TRIED_MS_FIELD_NUMBER: _ClassVar[int]
+    UNSET_JSON_FIELD_NUMBER: _ClassVar[int]
     workflow: str
     name: str
     input_json: str
     at_ms: int
     delay_ms: int
     first_tried_ms: int
-    def __init__(self, workflow: _Optional[str] = ..., name: _Optional[str] = ..., input_json: _Optional[str] = ..., at_ms: _Optional[int] = ..., delay_ms: _Optional[int] = ..., first_tried_ms: _Optional[int] = ...) -> None: ...
+    unset_json: str
+    def __init__(self, workflow: _Optional[str] = ..., name: _Optional[str] = ..., input_json: _Optional[str] = ..., at_ms: _Optional[int] = ..., delay_ms: _Optional[int] = ..., first_tried_ms: _Optional[int] = ..., unset_json: _Optional[str] = ...) -> None: ...
 
 class GetSubmissionRequest(_message.Message):
     __slots__ = ("workflow", "wait_ms")
@@ -597,7 +613,7 @@ class GetSubmissionRequest(_message.Message):
     def __init__(self, workflow: _Optional[str] = ..., wait_ms: _Optional[int] = ...) -> None: ...
 
 class Submission(_message.Message):
-    __slots__ = ("workflow", "state", "outcome", "name", "position", "due_ms", "worker", "starts", "lost", "steps", "reason", "question")
+    __slots__ = ("workflow", "state", "outcome", "name", "position", "due_ms", "worker", "starts", "lost", "steps", "reason", "question", "raised", "unfit")
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         STATE_UNSPECIFIED: _ClassVar[Submission.State]
@@ -630,6 +646,8 @@ class Submission(_message.Message):
     STEPS_FIELD_NUMBER: _ClassVar[int]
     REASON_FIELD_NUMBER: _ClassVar[int]
     QUESTION_FIELD_NUMBER: _ClassVar[int]
+    RAISED_FIELD_NUMBER: _ClassVar[int]
+    UNFIT_FIELD_NUMBER: _ClassVar[int]
     workflow: str
     state: Submission.State
     outcome: Outcome
@@ -642,7 +660,9 @@ class Submission(_message.Message):
     steps: int
     reason: str
     question: Question
-    def __init__(self, workflow: _Optional[str] = ..., state: _Optional[_Union[Submission.State, str]] = ..., outcome: _Optional[_Union[Outcome, _Mapping]] = ..., name: _Optional[str] = ..., position: _Optional[int] = ..., due_ms: _Optional[int] = ..., worker: _Optional[str] = ..., starts: _Optional[int] = ..., lost: _Optional[int] = ..., steps: _Optional[int] = ..., reason: _Optional[str] = ..., question: _Optional[_Union[Question, _Mapping]] = ...) -> None: ...
+    raised: int
+    unfit: bool
+    def __init__(self, workflow: _Optional[str] = ..., state: _Optional[_Union[Submission.State, str]] = ..., outcome: _Optional[_Union[Outcome, _Mapping]] = ..., name: _Optional[str] = ..., position: _Optional[int] = ..., due_ms: _Optional[int] = ..., worker: _Optional[str] = ..., starts: _Optional[int] = ..., lost: _Optional[int] = ..., steps: _Optional[int] = ..., reason: _Optional[str] = ..., question: _Optional[_Union[Question, _Mapping]] = ..., raised: _Optional[int] = ..., unfit: bool = ...) -> None: ...
 
 class Question(_message.Message):
     __slots__ = ("key", "value_json")
@@ -677,18 +697,30 @@ class SteerRequest(_message.Message):
     def __init__(self, workflow: _Optional[str] = ..., action: _Optional[_Union[SteerRequest.Action, str]] = ..., key: _Optional[bytes] = ..., answer_json: _Optional[str] = ..., reason: _Optional[str] = ...) -> None: ...
 
 class Take(_message.Message):
-    __slots__ = ("lease", "names", "slots", "after", "reads_unset")
+    __slots__ = ("lease", "names", "slots", "after", "reads_unset", "offers")
     LEASE_FIELD_NUMBER: _ClassVar[int]
     NAMES_FIELD_NUMBER: _ClassVar[int]
     SLOTS_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     READS_UNSET_FIELD_NUMBER: _ClassVar[int]
+    OFFERS_FIELD_NUMBER: _ClassVar[int]
     lease: int
     names: _containers.RepeatedScalarFieldContainer[str]
     slots: int
     after: int
     reads_unset: bool
-    def __init__(self, lease: _Optional[int] = ..., names: _Optional[_Iterable[str]] = ..., slots: _Optional[int] = ..., after: _Optional[int] = ..., reads_unset: bool = ...) -> None: ...
+    offers: _containers.RepeatedCompositeFieldContainer[Offer]
+    def __init__(self, lease: _Optional[int] = ..., names: _Optional[_Iterable[str]] = ..., slots: _Optional[int] = ..., after: _Optional[int] = ..., reads_unset: bool = ..., offers: _Optional[_Iterable[_Union[Offer, _Mapping]]] = ...) -> None: ...
+
+class Offer(_message.Message):
+    __slots__ = ("schema", "tries", "branches")
+    SCHEMA_FIELD_NUMBER: _ClassVar[int]
+    TRIES_FIELD_NUMBER: _ClassVar[int]
+    BRANCHES_FIELD_NUMBER: _ClassVar[int]
+    schema: int
+    tries: int
+    branches: int
+    def __init__(self, schema: _Optional[int] = ..., tries: _Optional[int] = ..., branches: _Optional[int] = ...) -> None: ...
 
 class Assignments(_message.Message):
     __slots__ = ("assignments",)
@@ -697,7 +729,7 @@ class Assignments(_message.Message):
     def __init__(self, assignments: _Optional[_Iterable[_Union[Assignment, _Mapping]]] = ...) -> None: ...
 
 class Assignment(_message.Message):
-    __slots__ = ("workflow", "name", "input_json", "grant", "attempt", "steps", "start")
+    __slots__ = ("workflow", "name", "input_json", "grant", "attempt", "steps", "start", "unset_json")
     WORKFLOW_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     INPUT_JSON_FIELD_NUMBER: _ClassVar[int]
@@ -705,6 +737,7 @@ class Assignment(_message.Message):
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     STEPS_FIELD_NUMBER: _ClassVar[int]
     START_FIELD_NUMBER: _ClassVar[int]
+    UNSET_JSON_FIELD_NUMBER: _ClassVar[int]
     workflow: str
     name: str
     input_json: str
@@ -712,7 +745,8 @@ class Assignment(_message.Message):
     attempt: int
     steps: _containers.RepeatedCompositeFieldContainer[RecordedStep]
     start: int
-    def __init__(self, workflow: _Optional[str] = ..., name: _Optional[str] = ..., input_json: _Optional[str] = ..., grant: _Optional[int] = ..., attempt: _Optional[int] = ..., steps: _Optional[_Iterable[_Union[RecordedStep, _Mapping]]] = ..., start: _Optional[int] = ...) -> None: ...
+    unset_json: str
+    def __init__(self, workflow: _Optional[str] = ..., name: _Optional[str] = ..., input_json: _Optional[str] = ..., grant: _Optional[int] = ..., attempt: _Optional[int] = ..., steps: _Optional[_Iterable[_Union[RecordedStep, _Mapping]]] = ..., start: _Optional[int] = ..., unset_json: _Optional[str] = ...) -> None: ...
 
 class RecordedStep(_message.Message):
     __slots__ = ("key", "result_json")
@@ -740,10 +774,16 @@ class Release(_message.Message):
         HUNG: _ClassVar[Release.Kind]
         FAIL: _ClassVar[Release.Kind]
         PAUSE: _ClassVar[Release.Kind]
+        RAISED: _ClassVar[Release.Kind]
+        PARK: _ClassVar[Release.Kind]
+        UNFIT: _ClassVar[Release.Kind]
     RETRY: Release.Kind
     HUNG: Release.Kind
     FAIL: Release.Kind
     PAUSE: Release.Kind
+    RAISED: Release.Kind
+    PARK: Release.Kind
+    UNFIT: Release.Kind
     WORKFLOW_FIELD_NUMBER: _ClassVar[int]
     GRANT_FIELD_NUMBER: _ClassVar[int]
     KIND_FIELD_NUMBER: _ClassVar[int]
@@ -881,7 +921,7 @@ class GetStatusRequest(_message.Message):
     def __init__(self, members: bool = ..., may_be_owed: bool = ...) -> None: ...
 
 class Status(_message.Message):
-    __slots__ = ("leader", "epoch", "clock_us", "committed", "aborted", "repairs", "open", "waiting", "held_effects", "parked", "workers", "gateways", "services", "commands", "replicas", "connected", "approvals", "submissions", "parked_submissions", "sole_writer_contradicted", "bounds_contradicted", "homes", "level")
+    __slots__ = ("leader", "epoch", "clock_us", "committed", "aborted", "repairs", "open", "waiting", "held_effects", "parked", "workers", "gateways", "services", "commands", "replicas", "connected", "approvals", "submissions", "parked_submissions", "unfit_submissions", "sole_writer_contradicted", "bounds_contradicted", "homes", "level")
     LEADER_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     CLOCK_US_FIELD_NUMBER: _ClassVar[int]
@@ -901,6 +941,7 @@ class Status(_message.Message):
     APPROVALS_FIELD_NUMBER: _ClassVar[int]
     SUBMISSIONS_FIELD_NUMBER: _ClassVar[int]
     PARKED_SUBMISSIONS_FIELD_NUMBER: _ClassVar[int]
+    UNFIT_SUBMISSIONS_FIELD_NUMBER: _ClassVar[int]
     SOLE_WRITER_CONTRADICTED_FIELD_NUMBER: _ClassVar[int]
     BOUNDS_CONTRADICTED_FIELD_NUMBER: _ClassVar[int]
     HOMES_FIELD_NUMBER: _ClassVar[int]
@@ -924,11 +965,12 @@ class Status(_message.Message):
     approvals: int
     submissions: int
     parked_submissions: int
+    unfit_submissions: int
     sole_writer_contradicted: _containers.RepeatedScalarFieldContainer[str]
     bounds_contradicted: _containers.RepeatedScalarFieldContainer[str]
     homes: _containers.RepeatedCompositeFieldContainer[Home]
     level: int
-    def __init__(self, leader: _Optional[int] = ..., epoch: _Optional[int] = ..., clock_us: _Optional[int] = ..., committed: _Optional[int] = ..., aborted: _Optional[int] = ..., repairs: _Optional[int] = ..., open: _Optional[int] = ..., waiting: _Optional[int] = ..., held_effects: _Optional[int] = ..., parked: _Optional[int] = ..., workers: _Optional[int] = ..., gateways: _Optional[int] = ..., services: _Optional[_Iterable[_Union[ServiceStatus, _Mapping]]] = ..., commands: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., connected: _Optional[_Iterable[_Union[Gateway, _Mapping]]] = ..., approvals: _Optional[int] = ..., submissions: _Optional[int] = ..., parked_submissions: _Optional[int] = ..., sole_writer_contradicted: _Optional[_Iterable[str]] = ..., bounds_contradicted: _Optional[_Iterable[str]] = ..., homes: _Optional[_Iterable[_Union[Home, _Mapping]]] = ..., level: _Optional[int] = ...) -> None: ...
+    def __init__(self, leader: _Optional[int] = ..., epoch: _Optional[int] = ..., clock_us: _Optional[int] = ..., committed: _Optional[int] = ..., aborted: _Optional[int] = ..., repairs: _Optional[int] = ..., open: _Optional[int] = ..., waiting: _Optional[int] = ..., held_effects: _Optional[int] = ..., parked: _Optional[int] = ..., workers: _Optional[int] = ..., gateways: _Optional[int] = ..., services: _Optional[_Iterable[_Union[ServiceStatus, _Mapping]]] = ..., commands: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., connected: _Optional[_Iterable[_Union[Gateway, _Mapping]]] = ..., approvals: _Optional[int] = ..., submissions: _Optional[int] = ..., parked_submissions: _Optional[int] = ..., unfit_submissions: _Optional[int] = ..., sole_writer_contradicted: _Optional[_Iterable[str]] = ..., bounds_contradicted: _Optional[_Iterable[str]] = ..., homes: _Optional[_Iterable[_Union[Home, _Mapping]]] = ..., level: _Optional[int] = ...) -> None: ...
 
 class Home(_message.Message):
     __slots__ = ("number", "in_use", "replicas", "answers", "lag_ms", "services", "feed_backlog", "trouble")
