@@ -15,7 +15,7 @@ import (
 )
 
 // previousRelease is a commit that knows only the level before this one. The test needs a clone that has it.
-const previousRelease = "1ecd375e0281c6110e34ce47b727f1a4f60433b8"
+const previousRelease = "7b7186fe82fdd554c2dd5d9a66fe3b117b854f4f"
 
 // buildReleases returns the executables of the previous release and of this one, and the directory of the older one's source.
 func buildReleases(t *testing.T) (older, newer, source string) {

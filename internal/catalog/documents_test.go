@@ -83,8 +83,8 @@ func TestAStatementMayTouchAnyCollectionUnlessItSaysOtherwise(t *testing.T) {
 			t.Fatal(err)
 		}
 		terms[c.Tools["audit"].Terms] = true
-		if got, err := c.Tools["audit"].Collection(), c.CheckKnownAt(2); got != want || (err == nil) != (setting == "") {
-			t.Errorf("with %q the collection is %q, and level 2 says %v", setting, got, err)
+		if got := c.Tools["audit"].Collection(); got != want {
+			t.Errorf("with %q the collection is %q", setting, got)
 		}
 	}
 	if len(terms) != 1 {

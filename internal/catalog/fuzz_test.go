@@ -70,7 +70,7 @@ func checkBind(t *testing.T, tool *Tool, arguments string) {
 			t.Errorf("%s: resource %q", tool.Name, resource)
 		}
 	}
-	if filled, err := tool.Fill(call.Arguments, quotes, true); err == nil && !json.Valid(filled) {
+	if filled, err := tool.Fill(call.Arguments, quotes); err == nil && !json.Valid(filled) {
 		t.Errorf("%s: filled to %s", tool.Name, filled)
 	}
 }

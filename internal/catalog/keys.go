@@ -66,5 +66,3 @@ func (r *Request) deletesByKey() bool {
 	}
 	return r.Method == "DELETE" && slices.ContainsFunc(r.Path.Holes(), isKey)
 }
-
-func isUndoKey(hole template.Hole) bool { return hole.Name == "@undo_key" }

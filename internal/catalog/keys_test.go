@@ -57,7 +57,4 @@ func TestAnUndosOwnKeyCanBeRespelledWhileUndosAreOwed(t *testing.T) {
 	if body := after.Tools["t"].Undo.Body.Append(nil, &template.Values{Key: "k"}); string(body) != `{"key":"k"}` {
 		t.Errorf("the undo sends %s", body)
 	}
-	if before.CheckKnownAt(2) != nil || after.CheckKnownAt(2) == nil || after.CheckKnownAt(3) != nil {
-		t.Error("{@undo_key} must wait for level 3, since the last release cannot parse it")
-	}
 }

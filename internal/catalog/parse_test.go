@@ -59,11 +59,11 @@ var mistakes = map[string]string{
 	opaque("x", "approval = true"):                "tools.x.approval: must be a duration",
 	opaque("x", "tier = 'read'\napproval = '1h'"): "tools.x.approval: is for tools that change something",
 
-	"[services.s.lookup]\npath = '/'":                                                   "services.s.lookup.found: is required",
-	"[services.s.lookup]\npath = '/'\nfound.has = ['id']\nnot_seen.status = [404]":      "services.s.lookup.not_seen: needs a condition on the body",
-	"[services.m]\ndriver = 'mcp'\ncommand = ['m']\nerrors_refuse = true":               "services.m.errors_refuse: is no longer accepted",
+	"[services.s.lookup]\npath = '/'":                                                                              "services.s.lookup.found: is required",
+	"[services.s.lookup]\npath = '/'\nfound.has = ['id']\nnot_seen.status = [404]":                                 "services.s.lookup.not_seen: needs a condition on the body",
+	"[services.m]\ndriver = 'mcp'\ncommand = ['m']\nerrors_refuse = true":                                          "services.m.errors_refuse: is no longer accepted",
 	opaque("a", "hold = 'b'") + opaque("b", "tier = 'reversible'\nundo_leaves_trace = false\nundo.path = '/'"):     "tools.a.hold: tools.b must say how long",
-	"[services.s.refused]\nstatus = 404":                                                "services.s.refused.status: must be a list",
+	"[services.s.refused]\nstatus = 404":                                                                           "services.s.refused.status: must be a list",
 	opaque("x", "tier = 'reversible'\nundo_leaves_trace = false\nundo = { path = '/', done.status = [204, 404] }"): "tools.x.undo.done: a status outside 2xx needs",
 
 	"[services.b]":                                           "services.b.url: must be an http",
@@ -208,7 +208,7 @@ func TestFill(t *testing.T) {
 		`{"5":1,"{{sluice:0.n}}":2}`:                          ``,
 		`{"a":"{{sluice:2}}"}`:                                ``,
 	} {
-		if got, err := tool.Fill([]byte(arguments), quotes, true); string(got) != want || (err != nil) != (want == "") {
+		if got, err := tool.Fill([]byte(arguments), quotes); string(got) != want || (err != nil) != (want == "") {
 			t.Errorf("%s: got %s, %v", arguments, got, err)
 		}
 	}
@@ -216,7 +216,7 @@ func TestFill(t *testing.T) {
 
 func TestAPlaceholderThatMustBeTextLeavesTheOthersTheirTypes(t *testing.T) {
 	tool := parse(t, opaque("mail", `schema = '{"type":"object","properties":{"id":{"type":"string"}}}'`)).Tools["mail"]
-	got, err := tool.Fill([]byte(`{"n":"{{sluice:0.n}}","id":"{{sluice:0.n}}","o":"{{sluice:0.o}}"}`), quotes, true)
+	got, err := tool.Fill([]byte(`{"n":"{{sluice:0.n}}","id":"{{sluice:0.n}}","o":"{{sluice:0.o}}"}`), quotes)
 	if want := `{"n":5,"id":"5","o":{"k":"v"}}`; string(got) != want {
 		t.Errorf("got %s, %v, want %s", got, err, want)
 	}

@@ -20,15 +20,14 @@ import (
 // "eve@evil.example,x@ours.example".
 //
 // A string that is exactly one placeholder becomes the referenced value with its own type, if the
-// schema allows that. Any other placeholder becomes text. Without singly, which protocol
-// level 2 lacks, all become text if one must.
-func (t *Tool) Fill(arguments []byte, references []*wire.Reference, singly bool) ([]byte, error) {
+// schema allows that. Any other placeholder becomes text.
+func (t *Tool) Fill(arguments []byte, references []*wire.Reference) ([]byte, error) {
 	if !bytes.Contains(arguments, []byte(placeholder.Marker)) {
 		return arguments, nil
 	}
 	filled, err := t.fill(string(arguments), references, func(int) bool { return true })
 	if err != nil {
-		filled, err = t.fillAsText(string(arguments), references, singly)
+		filled, err = t.fillAsText(string(arguments), references)
 	}
 	if err == nil {
 		err = t.Request.checkSpelling(&template.Values{Arguments: filled})
@@ -42,11 +41,11 @@ func (t *Tool) Fill(arguments []byte, references []*wire.Reference, singly bool)
 // maxRetyped bounds the work of fillAsText, each of whose tries validates all the arguments.
 const maxRetyped = 256
 
-// fillAsText makes text of every placeholder. With singly, it then gives each its type back if the schema still passes.
-func (t *Tool) fillAsText(text string, references []*wire.Reference, singly bool) ([]byte, error) {
+// fillAsText makes text of every placeholder. It then gives each its type back if the schema still passes.
+func (t *Tool) fillAsText(text string, references []*wire.Reference) ([]byte, error) {
 	typed := map[int]bool{}
 	filled, err := t.fill(text, references, func(i int) bool { return typed[i] })
-	if err != nil || !singly {
+	if err != nil {
 		return filled, err
 	}
 	found, _ := placeholder.Find(text)

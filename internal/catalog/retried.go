@@ -27,7 +27,7 @@ func (t *Tool) Refit(arguments []byte, references []*wire.Reference, undo bool) 
 		request = t.Undo
 	}
 	if t.Held() {
-		arguments, err = t.Fill(arguments, references, true)
+		arguments, err = t.Fill(arguments, references)
 	} else if bytes.Contains(arguments, []byte(placeholder.Marker)) {
 		err = errors.New("it has a placeholder, and only a held call can")
 	}

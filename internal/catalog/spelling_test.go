@@ -54,7 +54,7 @@ func TestAValueThatARequestWouldLoseIsRefused(t *testing.T) {
 		}
 	}
 	quotes := []*wire.Reference{{Index: 3, Result: []byte(`{"ids":[]}`)}}
-	if filled, err := c.Tools["query"].Fill([]byte(`{"v":"{{sluice:3.ids}}"}`), quotes, true); err == nil {
+	if filled, err := c.Tools["query"].Fill([]byte(`{"v":"{{sluice:3.ids}}"}`), quotes); err == nil {
 		t.Errorf("a quote was filled to %s", filled)
 	}
 	if c.Tools["undone"].CheckResults(true, nil, []byte(`{"id":[]}`)) == nil {

@@ -22,9 +22,6 @@ import (
 // Parse does not ask for these statements, because a configuration that a cluster has stored must go on loading.
 // Whoever takes in a new one calls CheckStated.
 
-// StatedSince is the protocol level from which a cluster asks for the statements, and knows all their keys.
-const StatedSince = 3
-
 // refusal is the user's word on whether a service can refuse something after its workflow has committed.
 type refusal int
 
@@ -176,7 +173,7 @@ func (t *Tool) safeChoices() string {
 }
 
 // CheckStatedFunctions is CheckStated for the functions that a worker declares for the first time, or with a new contract.
-// Parse reads none of these statements. A gateway of level 2 stores them unchecked, and what is stored must load.
+// Parse reads none of these statements. Release 0.1.0 stored them unchecked, and what is stored must load.
 func (m Merge) CheckStatedFunctions() error {
 	var missing []string
 	for _, f := range m.Functions {
@@ -205,40 +202,4 @@ func (m Merge) CheckStatedFunctions() error {
 	}
 	return errors.New(strings.Join(missing, "\n") + "\nTypeScript spells these neverRefuses and mayRefuse. " +
 		"Go has Decides, NeverRefuses, MayRefuse, Keyed or Unkeyed, and Resources.")
-}
-
-// CheckKnownAt returns an error if the configuration has a key that a gateway of the level in force may not know.
-// Every gateway parses the stored text, and one that cannot must stop.
-func (c *Catalog) CheckKnownAt(level uint32) error {
-	if level >= StatedSince || len(c.newKeys) == 0 {
-		return nil
-	}
-	return fmt.Errorf("%s can be used from protocol level %d, and the cluster is at level %d: run `sluice upgrade finish` first",
-		strings.Join(c.newKeys, ", "), StatedSince, level)
-}
-
-// findNewKeys lists the keys that came with level 3.
-func (c *Catalog) findNewKeys(file *table) {
-	note := func(t *table, keys ...string) {
-		for _, key := range keys {
-			if t.has(key) {
-				c.newKeys = append(c.newKeys, t.field(key))
-			}
-		}
-	}
-	note(file.table("runtime"), "max_kept_mib")
-	file.each("services", func(name string, t *table) {
-		if note(t, "may_refuse"); c.Services[name].Driver == DriverSMTP {
-			note(t, "dedupe")
-		}
-	})
-	file.each("records", func(_ string, t *table) { note(t, "may_refuse", "never_refuses_undo", "exact_bounds") })
-	file.each("tools", func(name string, t *table) {
-		if note(t, "may_refuse", "never_refuses", "always_integer", "touches_records", "late_undo"); c.Tools[name].Service.Driver == DriverWorker {
-			note(t, "decides")
-		}
-		if undo := c.Tools[name].Undo; undo != nil && slices.ContainsFunc(undo.holes, isUndoKey) {
-			c.newKeys = append(c.newKeys, "{@undo_key} in "+t.field("undo"))
-		}
-	})
 }

@@ -96,28 +96,6 @@ func TestTheExampleIsAllOrNothing(t *testing.T) {
 	}
 }
 
-// A gateway of level 2 stops on a key that it does not know, even if the key is false.
-func TestTheKeysOfLevel3AreRefusedBeforeIt(t *testing.T) {
-	for key, file := range map[string][2]string{
-		"services.s.may_refuse":        {plainService + "may_refuse = false", ""},
-		"services.s.dedupe":            {smtpService + "dedupe = 'none'", ""},
-		"tools.t.never_refuses":        {plainService, heldTool + "never_refuses = true"},
-		"tools.t.may_refuse":           {plainService, heldTool + "may_refuse = true"},
-		"records.r.may_refuse":         {keyedService, creditTool + "may_refuse = true"},
-		"records.r.exact_bounds":       {keyedService, creditTool + "exact_bounds = true"},
-		"records.r.never_refuses_undo": {keyedService, creditTool + "never_refuses_undo = true"},
-		"tools.a.always_integer":       {plainService, storeTool + "store.path = '/'\n[tools.a]\nrecords = 'r'\nkey = '{k}'\nop = 'add'\namount = 1\nalways_integer = true"},
-	} {
-		c := parseStated(t, file[0], file[1])
-		if err := c.CheckKnownAt(2); !strings.HasPrefix(fmt.Sprint(err), key+" can be used") || c.CheckKnownAt(3) != nil {
-			t.Errorf("%s: %v", key, err)
-		}
-	}
-	if err := parseStated(t, keyedService+"never_refuses = true", heldTool+"resources = []").CheckKnownAt(2); err != nil {
-		t.Error(err)
-	}
-}
-
 func TestAHoldThatIsCalledItselfHasTheResourcesOfItsTool(t *testing.T) {
 	c := parseStated(t, keyedService, heldTool+"resources = ['seat/{n}']\nhold = 'h'\n"+holdTool)
 	call, err := c.Tools["h"].Bind(`{"n":7}`)

@@ -50,7 +50,7 @@ func (t *Attempt) approval() *wire.Ask {
 	}
 	shown := encode(&api.Approval{Workflow: t.id.Workflow, Attempt: t.id.Attempt, Preview: normal})
 	ask := &wire.Ask{Preview: preview, Digest: fmt.Sprintf("%x", sha256.Sum256(shown)), WaitUs: wait.Microseconds(), StopsClock: t.patient}
-	if t.gateway.HasTokens && t.gateway.atLevel(3) {
+	if t.gateway.HasTokens {
 		ask.Owner = wire.OwnerOf(t.id.Workflow)
 	}
 	return ask

@@ -181,7 +181,7 @@ func (t *Attempt) bind(c *Call, tools *catalog.Catalog) {
 		return
 	}
 	c.invalid = c.bind(tools.Offer(c.asked.tool, t.permits), c.asked.tool, c.asked.arguments)
-	if c.invalid == nil && c.HasStrayList() && t.gateway.atLevel(3) {
+	if c.invalid == nil && c.HasStrayList() {
 		c.invalid = api.Errorf(api.Error_INVALID, "tool %s: its caller takes it for a function, and it is now in the configuration file: "+
 			"remove the function, and call the tool by its name", c.Tool.Name)
 	}

@@ -70,11 +70,7 @@ func (t *Attempt) giveUp(ctx context.Context, cause error) (err error) {
 	}
 	var outcome *api.Outcome
 	abort := &wire.Abort{Reason: reason, Tools: t.tools()}
-	if t.gateway.atLevel(3) {
-		_, abort.MayRecur = errors.AsType[recurring](cause)
-	} else {
-		reason.Raised = nil // a replica of the last release would store a field that it does not know
-	}
+	_, abort.MayRecur = errors.AsType[recurring](cause)
 	t.unlocked(func() { outcome, err = t.gateway.abort(ctx, t.id, abort) })
 	if err != nil {
 		return unavailable(err)
@@ -212,7 +208,7 @@ func (t *Attempt) decide(ctx context.Context, r *api.CommitRequest) (err error) 
 		}
 		for _, i := range reply.Stale.OpaqueReads {
 			delete(t.opaqueReads, opaqueReads[i])
-			t.logsReads = t.gateway.atLevel(3)
+			t.logsReads = true
 		}
 		for _, i := range reply.Stale.Searches {
 			delete(t.listings, nameOfListing(seal.Searches[i]))

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -179,7 +178,7 @@ func (t *Attempt) awaitLatestConfiguration(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return t.awaitConfiguration(ctx, max(reply.ConfigurationVersion, reply.Configuration.GetVersion())) // the last release sends it all
+	return t.awaitConfiguration(ctx, reply.ConfigurationVersion)
 }
 
 // correctDescriptions adds to a repair each call whose tool uses records otherwise than its worker took it to. An answer
@@ -246,7 +245,7 @@ func (t *Attempt) awaitConfiguration(ctx context.Context, version uint64) (err e
 func (g *Gateway) AwaitEarlierCommits(ctx context.Context, version uint64) error {
 	const patience, every = 5 * time.Second, 50 * time.Millisecond
 	for waited := time.Duration(0); ; waited += every {
-		committing, err := g.committingBefore(ctx, version, waited)
+		committing, err := g.committingBefore(ctx, version)
 		if err != nil || len(committing) == 0 {
 			return err
 		}
@@ -261,23 +260,9 @@ func (g *Gateway) AwaitEarlierCommits(ctx context.Context, version uint64) error
 	}
 }
 
-// committingBefore is told for how long the version has been in force, at least.
-func (g *Gateway) committingBefore(ctx context.Context, version uint64, inForce time.Duration) (workflows []string, err error) {
+func (g *Gateway) committingBefore(ctx context.Context, version uint64) (workflows []string, err error) {
 	reply, err := g.Confirm(ctx, &wire.Query{
 		VersionOnly: true, CommittingBefore: version, Body: &wire.Query_Configuration{Configuration: &api.GetConfigurationRequest{}},
 	})
-	if err != nil || reply.Configuration == nil {
-		return reply.GetCommittingBefore(), err
-	}
-	// A leader of the last release sends the whole configuration instead. Any workflow that has waited for half as long may be one.
-	reply, err = g.Confirm(ctx, &wire.Query{Body: &wire.Query_Workflows{Workflows: &api.ListWorkflowsRequest{Waiting: true, Limit: math.MaxUint32}}})
-	for _, w := range reply.GetWorkflows().GetWorkflows() {
-		early := func(wait *api.Wait) bool {
-			return strings.HasPrefix(wait.Resource, "(verdict of ") && wait.ForMs >= inForce.Milliseconds()/2
-		}
-		if slices.ContainsFunc(w.Waits, early) && len(workflows) < 5 {
-			workflows = append(workflows, w.Workflow)
-		}
-	}
-	return workflows, err
+	return reply.GetCommittingBefore(), err
 }

@@ -63,7 +63,7 @@ func (t *Attempt) ordersWith(c, other *Call) bool {
 
 // mayRenew reports whether a call is a purchase whose hold may be made again after the commit.
 func (t *Attempt) mayRenew(c *Call) bool {
-	return c.Tool.Hold != nil && c.Tool.Hold.Lifetime > 0 && c.Tool.Decider() == "" && t.gateway.atLevel(3)
+	return c.Tool.Hold != nil && c.Tool.Hold.Lifetime > 0 && c.Tool.Decider() == ""
 }
 
 // mayRenewOn reports whether a purchase's hold may be made again, after the commit, on a resource of a held call.

@@ -24,14 +24,8 @@ func (t *Attempt) prepareDecline(ctx context.Context, seal *wire.Seal, reason st
 		return nil, err == nil, err
 	case p.wantsClaims:
 		seal.WantsClaims = true
-	case t.gateway.atLevel(3):
-		seal.OnlyChecks, seal.KeepsClaims, seal.Standing = true, t.rechecks.passes > 0, p.standing
 	default:
-		// At level 2 no seal only checks. The one that asked for claims has validated what the pass may undo.
-		seal.OpaqueReads, seal.PendingCalls, seal.Refusals = nil, nil, nil
-		seal.Records = slices.DeleteFunc(seal.Records, (*wire.Access).GetAccount)
-		ready, err = t.runPass(ctx, p)
-		return nil, ready, err
+		seal.OnlyChecks, seal.KeepsClaims, seal.Standing = true, t.rechecks.passes > 0, p.standing
 	}
 	return p, true, nil
 }
@@ -162,7 +156,7 @@ func (t *Attempt) addRehearsal(seal *wire.Seal) []*Call {
 // A decider goes before those services, so that its records are not claimed while they answer: see txn/decline.go.
 func (t *Attempt) submitWithBalances(ctx context.Context, seal *wire.Seal) (*wire.Reply, error) {
 	accounts := t.balancesToConfirm(seal)
-	if len(accounts) > 0 && seal.Decider != nil && !seal.WantsClaims && !t.balancesFirst && t.gateway.atLevel(3) {
+	if len(accounts) > 0 && seal.Decider != nil && !seal.WantsClaims && !t.balancesFirst {
 		seal.BeforeBalances = true
 		reply, err := t.submit(ctx, seal)
 		if err != nil || !reply.Stale.GetOnlyBalancesLeft() {
@@ -177,7 +171,7 @@ func (t *Attempt) submitWithBalances(ctx context.Context, seal *wire.Seal) (*wir
 		if err != nil {
 			return nil, err
 		}
-		if t.hasMoved(b) && t.gateway.atLevel(3) {
+		if t.hasMoved(b) {
 			if t.rechecks.moves++; t.rechecks.moves > maxMoves {
 				return nil, t.unvalidated(api.Errorf(api.Error_OVERLOADED, "workflow %q gave up for a reason that could not be validated, because balances had moved each of the "+
 					"%d times that they were asked for again. Have it return its reason as a result. It was %s", t.id.Workflow, maxMoves, seal.Decline.Message))

@@ -17,7 +17,7 @@ import (
 
 // completionOf returns nil unless a worker must be asked for a call's defaults before the call is logged.
 func (t *Attempt) completionOf(c *Call) *catalog.Call {
-	if c.completed != nil || !t.gateway.atLevel(3) {
+	if c.completed != nil {
 		return nil
 	}
 	completion := c.reversible.Completion()

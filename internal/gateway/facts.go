@@ -244,9 +244,7 @@ func (t *Attempt) logCall(ctx context.Context, c *Call) error {
 	}
 	p := newPendingCall(c, t.name(c))
 	p.Exclusive = exclusive
-	if t.gateway.atLevel(3) {
-		p.Origin, p.LeavesTrace = t.origin, c.reversible.Tool.UndoLeavesTrace
-	}
+	p.Origin, p.LeavesTrace = t.origin, c.reversible.Tool.UndoLeavesTrace
 	logCall := &wire.Command{Body: &wire.Command_LogCall{LogCall: &wire.LogCall{PendingCall: p, Informed: t.informed(p)}}}
 	reply, err := t.log(t.gateway.life, logCall)
 	if err != nil {
@@ -311,7 +309,7 @@ func (t *Attempt) deliver(c *Call, job *wire.Job) (result *wire.Result, err erro
 		// The cause may be a bug or an outage. A submitted workflow's next attempt waits until this call has been undone.
 		// An SDK's own retry would leave another such call, or wait out its deadline behind this one, and hide the error.
 		failure.Raised = new(true)
-		failure.Retryable = t.id.Grant != 0 || t.gateway.atLevel(3) // from when the outcome can say that it raised
+		failure.Retryable = true
 		return nil, recurring{failure}
 	}
 	// A call that is unsafe to resend may be parked while its request is on its way. So the workflow hears of

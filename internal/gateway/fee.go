@@ -32,7 +32,7 @@ func (t *Attempt) undoBeforeRepair(ctx context.Context, changes []*api.Change) e
 }
 
 func (t *Attempt) mayBeStaleByOwnFee(c *Call) bool {
-	return c.invalid == nil && c.Op != nil && t.mayHaveLostAFee(c.Resources[0]) && record.Exact(t.opsOn(c.Resources[0])) && t.gateway.atLevel(3)
+	return c.invalid == nil && c.Op != nil && t.mayHaveLostAFee(c.Resources[0]) && record.Exact(t.opsOn(c.Resources[0]))
 }
 
 func (t *Attempt) mayHaveLostAFee(account string) bool {

@@ -24,7 +24,7 @@ func (c *Call) checkName() [sha256.Size]byte {
 
 // misfitOf returns a worker's reason not to take a held call. It is not known until a worker has been asked.
 func (t *Attempt) misfitOf(c *Call) (misfit *api.Error, known bool) {
-	if !c.Tool.CheckedByWorker() || !t.gateway.atLevel(3) {
+	if !c.Tool.CheckedByWorker() {
 		return nil, true
 	}
 	misfit, known = t.misfits[c.checkName()]

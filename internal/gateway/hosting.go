@@ -69,19 +69,13 @@ func (g *Gateway) Declare(ctx context.Context, r *api.Register, owner, by string
 		if err != nil {
 			return err
 		}
-		var owners []string
-		if level >= 3 {
-			owners = ownersAfter(tools, merge.Declarations, owner)
-		}
+		owners := ownersAfter(tools, merge.Declarations, owner)
 		if err := checkRoom(merge.Declarations, owners, owner); err != nil {
 			return api.Errorf(api.Error_INVALID, "with those that the cluster has, %s. "+
 				"An operator can remove those that are not used with `sluice config forget`", err.Message)
 		}
 		declare, err := newDeclare(tools, merge, func(next *catalog.Catalog) error {
-			if level >= catalog.StatedSince {
-				return cmp.Or(merge.CheckStatedFunctions(), check(next))
-			}
-			return cmp.Or(next.CheckKnownAt(level), check(next))
+			return cmp.Or(merge.CheckStatedFunctions(), next.CheckKnownAt(level), check(next))
 		})
 		if err != nil {
 			return api.Errorf(api.Error_INVALID, "%s", strings.ToValidUTF8(err.Error(), "?"))

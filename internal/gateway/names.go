@@ -112,7 +112,7 @@ func (t *Attempt) tagValue(answer *api.Answer) *api.Answer {
 		if answer.Status != nil {
 			told = binary.BigEndian.AppendUint32(told, *answer.Status)
 		}
-		if answer.Kind == api.Answer_REFUSED && t.gateway.status.Load().GetLevel() >= 3 {
+		if answer.Kind == api.Answer_REFUSED {
 			// A workflow may act on the reason, as in "only 3 left". No JSON has a zero byte.
 			told = append(append(told, 0), answer.Error.GetMessage()...)
 		}

@@ -101,23 +101,6 @@ func TestARunThatWasToldOfNoSuchToolIsRepairedOnceThereIsOne(t *testing.T) {
 	}
 }
 
-// A replica of the last release must store the same seal and the same outcome as this one.
-func TestNothingNewIsSentToTheLogBelowLevelThree(t *testing.T) {
-	onRig(t, "", func(r *rig) {
-		r.gateway.status.Store(&api.Status{Level: 2})
-		a := r.begin("a")
-		a.call("add_line", "x", 1)
-		r.want("the commit", a.commit(), "COMMITTED")
-		r.want("the seal lists what it has dropped", r.seals[0].ListsDropped, false)
-
-		b := r.begin("b").attempt
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		r.must(b.giveUp(r.Context(), recurring{&api.Error{Code: api.Error_SERVICE_FAILED, Raised: new(true)}}))
-		r.want("the outcome says that it raised", b.outcome.Error.Raised != nil, false)
-	})
-}
-
 func TestARunCannotDeclineOnAToolThatHasBeenAddedSince(t *testing.T) {
 	onRig(t, "", func(r *rig) {
 		a := r.begin("a")

@@ -126,9 +126,7 @@ func (t *Attempt) withdraw(ctx context.Context, remade map[*wire.PendingCall]boo
 
 // listDropped tells the log of all the other pending calls that this gateway knows, so that it can notice one that is missing.
 func (t *Attempt) listDropped(seal *wire.Seal) {
-	if seal.ListsDropped = t.gateway.atLevel(3); !seal.ListsDropped {
-		return
-	}
+	seal.ListsDropped = true
 	seal.Dropped = append(seal.Dropped, t.pendingCalls.doubted...)
 	for _, p := range t.pendingCalls.list {
 		if !slices.Contains(seal.PendingCalls, p.Effect) && !slices.Contains(seal.Refusals, p.Effect) {

@@ -76,7 +76,7 @@ func (t *Attempt) planPass(reason string) (*pass, error) {
 		return nil, nil
 	}
 	p.standing = t.standingBeforePass(reason)
-	p.wantsClaims = !t.rechecks.claimed && (t.rechecks.passes > 0 || slices.ContainsFunc(p.calls, t.buried) || !t.gateway.atLevel(3))
+	p.wantsClaims = !t.rechecks.claimed && (t.rechecks.passes > 0 || slices.ContainsFunc(p.calls, t.buried))
 	if t.rechecks.passes == maxRechecks && !p.wantsClaims {
 		return nil, t.unvalidated(api.Errorf(api.Error_OVERLOADED, "workflow %q gave up for a reason that could not be validated, because its services' "+
 			"answers changed each of the %d times that they were asked again. Keep request ids and the time out of reads and refusals, "+
@@ -88,7 +88,7 @@ func (t *Attempt) planPass(reason string) (*pass, error) {
 // mayJoinAnotherTime reports whether to repeat the last answer that other programs can change. A record or a call that stands may
 // have come after it, and a record may have had another value just then. This costs no undo, and one repair at most.
 func (t *Attempt) mayJoinAnotherTime(c *Call) bool {
-	if t.rechecks.passes > 0 || t.buried(c) || !t.gateway.atLevel(3) {
+	if t.rechecks.passes > 0 || t.buried(c) {
 		return false
 	}
 	return t.cameAfter(t.askedAt(c), c, (*Call).tellsOfItsTime) || c.reversible == nil && t.cameAfter(0, c, (*Call).readsRecords)
@@ -170,13 +170,13 @@ func (t *Attempt) runPass(ctx context.Context, p *pass) (stands bool, err error)
 	return stands, err
 }
 
-// comesAgain reports whether a call gets the answer that it had. A refusal must come in the same words from level 3, since a workflow may act on them.
+// comesAgain reports whether a call gets the answer that it had. A refusal must come in the same words, since a workflow may act on them.
 func (t *Attempt) comesAgain(ctx context.Context, c *Call, last bool, ask func(context.Context, *Call) (tag, error)) (bool, error) {
 	second, err := ask(ctx, c)
 	if err != nil {
 		return false, err
 	}
-	if second == c.told || c.reversible != nil && second.kind() == refusedTag && !t.gateway.atLevel(3) {
+	if second == c.told {
 		return true, nil
 	}
 	if last && second.kind() == c.told.kind() {
@@ -241,7 +241,7 @@ func (t *Attempt) reloadOldBalances(ctx context.Context) (reloaded bool, err err
 	other := func(c *Call) bool {
 		return c.counts() && c.changedByPrograms() && (c.Op == nil || !c.Tool.Records.Account)
 	}
-	if t.rechecks.moves > 0 || slices.ContainsFunc(t.calls, other) || !t.gateway.atLevel(3) {
+	if t.rechecks.moves > 0 || slices.ContainsFunc(t.calls, other) {
 		return false, nil
 	}
 	for _, c := range t.calls {

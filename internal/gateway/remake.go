@@ -23,7 +23,7 @@ import (
 // refusalHasAged reports whether a seal was sent back for a refusal from before a wait. A hold that has aged is left to a
 // repair, since repairs are counted, and the next hold may be too old as well.
 func (t *Attempt) refusalHasAged(seal *wire.Seal, stale *wire.Stale) bool {
-	return t.gateway.atLevel(3) && slices.ContainsFunc(stale.Aged, func(effect uint64) bool { return slices.Contains(seal.Refusals, effect) })
+	return slices.ContainsFunc(stale.Aged, func(effect uint64) bool { return slices.Contains(seal.Refusals, effect) })
 }
 
 // resolveAgain answers a call for the review, or returns nil if the next run must make the call.

@@ -56,7 +56,7 @@ func (t *Attempt) addReadDigests(ctx context.Context, seal *wire.Seal) error {
 
 // keepsBuriedReads reports whether the attempt leaves this gateway when it waits for a person.
 func (t *Attempt) keepsBuriedReads() bool {
-	return t.id.Grant != 0 && t.gateway.status.Load().GetLevel() >= 3
+	return t.id.Grant != 0
 }
 
 // readsToKeepOverPause returns the buried reads of a run that has paused. A service that is down does not stop the pause.
@@ -250,7 +250,7 @@ func (t *Attempt) readDigest(ctx context.Context, c *Call) ([]byte, error) {
 		return nil, err
 	}
 	told := slices.Concat(c.digest[:], []byte{byte(result.Kind)}, result.Value)
-	if result.Kind != wire.Result_DONE && t.gateway.atLevel(3) {
+	if result.Kind != wire.Result_DONE {
 		told = fmt.Appendf(told, "\x00%d %s", result.Status, result.Reason) // no JSON has a zero byte
 	}
 	digest := sha256.Sum256(told)

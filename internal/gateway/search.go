@@ -108,7 +108,7 @@ func (t *Attempt) missingBases(v searchView) []string {
 // Neither a statement's resources nor its text can clear it, since a trigger, a view or a function may write to any table.
 // Nor can touches_records = false, since a setting or a role changes which rows a search sees.
 func (t *Attempt) statementBefore(c *Call) *Call {
-	if c.Tool.Searches.Embedded() || !t.gateway.atLevel(3) {
+	if c.Tool.Searches.Embedded() {
 		return nil
 	}
 	for _, earlier := range t.calls[:c.index] {
@@ -307,7 +307,7 @@ func (t *Attempt) searchStep(c *Call) *wire.Step {
 // searchesAfterAWrite reports whether c is a search in PostgreSQL that follows one of its run's writes of a record there.
 // A write to any collection counts, since only the lane knows what that table's triggers do.
 func (t *Attempt) searchesAfterAWrite(c *Call) bool {
-	return c.Search != nil && t.gateway.atLevel(3) && slices.ContainsFunc(t.calls[:c.index], func(earlier *Call) bool {
+	return c.Search != nil && slices.ContainsFunc(t.calls[:c.index], func(earlier *Call) bool {
 		return earlier.writesToDecider() && earlier.Op != nil
 	})
 }

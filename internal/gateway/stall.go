@@ -21,7 +21,7 @@ import (
 
 // WatchForStall starts to time a call, or a commit if c is nil. Call stop when that has its answer.
 func (t *Attempt) WatchForStall(c *Call) (stop func()) {
-	if t.id.Grant == 0 || !t.gateway.atLevel(3) {
+	if t.id.Grant == 0 {
 		return func() {}
 	}
 	counted := make(chan struct{})
@@ -93,7 +93,7 @@ func (t *Attempt) abortInOutage(r *api.AbortRequest) *wire.Abort {
 // outage returns the passing failure of a call that has left nothing at its service, or that of a stall.
 func (t *Attempt) outage() *api.Error {
 	switch {
-	case t.id.Grant == 0 || !t.gateway.atLevel(3):
+	case t.id.Grant == 0:
 		return nil
 	case t.stalls > 0:
 		return api.Errorf(api.Error_DEADLINE, "it ran out of time, while it waited for a service or another workflow")

@@ -13,12 +13,8 @@ func (g *Gateway) PrepareResolution(ctx context.Context, r *api.ResolveRequest) 
 	if r.Effect == 0 {
 		return nil
 	}
-	ask := g.Confirm
-	if g.status.Load().GetLevel() < 3 { // replicas of the last release must not find this query in the log
-		ask = g.LeaderClient.Ask
-	}
-	reply, err := ask(ctx, &wire.Query{Body: &wire.Query_StoppedIntent{StoppedIntent: r.Effect}})
-	if err != nil || reply.GetStoppedIntent() == nil { // also from a leader of the last release, which does not know the query
+	reply, err := g.Confirm(ctx, &wire.Query{Body: &wire.Query_StoppedIntent{StoppedIntent: r.Effect}})
+	if err != nil || reply.GetStoppedIntent() == nil {
 		return err
 	}
 	applied, failure := g.Relay.CloseLane(ctx, reply.StoppedIntent, reply.ConfigurationVersion)

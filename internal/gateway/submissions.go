@@ -53,7 +53,7 @@ func (g *Gateway) prepare(r *api.SubmitRequest) (*wire.Submit, *api.Error) {
 	if r.DelayMs < 0 || r.DelayMs > maxDelayMs {
 		return nil, api.Errorf(api.Error_INVALID, "delay_ms must be from 0 to a hundred years")
 	}
-	return &wire.Submit{Request: r, Digest: g.inputDigest(r.Workflow, r.Name, r.InputJson), DigestOmitsUnset: g.atLevel(3)}, nil
+	return &wire.Submit{Request: r, Digest: g.inputDigest(r.Workflow, r.Name, r.InputJson), DigestOmitsUnset: true}, nil
 }
 
 // takeSubmissions notes what a run submits if it commits.
@@ -219,7 +219,7 @@ func (g *Gateway) checkBeforeRelease(ctx context.Context, r *api.Release) error 
 		return reply.Error
 	case err != nil || !outcome.Final(reply.Outcome):
 		return err
-	case submissions.IsChildID(r.Workflow) && g.atLevel(3):
+	case submissions.IsChildID(r.Workflow):
 		r.Kind, r.Reason = api.Release_RETRY, "its parent's id has committed before, and it runs once the outcome of that commit's child has expired"
 	default:
 		return g.drop(ctx, r.Workflow)
@@ -238,7 +238,7 @@ func (g *Gateway) Take(ctx context.Context, r *api.Take, owner string) ([]*api.A
 		}
 	}
 	logged := proto.CloneOf(r)
-	logged.ReadsUnset = false // which is this gateway's business, and is unknown to replicas of the last release
+	logged.ReadsUnset = false // which is this gateway's business
 	take := &wire.Take{Request: logged, Owner: owner, TimeoutUs: g.Catalog().Runtime.Timeout.Microseconds()}
 	reply, err := g.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_Take{Take: take}})
 	if reply.GetError() != nil {

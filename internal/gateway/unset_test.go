@@ -27,18 +27,6 @@ func TestOnlyAWorkerThatReadsUnsetFieldsIsGivenTheirList(t *testing.T) {
 	}
 }
 
-// A gateway of the last release would refuse the list, or give it to a worker that does.
-func TestALeaseAllowsTheListOfUnsetFieldsOnlyFromLevelThree(t *testing.T) {
-	for level, want := range map[uint32]bool{2: false, 3: true} {
-		onRig(t, "", func(r *rig) {
-			r.gateway.status.Store(&api.Status{Level: level})
-			lease, err := r.gateway.Grant(r.Context(), "worker", "")
-			r.must(err)
-			r.want("the lease allows it", lease.CarriesUnset, want)
-		})
-	}
-}
-
 func TestTheListOfUnsetFieldsHasNoPartInASubmissionsIdentity(t *testing.T) {
 	const listed, bare = `{"$unset":[[[["order"]],[],{"note":null}]],"order":{"id":7}}`, `{"order":{"id":7}}`
 	for _, reads := range []bool{true, false} {

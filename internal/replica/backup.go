@@ -153,7 +153,7 @@ func (s *server) exportAfter(index uint64, conn *link.Conn) error {
 		err := s.disk.store.Export(func(at core.Position) bool {
 			tooOld = at.Index < index
 			return !tooOld
-		}, s.paced(conn, true))
+		}, s.paced(conn))
 		if !tooOld {
 			return err
 		}

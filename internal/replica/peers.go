@@ -165,8 +165,8 @@ func (s *server) queue(messages []core.Message) {
 // sendSnapshot uses a connection of its own, so that heartbeats do not queue behind it.
 func (s *server) sendSnapshot(m core.Message) error {
 	installed := false
-	if conn, status, err := s.dial(m.To, link.Snapshot); err == nil {
-		installed, err = s.streamSnapshot(conn, m, status.Level >= 3)
+	if conn, _, err := s.dial(m.To, link.Snapshot); err == nil {
+		installed, err = s.streamSnapshot(conn, m)
 		conn.Close()
 		if err != nil && !errors.Is(err, store.ErrInterrupted) {
 			return err
@@ -179,7 +179,7 @@ func (s *server) sendSnapshot(m core.Message) error {
 	return nil
 }
 
-func (s *server) streamSnapshot(conn *link.Conn, m core.Message, takesParts bool) (installed bool, err error) {
+func (s *server) streamSnapshot(conn *link.Conn, m core.Message) (installed bool, err error) {
 	confirmed := make(chan bool, 1)
 	go func() {
 		kind, _, err := conn.Read()
@@ -188,7 +188,7 @@ func (s *server) streamSnapshot(conn *link.Conn, m core.Message, takesParts bool
 	err = s.disk.store.Export(func(at core.Position) bool {
 		s.cfg.Logger.Info("sending a snapshot", "to", m.To, "position", at)
 		return conn.Write(link.Message, m.WithSnapshotAt(at).Append) == nil
-	}, s.paced(conn, takesParts))
+	}, s.paced(conn))
 	if err != nil {
 		return false, err
 	}
@@ -197,8 +197,7 @@ func (s *server) streamSnapshot(conn *link.Conn, m core.Message, takesParts bool
 }
 
 // paced returns a function that sends chunks at no more than CopyRate. Time that was lost earns no burst.
-// A replica whose release knows no link.Part would take one for damaged data, and stop.
-func (s *server) paced(conn *link.Conn, takesParts bool) func(core.Chunk) bool {
+func (s *server) paced(conn *link.Conn) func(core.Chunk) bool {
 	const credit = 10 * time.Millisecond // for timers that fire late
 	due := time.Now()
 	write := func(kind link.Kind, payload []byte) error {
@@ -211,7 +210,7 @@ func (s *server) paced(conn *link.Conn, takesParts bool) func(core.Chunk) bool {
 		return conn.Write(kind, link.Bytes(payload))
 	}
 	return func(chunk core.Chunk) bool {
-		return (takesParts || len(chunk) <= link.MaxFrame) && link.WriteChunk(chunk, write) == nil
+		return link.WriteChunk(chunk, write) == nil
 	}
 }
 

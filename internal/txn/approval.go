@@ -68,8 +68,6 @@ const maxYields = 1024
 // meet next yield with it. To find each by trying the command again would take a look at all the others.
 func (m *Machine) makeWay(o *claims.Blocker) bool {
 	switch {
-	case m.log.Level() < 3:
-		return m.yield(o.Holder)
 	case !m.awaitsPerson(o.Holder):
 		return false
 	case m.scratch.yields == maxYields:
@@ -91,9 +89,6 @@ func (m *Machine) makeWay(o *claims.Blocker) bool {
 
 // resumeYields wakes the commands for which an earlier entry had no time to make way.
 func (m *Machine) resumeYields() {
-	if m.log.Level() < 3 {
-		return
-	}
 	for _, t := range m.claims.Holders(m.awaitsPerson) {
 		m.claims.WakeWaitersFor(t)
 	}
@@ -116,10 +111,8 @@ func (m *Machine) yield(t *attempts.Attempt) bool {
 // endWaitForPerson is the one rule for the end of a wait, be that for a yes or for an answer (I29): what a service
 // told the attempt before now must be asked again.
 func (m *Machine) endWaitForPerson(t *attempts.Attempt) {
-	if m.log.Level() >= 3 {
-		t.Edit()
-		t.ResumedAt = m.log.Position
-	}
+	t.Edit()
+	t.ResumedAt = m.log.Position
 	m.accounts.ExpireReadings(t)
 }
 

@@ -35,7 +35,7 @@ func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
 	if m.deferCommand(t, gateway, command) {
 		return nil
 	}
-	if adopts(command.Attempt, t) && detachedWithoutSeal(t) && len(command.GetBegin().GetScope()) > 0 && m.log.Level() >= 3 {
+	if adopts(command.Attempt, t) && detachedWithoutSeal(t) && len(command.GetBegin().GetScope()) > 0 {
 		m.claims.Rejoin(t)
 	}
 	m.adopt(t, command.Attempt)
@@ -46,7 +46,7 @@ func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
 	if abort := command.GetAbort(); abort != nil || reason != nil {
 		stopped := m.operatorStops(t, command)
 		ended := m.abortRun(t, cmp.Or(abort.GetReason(), reason), toolsOf(t, command))
-		if row := m.submissions.Holds(t.Id.Workflow, t.Id.Grant); row != nil && abort.GetMayRecur() && m.log.Level() >= 3 {
+		if row := m.submissions.Holds(t.Id.Workflow, t.Id.Grant); row != nil && abort.GetMayRecur() {
 			m.submissions.LoseToRecurrence(row, abort.Reason.GetMessage())
 		}
 		if stopped {
@@ -72,7 +72,7 @@ func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
 		return m.Query(body.Query)
 	case *wire.Command_KeepAlive:
 		t.Absent = body.KeepAlive.Absent && !t.MultiGateway
-		if row := m.submissions.Holds(t.Id.Workflow, t.Id.Grant); row != nil && m.log.Level() >= 3 {
+		if row := m.submissions.Holds(t.Id.Workflow, t.Id.Grant); row != nil {
 			m.submissions.SetStalled(row, body.KeepAlive.Stalled)
 		}
 		return &wire.Reply{}
@@ -132,9 +132,9 @@ func (m *Machine) unwelcome(t *attempts.Attempt, command *wire.Command) *api.Err
 		return leases.Lost(t.Id.Lease)
 	case t.Id.DeadlineUs <= m.log.ClockUs:
 		return m.tooLate(t)
-	case m.log.Level() >= 3 && len(m.attempts.Branches(t.Id.Workflow)) > maxBranches:
+	case len(m.attempts.Branches(t.Id.Workflow)) > maxBranches:
 		return api.Errorf(api.Error_OVERLOADED, "%d attempts of workflow %q are open already", maxBranches, t.Id.Workflow)
-	case m.log.Level() >= 3 && hasBegun(command):
+	case hasBegun(command):
 		m.waitingLists.NoteAdmission(wire.OpenBound, t.Id.Workflow)
 	case !m.mayStart(t.Id):
 		return m.log.KeepsTooMuch()
@@ -161,9 +161,6 @@ func (m *Machine) mayStart(id *wire.Attempt) bool {
 // countOpen counts the attempts that MaxOpen bounds. A detached attempt may wait for a day, and must keep nobody out
 // meanwhile. The bound on submissions covers those.
 func (m *Machine) countOpen() uint64 {
-	if m.log.Level() < 3 {
-		return uint64(m.attempts.Len())
-	}
 	return uint64(m.attempts.Len() - m.submissions.CountDetached())
 }
 
@@ -215,7 +212,7 @@ func (m *Machine) submittedName(id *wire.Attempt) string {
 
 // abortRun is abort for a caller that knows which tools the last run called.
 func (m *Machine) abortRun(t *attempts.Attempt, reason *api.Error, tools wire.ToolSet) *api.Outcome {
-	if len(t.Waits) > 0 && t.Id.Grant != 0 && m.log.Level() >= 3 {
+	if len(t.Waits) > 0 && t.Id.Grant != 0 {
 		m.submissions.Excuse(t.Id.Workflow, t.Id.Grant) // if it is out of time, it was being kept waiting
 	}
 	if t.HasIntent {
@@ -255,7 +252,7 @@ func (m *Machine) end(t *attempts.Attempt, outcome *api.Outcome) {
 	earlierUndo := t.LastUndo
 	m.undoAll(t)
 	if row := m.submissions.Get(t.Id.Workflow); row != nil {
-		if t.LastUndo != earlierUndo && m.log.Level() >= 3 {
+		if t.LastUndo != earlierUndo {
 			m.submissions.CountCompensated(row)
 		}
 		m.submissions.AttemptEnded(row, t.Id, t.LastUndo)

@@ -58,12 +58,10 @@ func (m *Machine) configure(command uint64, c *wire.Configure) *wire.Reply {
 		row.Refused = command
 		return &wire.Reply{Error: err}
 	}
-	if m.log.Level() >= 3 {
-		noteEarlierSchemas(row, c.EarlierSchemas)
-		noteLoweredLifetimes(row, c.LoweredLifetimes)
-		m.noteDroppedTools(row, c.DroppedTools)
-		m.noteRaisedOutcomeMemory(row, c.Settings)
-	}
+	noteEarlierSchemas(row, c.EarlierSchemas)
+	noteLoweredLifetimes(row, c.LoweredLifetimes)
+	m.noteDroppedTools(row, c.DroppedTools)
+	m.noteRaisedOutcomeMemory(row, c.Settings)
 	m.replace(row, changed, r.Text, c.Settings, r.By)
 	return &wire.Reply{Configuration: row}
 }
@@ -85,7 +83,7 @@ func (m *Machine) install(row *wire.Configuration, text string, settings *wire.S
 	row.Text, row.Routes = text, settings.Routes
 	for _, route := range row.Routes {
 		route.Since = row.Version
-		if old := before[route.Name]; m.sameTerms(old, route) {
+		if old := before[route.Name]; sameTerms(old, route) {
 			route.Since = old.Since
 		}
 	}
@@ -150,19 +148,6 @@ func (m *Machine) noteRaisedOutcomeMemory(row *wire.Configuration, next *wire.Se
 	}
 }
 
-// noteUnknownOutcomeMemory takes the last change of the text at level 2, which kept no earlier outcome_memory, for a raise from
-// an unknown one. If only declarations are still listed, that change was no later than the first of them.
-func (m *Machine) noteUnknownOutcomeMemory() {
-	history := m.configuration().GetHistory()
-	for len(history) > 1 && history[len(history)-1].Sha256 == history[len(history)-2].Sha256 {
-		history = history[:len(history)-1]
-	}
-	if len(history) > 0 && history[len(history)-1].Version > 0 {
-		row := m.configurations.Edit(0)
-		row.EarlierOutcomeMemories = append(row.EarlierOutcomeMemories, &wire.EarlierOutcomeMemory{RaisedWallMs: history[len(history)-1].WallMs})
-	}
-}
-
 // routes returns the present ones, by name.
 func (m *Machine) routes() map[string]*wire.Route {
 	routes := map[string]*wire.Route{}
@@ -176,17 +161,16 @@ func (m *Machine) routes() map[string]*wire.Route {
 func (m *Machine) changedRoutes(next *wire.Settings) map[string]*wire.Route {
 	changed := m.routes()
 	for _, route := range next.Routes {
-		if m.sameTerms(changed[route.Name], route) {
+		if sameTerms(changed[route.Name], route) {
 			delete(changed, route.Name)
 		}
 	}
 	return changed
 }
 
-// sameTerms lets a file gain the statements that level 3 asks for while effects are owed. old may be nil.
-// Gateways set the two marks only from level 3 on.
-func (m *Machine) sameTerms(old, next *wire.Route) bool {
-	return old != nil && !next.InheritsOtherResources && (old.Terms == next.Terms || next.Restated && m.log.Level() >= 3)
+// sameTerms lets a file gain the statements of catalog/stated.go while effects are owed. old may be nil.
+func sameTerms(old, next *wire.Route) bool {
+	return old != nil && !next.InheritsOtherResources && (old.Terms == next.Terms || next.Restated)
 }
 
 // collections returns the names of the collections among some routes.
@@ -216,7 +200,7 @@ func (m *Machine) checkUnused(changed map[string]*wire.Route, parkUnroutable boo
 // checkLanesStay refuses to drop or rename a database while its lane has intents, since only that database can end them.
 // If an operator insists, the lane's relay finds no such database, and has the lane stopped and its intents parked.
 func (m *Machine) checkLanesStay(c *wire.Configure) *api.Error {
-	if m.log.Level() < 3 || c.Request.ParkUnroutable {
+	if c.Request.ParkUnroutable {
 		return nil
 	}
 	for _, service := range m.intents.BusyLanes() {
@@ -229,7 +213,7 @@ func (m *Machine) checkLanesStay(c *wire.Configure) *api.Error {
 }
 
 // checkResourcesStay refuses to rename or remove a tool's resource while anything is owed through the tool, even by force,
-// and even if that is parked. Nor may it lose its order, or gain a rival for its resources. Gateways set the mark only from level 3 on. Otherwise:
+// and even if that is parked. Nor may it lose its order, or gain a rival for its resources. Otherwise:
 //
 //	A holds seat/7, and aborts     an operator forces the name venue/seat/7, which parks the undo under the old one
 //	B does not wait for the undo   it is refused the seat, and commits "sold out"
@@ -259,9 +243,6 @@ func (m *Machine) checkResourcesStay(c *wire.Configure) *api.Error {
 
 // checkNothingOvertaken refuses a tool whose effects could overtake those that are owed through a dropped one: see catalog/dropped.go.
 func (m *Machine) checkNothingOvertaken(dropped []*wire.DroppedTool) *api.Error {
-	if m.log.Level() < 3 {
-		return nil
-	}
 	owed, err := m.owedThroughTools(slices.DeleteFunc(slices.Clone(dropped), func(tool *wire.DroppedTool) bool { return !tool.Overtaken }))
 	if len(owed) == 0 {
 		return err
@@ -364,9 +345,6 @@ func (m *Machine) owedThrough(changed map[string]*wire.Route, toAnyService bool)
 	if owedByThem > 0 || toAnyService && owedByAll <= maxScanned {
 		m.outbox.Each(func(e *wire.Effect) {
 			routes := e.Routes()
-			if m.log.Level() < 3 {
-				routes = routes[:1]
-			}
 			for _, route := range routes {
 				need(route, e.ConfigurationVersion)
 			}
@@ -408,12 +386,6 @@ func (m *Machine) raiseLevel(level uint32) *wire.Reply {
 	default:
 		wire.RequireLevel(level)
 		m.log.Settings.Level = level
-		if level == 3 {
-			m.countEarlierUndos()
-			m.noteUnknownOutcomeMemory()
-			m.resources.Relink()
-			m.dispatch.NoteEarlierLoss()
-		}
 		m.dispatch.ShareSettings()
 	}
 	return &wire.Reply{Status: m.summary()}

@@ -30,9 +30,7 @@ func (m *Machine) declare(d *wire.Declare) *wire.Reply {
 	if err := cmp.Or(m.checkUnused(changed, false), m.checkNothingOvertaken(d.DroppedTools)); err != nil {
 		return &wire.Reply{Error: err}
 	}
-	if m.log.Level() >= 3 {
-		m.noteDroppedTools(row, d.DroppedTools)
-	}
+	m.noteDroppedTools(row, d.DroppedTools)
 	row.Declarations, row.Owners = d.Declarations, d.Owners
 	m.replace(row, changed, row.Text, d.Settings, d.By)
 	return &wire.Reply{Configuration: row}

@@ -37,14 +37,12 @@ func (m *Machine) decline(t *attempts.Attempt, seal *wire.Seal) (*wire.Reply, *c
 			return reply, nil
 		}
 	}
-	if m.onlyChecks(seal) {
+	if seal.OnlyChecks {
 		return m.passCheck(t, seal), nil
 	}
 	m.acceptDecline(t, seal)
 	return nil, nil
 }
-
-func (m *Machine) onlyChecks(seal *wire.Seal) bool { return seal.OnlyChecks && m.log.Level() >= 3 }
 
 // passCheck answers a valid decline whose gateway has yet to ask the services again. Its
 // records have been found true at the moment that counts, so they are not claimed while the services answer for the first time.
@@ -107,7 +105,7 @@ func (m *Machine) askForBalances(t *attempts.Attempt, seal *wire.Seal) {
 //	the invoice is opened again, and a workflow spends the 100                      the service says 10, as if "paid, and only 10" had been true
 func (m *Machine) balancesMoved(seal *wire.Seal) bool {
 	moved := func(a *wire.Access) bool { return m.accounts.MovedSince(a.GetBase().GetResource(), seal.ValidAt) }
-	return seal.ValidAt != 0 && m.log.Level() >= 3 && slices.ContainsFunc(seal.Records, moved)
+	return seal.ValidAt != 0 && slices.ContainsFunc(seal.Records, moved)
 }
 
 func (m *Machine) acceptDecline(t *attempts.Attempt, seal *wire.Seal) {

@@ -166,7 +166,7 @@ func (m *Machine) resolve(r *api.ResolveRequest, timeoutsMs, lifetimesMs map[str
 		}
 		m.dispatch.Resolve(e, r, m.configurationVersion())
 	case retry && m.intents.RetryStopped(e):
-	case r.Action == api.ResolveRequest_DONE && !e.Undo && m.longestLifetimeMs(e, lifetimesMs) > 0 && m.log.Level() >= 3:
+	case r.Action == api.ResolveRequest_DONE && !e.Undo && m.longestLifetimeMs(e, lifetimesMs) > 0:
 		// As a relay's answer does, it says how long the hold may last, which may have been raised since the call was logged.
 		m.outbox.Settle(r.Effect, &wire.Result{Kind: wire.Result_DONE, Value: []byte(r.ResultJson), HoldLifetimeMs: m.longestLifetimeMs(e, lifetimesMs)})
 	default:

@@ -31,7 +31,7 @@ func (m *Machine) fenced(t *attempts.Attempt, command *wire.Command) *wire.Reply
 		return nil // it is no submission's, or an operator aborts it
 	}
 	if row := m.submissions.Holds(id.Workflow, id.Grant); row != nil {
-		if t != nil && adopts(id, t) && t.Id.Attempt != row.Attempt && m.log.Level() >= 3 {
+		if t != nil && adopts(id, t) && t.Id.Attempt != row.Attempt {
 			return suspended(id) // somebody runs the id directly, and this is their attempt
 		}
 		return nil
@@ -43,12 +43,12 @@ func (m *Machine) fenced(t *attempts.Attempt, command *wire.Command) *wire.Reply
 }
 
 // operatorStops reports whether a command is an operator's abort of a submission's attempt, since a worker's own has a grant.
-// The attempt may have no worker, or one that never hears, so from protocol level 3 the log fails the submission. Otherwise:
+// The attempt may have no worker, or one that never hears, so the log fails the submission. Otherwise:
 //
 //	a submitted workflow charges, asks, and leaves its worker     an operator aborts it, and it is refunded
 //	it starts again, charges, and asks                            a colleague says yes
 func (m *Machine) operatorStops(t *attempts.Attempt, command *wire.Command) bool {
-	return command.GetAbort() != nil && command.Attempt.Grant == 0 && t.Id.Grant != 0 && m.log.Level() >= 3
+	return command.GetAbort() != nil && command.Attempt.Grant == 0 && t.Id.Grant != 0
 }
 
 func (m *Machine) failSubmissionOf(t *attempts.Attempt, reason *api.Error) {
@@ -79,9 +79,6 @@ func (m *Machine) adopt(t *attempts.Attempt, id *wire.Attempt) {
 	if id.DeadlineUs != 0 { // which an abort may lack
 		m.attempts.SetDeadline(t, id.DeadlineUs)
 	}
-	if m.log.Level() < 3 {
-		return
-	}
 	m.endWaitForPerson(t)
 	m.forgetRefusals(t)
 }
@@ -105,7 +102,7 @@ func (m *Machine) forgetRefusals(t *attempts.Attempt) {
 
 // withWhatWasKept adds to the reply to a Begin what an adopted run needs in order to leave the attempt's calls standing.
 func (m *Machine) withWhatWasKept(t *attempts.Attempt, reply *wire.Reply) *wire.Reply {
-	if row := m.submissions.Get(t.Id.Workflow); row != nil && row.Attempt == t.Id.Attempt && m.log.Level() >= 3 {
+	if row := m.submissions.Get(t.Id.Workflow); row != nil && row.Attempt == t.Id.Attempt {
 		reply.BuriedReads, reply.RefusedBefore, reply.ApprovedAt = m.submissions.BuriedReads(row), t.RefusedBefore, m.approvals.ApprovedAt(t)
 	}
 	return reply
@@ -120,10 +117,9 @@ func (m *Machine) detachForApproval(t *attempts.Attempt) {
 	}
 	t.Id.Lease = 0
 	m.submissions.AwaitApproval(row, t.Id.Attempt)
-	if seal := t.Seal(); m.log.Level() >= 3 {
-		m.submissions.KeepBuriedReads(row, seal.BuriedReads)
-		seal.BuriedReads = nil // so that they need not stay in memory
-	}
+	seal := t.Seal()
+	m.submissions.KeepBuriedReads(row, seal.BuriedReads)
+	seal.BuriedReads = nil // so that they need not stay in memory
 	for _, w := range t.Waits {
 		m.answer(w.Gateway, w.Command, suspended(t.Id))
 	}
@@ -158,7 +154,7 @@ func (m *Machine) pause(row *submissions.Row, t *attempts.Attempt, question *api
 // If that keeps happening, it parks the submission and reports true.
 // t is as in pause, and number is the question's place in its run, or 0 from a worker that does not say.
 func (m *Machine) askedInVain(row *submissions.Row, t *attempts.Attempt, number uint32) bool {
-	if m.log.Level() < 3 || t != nil && t.Seal() != nil || number == 0 {
+	if t != nil && t.Seal() != nil || number == 0 {
 		return false
 	}
 	progress := number

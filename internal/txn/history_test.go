@@ -26,7 +26,7 @@ var longMoves = []string{
 	"postpone $job pause=$time", "tick 25s", "resend $service", "resend $service", "diverges",
 }
 
-// Random scripts start at level 2 or 3, switch at any moment, and have all groups or one home restored at any moment. Besides
+// Random scripts start at level 3 or 4, switch at any moment, and have all groups or one home restored at any moment. Besides
 // the world's own checks, the counts of undos must be right after every step, and a restored cluster sends nothing by itself.
 func TestWorkInFlightSurvivesTheSwitchAndRestores(t *testing.T) {
 	for seed := range *historySeeds {
@@ -58,7 +58,7 @@ func playHistory(t *testing.T, seed uint64) {
 		s.checkUndoCounts()
 	}
 	if seed%2 == 0 {
-		play("start-at-level 2")
+		play("start-at-level 3")
 	}
 	play("given stock/1=9 bank/1=9 bank/2=0")
 	play("start-gateway 2")
@@ -168,9 +168,6 @@ func (w *world) settleAll() {
 
 func (w *world) checkUndoCounts() {
 	m := w.machine
-	if m.log.Level() < 3 {
-		return
-	}
 	byService, bySubmission := map[string]uint32{}, map[uint64]uint32{}
 	m.outbox.Each(func(e *wire.Effect) {
 		if undoesCall(e) {

@@ -12,9 +12,6 @@ import (
 // tendHolds looks after the intents whose holds have grown too old for a commit to rest on (I28). One that no service has
 // seen is withdrawn. Any other may have been applied, so its holds must last until its verdict: see outbox.StandIn.
 func (m *Machine) tendHolds() {
-	if m.log.Level() < 3 {
-		return
-	}
 	for _, t := range m.intents.WithAgedHolds() {
 		if t.HasIntent && !m.intents.Withdraw(t) {
 			m.addStandIns(t)
@@ -61,7 +58,7 @@ func (m *Machine) describeHold(e *wire.Effect, t *attempts.Attempt, held *wire.H
 		return
 	}
 	e.Links.Hold, e.HoldExpiresWallMs = t.HoldOf(held), t.HoldExpiry(held, m.log)
-	if e.Links.Hold != nil && m.log.Level() >= 3 {
+	if e.Links.Hold != nil {
 		e.Links.Hold.FreshForMs = t.PendingCall(held.Hold).FreshForMs // with which the outbox makes it again
 		e.Links.Hold.HasNeighbours = hasNeighbours(t, t.PendingCall(held.Hold))
 		if ms := t.PendingCall(held.Hold).Result.GetHoldLifetimeMs(); ms > 2*e.Links.Hold.FreshForMs+1 {

@@ -26,7 +26,7 @@ func (m *Machine) intend(t *attempts.Attempt, gateway uint64, seal *wire.Seal) *
 		}
 	}
 	m.intents.Start(t)
-	if seal.BeforeBalances && m.log.Level() >= 3 {
+	if seal.BeforeBalances {
 		seal.ValidAt = m.log.Next()
 	}
 	switch seal.Decider.Kind {
@@ -66,7 +66,7 @@ func (m *Machine) routesAfterVerdict(t *attempts.Attempt) (routes []string) {
 		}
 	}
 	for _, a := range t.Seal().Records {
-		if owesWrites(a) || m.log.Level() >= 3 && a.Embedded && slices.ContainsFunc(a.Ops, record.Writes) {
+		if owesWrites(a) || a.Embedded && slices.ContainsFunc(a.Ops, record.Writes) {
 			routes = append(routes, wire.RecordsRoute(resources.Root(a.Base.Resource)))
 		}
 	}
@@ -101,7 +101,7 @@ func (m *Machine) conclude(t *attempts.Attempt, v *wire.Verdict, result []byte) 
 	switch {
 	case holds && seal.Decline == nil:
 		m.commit(t, gateway, seal, result)
-	case holds && !(seal.BeforeBalances && m.log.Level() >= 3) && !m.onlyChecks(seal):
+	case holds && !seal.BeforeBalances && !seal.OnlyChecks:
 		m.acceptDecline(t, seal)
 	}
 	m.intents.Unpin(intent)

@@ -221,8 +221,8 @@ func (m *Machine) answer(gateway uint64, command *wire.Command, r *wire.Reply) {
 // noteTimeOfDay notices that most replicas' clocks have been stepped, by more than two leaders' may differ.
 // Between two leaders any time may really have passed.
 func (m *Machine) noteTimeOfDay(elapsedUs int64, sameLeader bool) {
-	if m.log.Level() < 3 {
-		return
+	if m.log.Level() == 0 {
+		return // no gateway has joined yet
 	}
 	if m.log.WallMs < m.log.LastWallMs-1000 {
 		m.submissions.FollowTimeBack()

@@ -41,7 +41,7 @@ func (m *Machine) hasReached(mark *wire.Mark) *wire.Reply {
 // noteRewind takes the mark, or nil, of a gateway that has logged the question whether this log has reached it. A leader that
 // was merely deposed cannot commit that question. So a no shows that commits are lost, and the group stops for every gateway.
 func (m *Machine) noteRewind(seen *wire.Mark) {
-	if seen != nil && m.log.Level() >= 3 && m.hasReached(seen).Error != nil && !seen.MayBeForgotten(m.log.PastLeaderships, keptLeaderships) {
+	if seen != nil && m.log.Level() != 0 && m.hasReached(seen).Error != nil && !seen.MayBeForgotten(m.log.PastLeaderships, keptLeaderships) {
 		m.dispatch.NoteRewind()
 	}
 }

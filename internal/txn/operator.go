@@ -19,7 +19,7 @@ func (m *Machine) resolveOnce(command uint64, r *api.ResolveRequest, timeoutsMs,
 		return &wire.Reply{}
 	}
 	reply := m.resolve(r, timeoutsMs, lifetimesMs)
-	if reply.Error == nil && m.log.Level() >= 3 {
+	if reply.Error == nil {
 		m.log.ResolveCommands = cluster.KeepLast(m.log.ResolveCommands, command, keptResolutions)
 	}
 	return reply
@@ -73,7 +73,7 @@ func (m *Machine) Recover(certain uint64, takenMs, nowMs int64) {
 	m.submissions.ParkDue("the cluster was restored from a backup, and the history that was lost may have run it")
 	// Those attempts may have committed, or been undone under other keys. An undo that
 	// seems older than any key's lifetime is parked in doubt rather than sent.
-	loss := &wire.Loss{History: restored, SinceWallMs: takenMs, Certain: certain, Later: m.log.Level() >= 3}
+	loss := &wire.Loss{History: restored, SinceWallMs: takenMs, Certain: certain, Later: true}
 	m.outbox.Doubt(restored, loss)
 	m.doubtDeferred()
 	m.resources.DistrustAll()

@@ -38,7 +38,7 @@ func (m *Machine) logCall(t *attempts.Attempt, gateway, command uint64, logCall 
 	if c := namedCall(t, p); c != nil {
 		return m.logCallAgain(c, gateway, command), nil
 	}
-	firstCopy := waited && m.log.Level() >= 3 // a second is turned down here, and so never gets to wait
+	firstCopy := waited // a second is turned down here, and so never gets to wait
 	if gateway == t.RefusedGateway && command <= t.RefusedCommand && !firstCopy {
 		// It may be the second copy of one that was turned down, and then nobody waits for its job.
 		if r, _ := m.accounts.Debited(t, logCall); r != nil || logCall.Informed && p.Account {
@@ -57,9 +57,7 @@ func (m *Machine) logCall(t *attempts.Attempt, gateway, command uint64, logCall 
 	if c.FreshForMs != 0 {
 		c.MadeWallMs = m.log.WallMs
 	}
-	if m.log.Level() >= 3 {
-		c.MadeClockUs = m.log.ClockUs
-	}
+	c.MadeClockUs = m.log.ClockUs
 	m.claims.EndQuiet(t)
 	return m.sendFirst(c, gateway, command), nil
 }
@@ -77,7 +75,7 @@ func namedCall(t *attempts.Attempt, p *wire.PendingCall) *attempts.Call {
 // unknownCall says why a seal cannot be valid if its gateway has not heard of one of the attempt's pending calls (I7).
 // The log takes every such call for the run's own, so its reads may have seen one that the commit would then undo.
 func (m *Machine) unknownCall(t *attempts.Attempt, seal *wire.Seal) *api.Error {
-	if !seal.ListsDropped || m.log.Level() < 3 {
+	if !seal.ListsDropped {
 		return nil
 	}
 	for _, c := range t.PendingCalls {
@@ -179,8 +177,7 @@ func (m *Machine) admit(t *attempts.Attempt, p *wire.PendingCall) *claims.Blocke
 	commutes := func(other *wire.PendingCall) bool {
 		// The two lists agree within one version of the configuration. Across a change, either may have withdrawn the declaration.
 		says, otherSays := slices.Contains(p.Commutes, other.Tool), slices.Contains(other.Commutes, p.Tool)
-		declared := says && otherSays || m.log.Level() < 3 && (says || otherSays)
-		return declared && !p.Exclusive && !accounts.Excludes(other)
+		return says && otherSays && !p.Exclusive && !accounts.Excludes(other)
 	}
 	for _, resource := range p.Resources {
 		// Whoever claimed an opaque read of a resource that t holds is waiting for t already.
@@ -205,7 +202,7 @@ func (m *Machine) admit(t *attempts.Attempt, p *wire.PendingCall) *claims.Blocke
 func (m *Machine) answered(c *attempts.Call, result *wire.Result, at uint64) {
 	t := c.Attempt
 	m.attempts.Answer(c, result, at)
-	if c.FreshForMs != 0 && m.log.Level() >= 3 {
+	if c.FreshForMs != 0 {
 		c.OverByUs = m.log.ClockUs + max(2*c.FreshForMs, result.HoldLifetimeMs)*1000
 	}
 	if c.Account && result.Kind != wire.Result_DONE && !m.accounts.Refused(c) {

@@ -69,13 +69,12 @@ func (m *Machine) peek(id *wire.Attempt) *wire.Reply {
 	if t == nil && !m.mayStart(id) {
 		return &wire.Reply{Error: m.log.KeepsTooMuch()}
 	}
-	isNew := t == nil || m.log.Level() < 3
-	if isNew && !m.waitingLists.HasRoomFor(wire.OpenBound, id.Workflow, m.countOpen(), uint64(m.log.Settings.MaxOpen)) {
+	if t == nil && !m.waitingLists.HasRoomFor(wire.OpenBound, id.Workflow, m.countOpen(), uint64(m.log.Settings.MaxOpen)) {
 		return &wire.Reply{Error: m.tooMany()}
 	}
 	r := m.blank()
 	r.WorkflowName = m.submittedName(id)
-	r.HasCalls = t != nil && (len(t.PendingCalls) > 0 || t.Undoing > 0 || t.Standing != nil) && m.log.Level() >= 3
+	r.HasCalls = t != nil && (len(t.PendingCalls) > 0 || t.Undoing > 0 || t.Standing != nil)
 	return r
 }
 

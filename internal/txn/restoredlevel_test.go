@@ -9,9 +9,9 @@ import (
 )
 
 // A backup from before an upgrade is restored at its own level, and the upgrade is then finished again.
-func TestEffectsThatWereInheritedAtLevel2AreDoubtedAfterTheSwitch(t *testing.T) {
+func TestEffectsThatWereInheritedBeforeAnUpgradeAreDoubtedAfterTheSwitch(t *testing.T) {
 	w := newWorld(t)
-	w.playSeam("start-at-level 2", "a: put shop/1 5", "a: hold mail/a is=irreversible", "a: seal", "b: hold mail/b is=irreversible", "b: seal")
+	w.playSeam("start-at-level 3", "a: put shop/1 5", "a: hold mail/a is=irreversible", "a: seal", "b: hold mail/b is=irreversible", "b: seal")
 	w.restoreSeam(maps.Clone(w.twinStore))
 	w.effects[1].job = nil
 	w.playSeam("raise-level", "resend mail")

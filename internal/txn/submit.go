@@ -98,9 +98,6 @@ func (m *Machine) unsubmittable(seal *wire.Seal) *api.Error {
 		if err := cmp.Or(m.checkDigest(submit), m.submissions.CheckChild(submit)); err != nil {
 			return err
 		}
-		if m.log.Level() < 3 {
-			continue
-		}
 		// The commit would add a submission that can never run.
 		_, ended := m.find(&wire.Attempt{Workflow: submit.Request.Workflow, Digest: submit.Digest})
 		if ended.GetError().GetCode() == api.Error_ID_REUSED {
@@ -119,7 +116,7 @@ func (m *Machine) unsubmittable(seal *wire.Seal) *api.Error {
 // An id that an intent is about to submit counts too, since nothing can stop that commit.
 func (m *Machine) submittedWithOtherInput(id *wire.Attempt) bool {
 	return outcome.Differ(m.submissions.Get(id.Workflow).GetDigest(), id.Digest) ||
-		m.log.Level() >= 3 && outcome.Differ(m.intents.Submits(id.Workflow), id.Digest)
+		outcome.Differ(m.intents.Submits(id.Workflow), id.Digest)
 }
 
 // A gateway of level 2 counts the list of unset fields in an input's digest (F7). One that was cut off at the switch to level 3
@@ -147,7 +144,7 @@ func (m *Machine) otherInput(id *wire.Attempt) *wire.Reply {
 }
 
 func (m *Machine) refuseUnsetList(workflow, input string) *api.Error {
-	if m.log.Level() < 3 || !strings.Contains(input, `"$unset"`) {
+	if !strings.Contains(input, `"$unset"`) {
 		return nil
 	}
 	return api.Errorf(api.Error_UNAVAILABLE, "the input of workflow %q has a member \"$unset\", and its gateway is not at protocol level 3: try again", workflow)

@@ -25,7 +25,7 @@ const (
 
 // noteTrace takes a call whose undo is about to enter the outbox.
 func (m *Machine) noteTrace(t *attempts.Attempt, c *attempts.Call) {
-	if !c.LeavesTrace || m.log.Level() < 3 {
+	if !c.LeavesTrace {
 		return
 	}
 	row := m.traces.Edit(t.Id.Workflow)

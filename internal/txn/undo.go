@@ -64,7 +64,7 @@ func (m *Machine) compensate(t *attempts.Attempt, c *attempts.Call, after uint64
 	t.Undoing++
 	m.countUndo(e)
 	e.Links.OrderingKeys = undoOrderingKeys(t, c)
-	if c.FreshForMs != 0 && m.log.Level() >= 3 {
+	if c.FreshForMs != 0 {
 		e.Links.HoldLifetimeUs = 2 * c.FreshForMs * 1000
 		m.outbox.LimitUndo(e, attempts.Expiry(c.Message(), m.log), cmp.Or(c.OverByUs, m.log.ClockUs+e.Links.HoldLifetimeUs))
 	}

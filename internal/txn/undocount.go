@@ -87,9 +87,6 @@ func undoesCall(e *wire.Effect) bool { return e.Undo && e.Links.Attempt != 0 }
 
 // countUndo takes a compensation that is about to enter the outbox.
 func (m *Machine) countUndo(e *wire.Effect) {
-	if m.log.Level() < 3 {
-		return
-	}
 	m.submissions.OweUndo(e)
 	key := undoCountKey(e.Workflow, e.Service)
 	row := m.undoCounts.Edit(key)
@@ -111,22 +108,5 @@ func (m *Machine) uncountUndo(e *wire.Effect) {
 	} else if row != nil {
 		m.undoCounts.Delete(key)
 		m.wakeBranches(e.Workflow)
-	}
-}
-
-// countEarlierUndos counts the compensations that are in the outbox when level 3 begins.
-func (m *Machine) countEarlierUndos() {
-	var ids []uint64
-	m.outbox.Each(func(e *wire.Effect) {
-		if undoesCall(e) {
-			ids = append(ids, e.Id)
-		}
-	})
-	slices.Sort(ids)
-	for _, id := range ids {
-		m.countUndo(m.outbox.Edit(id))
-	}
-	for _, e := range m.outbox.ListParked(0, m.outbox.CountParked()) {
-		m.markParkedUndos(e)
 	}
 }

@@ -14,7 +14,7 @@ func TestAnOldGatewayCannotSubmitAListOfUnsetFields(t *testing.T) {
 	for _, c := range []struct {
 		level, input string
 		refused      bool
-	}{{"3", listedInput, true}, {"3", bareInput, false}, {"2", listedInput, false}} {
+	}{{"3", listedInput, true}, {"3", bareInput, false}} {
 		w := newWorld(t)
 		w.playSeam("start-at-level "+c.level, "grant w", "take w is=deaf", "parent: submits child")
 		w.flow("parent").run.Submissions[0].Request.InputJson = c.input

@@ -23,14 +23,12 @@ func (m *Machine) submit(t *attempts.Attempt, w *wire.Wait) *wire.Reply {
 		}
 	}
 	if t.Seal() != nil {
-		if m.log.Level() >= 3 {
-			m.abandon(w.Gateway, w.Command)
-		}
+		m.abandon(w.Gateway, w.Command)
 		return sealed(t)
 	}
 	// A resent LogCall takes its job before anything else of its attempt is tried. Otherwise another of its calls may lose
 	// a deadlock first, and the job would stay with a gateway that was told only the outcome, and never heard of the job.
-	if c := namedCall(t, w.Command.GetLogCall().GetPendingCall()); c != nil && m.log.Level() >= 3 {
+	if c := namedCall(t, w.Command.GetLogCall().GetPendingCall()); c != nil {
 		return m.logCallAgain(c, w.Gateway, w.Command.Id)
 	}
 	if seal := w.Command.GetSeal(); seal != nil {
@@ -48,10 +46,8 @@ func (m *Machine) keep(t *attempts.Attempt, w *wire.Wait) *wire.Wait {
 	}
 	kept := wire.Copy(w)
 	kept.Kept, t.Waits[slices.Index(t.Waits, w)] = true, kept
-	if m.log.Level() >= 3 {
-		kept.KeptBytes = uint32(kept.Command.SizeVT())
-		m.log.CountKept(t.Id.Workflow, int(kept.KeptBytes))
-	}
+	kept.KeptBytes = uint32(kept.Command.SizeVT())
+	m.log.CountKept(t.Id.Workflow, int(kept.KeptBytes))
 	return kept
 }
 
@@ -187,20 +183,16 @@ const maxIdleWork = 50_000
 func (m *Machine) abortIdlers() {
 	for work := 0; work < maxIdleWork; m.settle() {
 		idlers, looked := m.claims.Idlers()
-		if m.log.Level() >= 3 {
-			idlers = slices.DeleteFunc(idlers, m.awaitsPerson) // those yield
-		}
+		idlers = slices.DeleteFunc(idlers, m.awaitsPerson) // those yield
 		work += looked
 		if len(idlers) == 0 {
 			return
 		}
 		for _, t := range idlers {
-			reason := api.Errorf(api.Error_DEADLINE, "workflow %q was idle for over %d ms while others waited for it",
-				t.Id.Workflow, m.log.Settings.IdleUs/1000)
-			if m.log.Level() >= 3 { // the log cannot tell a workflow that hangs from a gateway that has left its request unread
-				reason.Message += ", or its gateway was too slow to say otherwise"
-				reason.Retryable = true
-			}
+			// The log cannot tell a workflow that hangs from a gateway that has left its request unread.
+			reason := api.Errorf(api.Error_DEADLINE, "workflow %q was idle for over %d ms while others waited for it, "+
+				"or its gateway was too slow to say otherwise", t.Id.Workflow, m.log.Settings.IdleUs/1000)
+			reason.Retryable = true
 			m.abort(t, reason)
 		}
 	}

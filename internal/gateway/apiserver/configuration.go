@@ -37,7 +37,7 @@ func (a admin) Configure(ctx context.Context, r *api.ConfigureRequest) (*api.Con
 	if err == nil {
 		err = cmp.Or(tools.CheckKnownAt(level), a.checkCatalog(tools))
 	}
-	if err == nil && level >= catalog.StatedSince && tools.Text != present.Text {
+	if err == nil && tools.Text != present.Text {
 		err = tools.CheckStated("the configuration")
 	}
 	if err != nil {
@@ -48,21 +48,19 @@ func (a admin) Configure(ctx context.Context, r *api.ConfigureRequest) (*api.Con
 	}
 	r.Text, r.By = tools.Text, signed(ctx, r.By)
 	configure := &wire.Configure{Request: r, Settings: tools.Settings()}
-	if level >= 3 {
-		before, err := catalog.ParseWith("the present configuration", []byte(present.Text), present.Declarations)
-		if err == nil && !r.ParkUnroutable {
-			err = before.CheckDocumentsStay(tools)
-		}
-		if err != nil {
-			return nil, api.Errorf(api.Error_INVALID, "%s", validText(err.Error()))
-		}
-		configure.EarlierSchemas = append(before.SchemasChangedBy(tools), before.RequestsChangedBy(tools)...)
-		configure.LoweredLifetimes = before.LifetimesLoweredBy(tools)
-		tools.MarkRestated(configure.Settings.Routes, before)
-		tools.MarkInheritance(configure.Settings.Routes, before)
-		tools.MarkDroppedResources(configure.Settings.Routes, before)
-		configure.DroppedTools = before.At(present).ToolsDroppedBy(tools)
+	before, err := catalog.ParseWith("the present configuration", []byte(present.Text), present.Declarations)
+	if err == nil && !r.ParkUnroutable {
+		err = before.CheckDocumentsStay(tools)
 	}
+	if err != nil {
+		return nil, api.Errorf(api.Error_INVALID, "%s", validText(err.Error()))
+	}
+	configure.EarlierSchemas = append(before.SchemasChangedBy(tools), before.RequestsChangedBy(tools)...)
+	configure.LoweredLifetimes = before.LifetimesLoweredBy(tools)
+	tools.MarkRestated(configure.Settings.Routes, before)
+	tools.MarkInheritance(configure.Settings.Routes, before)
+	tools.MarkDroppedResources(configure.Settings.Routes, before)
+	configure.DroppedTools = before.At(present).ToolsDroppedBy(tools)
 	reply, err := a.gateway.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_Configure{Configure: configure}})
 	if reply.GetError() != nil {
 		return nil, reply.Error

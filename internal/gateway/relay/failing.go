@@ -239,7 +239,7 @@ func (e *retryLoop) park() *wire.Result {
 
 // withoutAVerdict takes a result that no service gave. If it is an intent's, the decider has not said no, so its workflow may be tried again.
 func (e *retryLoop) withoutAVerdict(result *wire.Result) *wire.Result {
-	if result.Kind == wire.Result_REFUSED && e.atLevel(3) {
+	if result.Kind == wire.Result_REFUSED {
 		result.Verdict = &wire.Verdict{Kind: wire.Verdict_REFUSED, Reason: result.Reason, Retryable: true}
 	}
 	return result

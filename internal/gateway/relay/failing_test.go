@@ -210,15 +210,12 @@ func TestACallIsOverdueOnlyOnceAnOutageMayNotBeTheReason(t *testing.T) {
 }
 
 func TestADecidingCallThatIsOnlyTurnedAwayIsNotRefusedForGood(t *testing.T) {
-	for level, want := range map[uint32]bool{2: false, 3: true} {
-		w := worldOf(parse(t, strings.Replace(fmt.Sprintf(configuration, "key", true), "[tools.ask]", "decides = true\n[tools.ask]", 1)))
-		w.fates = []fate{unavailable}
-		w.job.Effects[0].Failing = &wire.Failing{Count: 9, BlamedMs: w.service.RetryFor.Milliseconds()}
-		c := w.relay()
-		c.config.AtLevel = func(wanted uint32) bool { return wanted <= level }
-		if result, _, err := c.Deliver(t.Context(), w.job); result.GetKind() != wire.Result_REFUSED || result.Verdict.GetRetryable() != want {
-			t.Errorf("level %d: got %v, %v", level, result, err)
-		}
+	w := worldOf(parse(t, strings.Replace(fmt.Sprintf(configuration, "key", true), "[tools.ask]", "decides = true\n[tools.ask]", 1)))
+	w.fates = []fate{unavailable}
+	w.job.Effects[0].Failing = &wire.Failing{Count: 9, BlamedMs: w.service.RetryFor.Milliseconds()}
+	c := w.relay()
+	if result, _, err := c.Deliver(t.Context(), w.job); result.GetKind() != wire.Result_REFUSED || !result.Verdict.GetRetryable() {
+		t.Errorf("got %v, %v", result, err)
 	}
 }
 

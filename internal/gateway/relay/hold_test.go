@@ -91,13 +91,10 @@ request = { path = '/buy' }
 
 func TestTheAnswerToAWorkflowsOwnHoldTellsItsLifetime(t *testing.T) {
 	hold := "tier = 'reversible'\nundo_leaves_trace = false\nlifetime = '1m'\nlate_undo = 'skip'\nundo = { path = '/release' }\n[tools.ask]"
-	for level, want := range map[uint32]int64{2: 0, 3: 60_000} {
-		w := worldOf(parse(t, strings.Replace(fmt.Sprintf(configuration, "key", true), "[tools.ask]", hold, 1)))
-		c := w.relay()
-		c.config.AtLevel = func(wanted uint32) bool { return wanted <= level }
-		if result, _, err := c.Deliver(t.Context(), w.job); err != nil || result.HoldLifetimeMs != want {
-			t.Errorf("level %d: got %v, %v", level, result, err)
-		}
+	w := worldOf(parse(t, strings.Replace(fmt.Sprintf(configuration, "key", true), "[tools.ask]", hold, 1)))
+	c := w.relay()
+	if result, _, err := c.Deliver(t.Context(), w.job); err != nil || result.HoldLifetimeMs != 60_000 {
+		t.Errorf("got %v, %v", result, err)
 	}
 }
 

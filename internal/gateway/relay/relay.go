@@ -132,7 +132,7 @@ func (c *Relay) deliver(ctx context.Context, job *wire.Job, by waiter) (*wire.Re
 		result, err = e.park(), nil
 	}
 	if err == nil && result.Kind == wire.Result_IN_DOUBT {
-		result.Keyed = e.repeatable && e.atLevel(3)
+		result.Keyed = e.repeatable
 		err = e.dateDoubt(result)
 	}
 	if pause, ok := errors.AsType[postponed](err); ok {
@@ -147,8 +147,6 @@ func (c *Relay) deliver(ctx context.Context, job *wire.Job, by waiter) (*wire.Re
 	c.report(job, result)
 	return result, e.waits, nil
 }
-
-func (c *Relay) atLevel(level uint32) bool { return c.config.AtLevel != nil && c.config.AtLevel(level) }
 
 func (c *Relay) report(job *wire.Job, result *wire.Result) {
 	first := job.Effects[0]

@@ -50,16 +50,13 @@ func followsLostRelay(effect *wire.Effect) bool { return effect.Grants > effect.
 
 // noteRunning tells the next relay what this one knows.
 func (e *retryLoop) noteRunning(f *wire.Failing) {
-	if e.atLevel(3) && e.uncertain { // otherwise the outbox counts the grants anew
+	if e.uncertain { // otherwise the outbox counts the grants anew
 		f.RunningUntilWallMs, f.Grants = e.runningUntil(), e.job.Effects[0].Grants
 	}
 }
 
 // dateDoubt takes the result of a job that has ended in doubt. It returns an error if the job is to be handed back first.
 func (e *retryLoop) dateDoubt(doubt *wire.Result) error {
-	if !e.atLevel(3) {
-		return nil
-	}
 	doubt.RunningUntilWallMs = e.runningUntil()
 	left := time.UnixMilli(doubt.RunningUntilWallMs).Sub(e.TimeOfDay(e.now()))
 	if left <= 0 || !e.mayParkLater() {

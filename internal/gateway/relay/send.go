@@ -65,7 +65,7 @@ func (e *retryLoop) send(ctx context.Context, job *wire.Job) (*wire.Result, erro
 	}
 	if effect.Id&wire.RenewalBit != 0 && !effect.Undo && err == nil && result.Kind == wire.Result_DONE {
 		result = e.checkRenewal(effect, call.Tool, result)
-	} else if !effect.Undo && err == nil && result.GetKind() == wire.Result_DONE && call.Tool.Lifetime > 0 && e.atLevel(3) {
+	} else if !effect.Undo && err == nil && result.GetKind() == wire.Result_DONE && call.Tool.Lifetime > 0 {
 		present, lowered := e.lifetimesMs(effect, call.Tool)
 		result.HoldLifetimeMs = max(present, lowered)
 	}
@@ -146,13 +146,12 @@ func (c *Relay) callOf(effect *wire.Effect) (*driver.Call, error) {
 
 // fill goes by the schema of an effect's commit. After a retry the schema of that time will do too, since an operator may have widened it.
 func (c *Relay) fill(tool *catalog.Tool, arguments []byte, effect *wire.Effect) ([]byte, error) {
-	singly := c.atLevel(3)
 	if first := effect.VersionAtCommit; first != nil {
-		if filled, err := c.config.Catalog.AsCommitted(tool, *first).Fill(arguments, effect.References, singly); err == nil {
+		if filled, err := c.config.Catalog.AsCommitted(tool, *first).Fill(arguments, effect.References); err == nil {
 			return filled, nil
 		}
 	}
-	return c.config.Catalog.AsCommitted(tool, effect.ConfigurationVersion).Fill(arguments, effect.References, singly)
+	return c.config.Catalog.AsCommitted(tool, effect.ConfigurationVersion).Fill(arguments, effect.References)
 }
 
 // underKey resends until there is an answer, while the service remembers the key.

@@ -220,11 +220,7 @@ func (r *run) startStubs(ctx context.Context) (path string, err error) {
 		configure = stub.FrontendConfig
 	}
 	path = filepath.Join(r.dir, "sluice.toml")
-	text := configure(r.workload, urls, r.Claims)
-	if r.UpgradeFrom != "" {
-		text = stub.ForLevel2(text)
-	}
-	return path, os.WriteFile(path, text, 0o644)
+	return path, os.WriteFile(path, configure(r.workload, urls, r.Claims), 0o644)
 }
 
 func (r *run) play(ctx context.Context) (history.Manifest, error) {

@@ -466,10 +466,10 @@ var mutants = []mutant{
 		{"t.sealed || t.latch.mode == exclusive", "true"},
 	}},
 	{name: "seal-over-an-unknown-call", file: "internal/txn/pendingcall.go", edits: []edit{
-		{"if !seal.ListsDropped ||", "if true ||"},
+		{"if !seal.ListsDropped {", "if true {"},
 	}},
 	{name: "effect-overtakes-an-intent-that-read-a-store", file: "internal/txn/intents/locks.go", edits: []edit{
-		{"if timestamp == 0 && u.waits == frontier.Add &&", "if false &&"},
+		{"if timestamp == 0 && u.waits == frontier.Add {", "if false {"},
 	}},
 	{name: "repair-claims-while-it-waits-for-funds", file: "internal/txn/validate.go", edits: []edit{
 		{"if m.mustDebitFirst(t, seal) {", "if false {"},

@@ -7,7 +7,7 @@ import tempfile
 
 from cluster import HERE
 
-LAST_RELEASE = "1ecd375"
+LAST_RELEASE = "7b7186fe"
 POISON = """package txn
 
 import ("bytes"; "os"; "google.golang.org/protobuf/proto")

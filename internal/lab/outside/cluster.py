@@ -128,10 +128,7 @@ class Cluster:
         return text
 
     def boot(self):
-        text = self.configuration()
-        if "OLD_RELEASE" in self.env:  # which did not have these keys
-            text = re.sub(r"(?m)^may_refuse.*|(never_refuses|always_integer|exact_bounds|may_refuse) = true, |late_undo = .send., |undo_leaves_trace = false, ", "", text)
-        (self.folder / "sluice.toml").write_text(text)
+        (self.folder / "sluice.toml").write_text(self.configuration())
         self.run("network", self.tools.lab, "network", self.address("network"))
         self.run("services", self.tools.lab, "services", self.folder, self.address("services"), self.seed)
         self.boot_postgres()

@@ -217,8 +217,8 @@ def clocks(c, seconds):
 def upgrade(c, seconds):
     """A cluster of the last release, with a home, is upgraded node by node. Two nodes are put back first."""
     old = builds.last_release(c)
-    c.binary, c.env = old, {"OLD_RELEASE": "1"}
-    load(c, 200, 0.001, without=["h_pay", "overlap", "safe_skew", "unkeyed"])  # the last release lacks the first, and has known bugs in the others
+    c.binary = old
+    load(c, 200, 0.001)
     c.boot_group(1)
     rng, nodes = random.Random(c.seed), [*members(0), *members(1), *GATEWAYS, "local"]
     rng.shuffle(nodes)
@@ -244,7 +244,7 @@ def upgrade(c, seconds):
     c.log("fault", lane="upgrade", fault="finish")
     c.judge("an upgrade can be made under load", *c.cli("upgrade", "finish", "--gateway", c.address("g1")))
     c.services("/control", down=[])
-    c.env, c.people.pace = {}, 0.3
+    c.people.pace = 0.3
     for name in c.workers:
         c.kill(name)
         c.start(name)

@@ -71,26 +71,6 @@ func configure(w *workload.Workload, urls map[string]string, claims string, fron
 	return data
 }
 
-// ForLevel2 takes out of such a configuration the keys that came with protocol level 3. What is left is that of the release before.
-func ForLevel2(text []byte) []byte {
-	var config map[string]any
-	if err := toml.Unmarshal(text, &config); err != nil {
-		panic(err)
-	}
-	for _, kind := range []string{"records", "tools"} {
-		for name := range section(config, kind) {
-			for _, key := range []string{"never_refuses", "never_refuses_undo", "may_refuse", "always_integer", "late_undo", "undo_leaves_trace"} {
-				delete(section(config, kind, name), key)
-			}
-		}
-	}
-	data, err := toml.Marshal(config)
-	if err != nil {
-		panic(err)
-	}
-	return data
-}
-
 // usePostgres puts the inventory's tools on the table that package postgres creates. A record is
 // then the object {"n": value}. The configuration says nothing of the table's constraints.
 func usePostgres(config map[string]any, url string) {

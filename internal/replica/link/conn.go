@@ -33,7 +33,7 @@ const (
 	Taken         // empty: the leader has taken one more Commands frame
 	Query         // a wire.Query
 	Reply         // a wire.Reply
-	Part          // the start of a Chunk that is too large for one frame, or more of it; from level 3
+	Part          // the start of a Chunk that is too large for one frame, or more of it
 )
 
 const (

@@ -70,11 +70,7 @@ func (p *page) status(s *api.Status) {
 		p.row("SERVICE", "OWED", "IN FLIGHT", "MAY BE OWED")
 	}
 	for _, service := range s.Services {
-		var mayBeOwed any = service.MayBeOwed
-		if s.Level == 2 { // a leader of the last release does not count them
-			mayBeOwed = "?"
-		}
-		p.row(service.Name, service.Owed, service.InFlight, mayBeOwed)
+		p.row(service.Name, service.Owed, service.InFlight, service.MayBeOwed)
 	}
 }
 

@@ -37,14 +37,14 @@ const (
 	Item_TICK     Item_Kind = 6  // `clock_us` and `owed_spans`, by which outcomes expire
 	Item_RESTORED Item_Kind = 10 // a history has been lost, which may have sent anything that came before this item: see `loss`
 	Item_RESEND   Item_Kind = 11 // an operator lets go what was in doubt for that reason, for the service in `resolve`
-	Item_TRACE    Item_Kind = 35 // from level 3: return TRACED for `effect` and for all that wait behind it, as far as their ids are below `before`
+	Item_TRACE    Item_Kind = 35 // return TRACED for `effect` and for all that wait behind it, as far as their ids are below `before`
 	// From a home to the orderer.
 	Item_FINISHED  Item_Kind = 7  // `effect` has left the outbox with `result`
 	Item_PARKED    Item_Kind = 8  // `effect` needs an operator
 	Item_LOAD      Item_Kind = 9  // `services`
 	Item_RECOVERED Item_Kind = 12 // the home has lost a history of its own, and asks for a RESTORED with the same `loss`
 	Item_DOUBTED   Item_Kind = 34 // the home has taken the RESTORED with this `loss`, and has returned all that it parked for it
-	Item_SPARE     Item_Kind = 64 // from level 3: the orderer is to take over `effect`, which is the undo of a spare hold
+	Item_SPARE     Item_Kind = 64 // the orderer is to take over `effect`, which is the undo of a spare hold
 	Item_TRACED    Item_Kind = 36 // `effect` is parked, or waits behind one that is. `before` is as in the TRACE
 )
 
@@ -304,8 +304,8 @@ type Loss struct {
 	History       uint64                 `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`                              // a number that no other history of that group has
 	SinceWallMs   int64                  `protobuf:"varint,2,opt,name=since_wall_ms,json=sinceWallMs,proto3" json:"since_wall_ms,omitempty"`  // nothing of the lost history happened before this
 	Certain       uint64                 `protobuf:"varint,3,opt,name=certain,proto3" json:"certain,omitempty"`                               // effects above this may have been committed again there, under other keys
-	Later         bool                   `protobuf:"varint,870,opt,name=later,proto3" json:"later,omitempty"`                                 // from level 3: what the group still withholds is from a loss that came before this one's backup
-	WantsAnswer   bool                   `protobuf:"varint,3400,opt,name=wants_answer,json=wantsAnswer,proto3" json:"wants_answer,omitempty"` // from level 3: the home is to return DOUBTED
+	Later         bool                   `protobuf:"varint,870,opt,name=later,proto3" json:"later,omitempty"`                                 // what the group still withholds is from a loss that came before this one's backup
+	WantsAnswer   bool                   `protobuf:"varint,3400,opt,name=wants_answer,json=wantsAnswer,proto3" json:"wants_answer,omitempty"` // the home is to return DOUBTED
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -479,8 +479,8 @@ type DispatchRow struct {
 	PausedBy      uint64                 `protobuf:"fixed64,5,opt,name=paused_by,json=pausedBy,proto3" json:"paused_by,omitempty"` // the last backup that has paused the returns, and
 	PausedUntilUs int64                  `protobuf:"varint,6,opt,name=paused_until_us,json=pausedUntilUs,proto3" json:"paused_until_us,omitempty"`
 	Withheld      []string               `protobuf:"bytes,7,rep,name=withheld,proto3" json:"withheld,omitempty"`                                 // the services whose effects a home may be withholding since a RESTORED
-	LostWallMs    int64                  `protobuf:"varint,870,opt,name=lost_wall_ms,json=lostWallMs,proto3" json:"lost_wall_ms,omitempty"`      // from level 3, when it heard of the loss that a RESEND speaks for
-	LostPosition  uint64                 `protobuf:"varint,5230,opt,name=lost_position,json=lostPosition,proto3" json:"lost_position,omitempty"` // from level 3, its position when it last heard of a loss in any group
+	LostWallMs    int64                  `protobuf:"varint,870,opt,name=lost_wall_ms,json=lostWallMs,proto3" json:"lost_wall_ms,omitempty"`      // when it heard of the loss that a RESEND speaks for
+	LostPosition  uint64                 `protobuf:"varint,5230,opt,name=lost_position,json=lostPosition,proto3" json:"lost_position,omitempty"` // its position when it last heard of a loss in any group
 	Superseded    bool                   `protobuf:"varint,871,opt,name=superseded,proto3" json:"superseded,omitempty"`                          // as in HomeRow, for the built-in home
 	UnlistFrom    uint64                 `protobuf:"varint,872,opt,name=unlist_from,json=unlistFrom,proto3" json:"unlist_from,omitempty"`        // unless 0, the proxies from this id on may be of effects that their homes are resending
 	Sweeps        uint64                 `protobuf:"varint,15,opt,name=sweeps,proto3" json:"sweeps,omitempty"`
@@ -630,11 +630,11 @@ type HomeRow struct {
 	Home             *Home                  `protobuf:"bytes,1,opt,name=home,proto3" json:"home,omitempty"`
 	Load             []*api.ServiceStatus   `protobuf:"bytes,2,rep,name=load,proto3" json:"load,omitempty"`                                                       // as it last said
 	MustAcknowledge  uint64                 `protobuf:"varint,3,opt,name=must_acknowledge,json=mustAcknowledge,proto3" json:"must_acknowledge,omitempty"`         // the first chunk after the orderer's last restore
-	Resent           []string               `protobuf:"bytes,4,rep,name=resent,proto3" json:"resent,omitempty"`                                                   // from level 3, the services of the RESENDs that it has been fed since its last RESTORED
-	Superseded       bool                   `protobuf:"varint,870,opt,name=superseded,proto3" json:"superseded,omitempty"`                                        // from level 3: there has been a later loss since its last RESTORED, so it is fed no RESEND
-	FedBeforeLoss    uint64                 `protobuf:"varint,880,opt,name=fed_before_loss,json=fedBeforeLoss,proto3" json:"fed_before_loss,omitempty"`           // from level 3, the number of its last chunk when the orderer heard of the loss that a RESEND speaks for
-	UnansweredLoss   uint64                 `protobuf:"fixed64,3400,opt,name=unanswered_loss,json=unansweredLoss,proto3" json:"unanswered_loss,omitempty"`        // from level 3, unless 0, the history of its last RESTORED, for which it has yet to return DOUBTED
-	AskedForRestored bool                   `protobuf:"varint,3401,opt,name=asked_for_restored,json=askedForRestored,proto3" json:"asked_for_restored,omitempty"` // from level 3: its last RESTORED answers its own RECOVERED
+	Resent           []string               `protobuf:"bytes,4,rep,name=resent,proto3" json:"resent,omitempty"`                                                   // the services of the RESENDs that it has been fed since its last RESTORED
+	Superseded       bool                   `protobuf:"varint,870,opt,name=superseded,proto3" json:"superseded,omitempty"`                                        // there has been a later loss since its last RESTORED, so it is fed no RESEND
+	FedBeforeLoss    uint64                 `protobuf:"varint,880,opt,name=fed_before_loss,json=fedBeforeLoss,proto3" json:"fed_before_loss,omitempty"`           // the number of its last chunk when the orderer heard of the loss that a RESEND speaks for
+	UnansweredLoss   uint64                 `protobuf:"fixed64,3400,opt,name=unanswered_loss,json=unansweredLoss,proto3" json:"unanswered_loss,omitempty"`        // unless 0, the history of its last RESTORED, for which it has yet to return DOUBTED
+	AskedForRestored bool                   `protobuf:"varint,3401,opt,name=asked_for_restored,json=askedForRestored,proto3" json:"asked_for_restored,omitempty"` // its last RESTORED answers its own RECOVERED
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }

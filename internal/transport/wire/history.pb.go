@@ -286,7 +286,7 @@ type Listed struct {
 	Code          api.Error_Code         `protobuf:"varint,7,opt,name=code,proto3,enum=sluice.v1.Error_Code" json:"code,omitempty"` // why it aborted, or 0 for a commit
 	Message       string                 `protobuf:"bytes,8,opt,name=message,proto3" json:"message,omitempty"`
 	Declined      bool                   `protobuf:"varint,9,opt,name=declined,proto3" json:"declined,omitempty"`
-	Era           uint32                 `protobuf:"varint,10,opt,name=era,proto3" json:"era,omitempty"` // how often the time of day had been put back before it, from level 3
+	Era           uint32                 `protobuf:"varint,10,opt,name=era,proto3" json:"era,omitempty"` // how often the time of day had been put back before it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

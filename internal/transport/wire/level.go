@@ -12,7 +12,7 @@ import "fmt"
 // CONTRIBUTING.md says how to make a change that needs a level.
 
 // Level is the newest that this build knows.
-const Level = 3
+const Level = 4
 
 // Knows reports whether a build whose newest level is given can work under another.
 func Knows(newest, inForce uint32) bool { return inForce == newest || inForce == newest-1 }

@@ -421,8 +421,8 @@ type Command struct {
 	Id          uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`                                                                                                                   // unique for its gateway, and not 0
 	Attempt     *Attempt               `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"`                                                                                                          // for begin to abort
 	Lookup      *Lookup                `protobuf:"bytes,19,opt,name=lookup,proto3" json:"lookup,omitempty"`                                                                                                           // with attempt, unless the cluster has only its built-in home
-	TimeoutsMs  map[string]int64       `protobuf:"bytes,870,rep,name=timeouts_ms,json=timeoutsMs,proto3" json:"timeouts_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`     // with resolve, by service. Ignored below level 3
-	LifetimesMs map[string]int64       `protobuf:"bytes,6520,rep,name=lifetimes_ms,json=lifetimesMs,proto3" json:"lifetimes_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // with resolve, by route, for the tools whose calls expire. Ignored below level 3
+	TimeoutsMs  map[string]int64       `protobuf:"bytes,870,rep,name=timeouts_ms,json=timeoutsMs,proto3" json:"timeouts_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`     // with resolve, by service
+	LifetimesMs map[string]int64       `protobuf:"bytes,6520,rep,name=lifetimes_ms,json=lifetimesMs,proto3" json:"lifetimes_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // with resolve, by route, for the tools whose calls expire
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Command_Begin
@@ -3099,8 +3099,8 @@ type PendingCall struct {
 	Commutes             []string               `protobuf:"bytes,9,rep,name=commutes,proto3" json:"commutes,omitempty"`                           // the tools that may share its resources
 	FreshForMs           int64                  `protobuf:"varint,90,opt,name=fresh_for_ms,json=freshForMs,proto3" json:"fresh_for_ms,omitempty"` // unless 0, a commit may rest on it for only so long after
 	MadeWallMs           int64                  `protobuf:"varint,91,opt,name=made_wall_ms,json=madeWallMs,proto3" json:"made_wall_ms,omitempty"`
-	OverByUs             int64                  `protobuf:"varint,6400,opt,name=over_by_us,json=overByUs,proto3" json:"over_by_us,omitempty"`                                 // from level 3, with fresh_for_ms and a result: when it has surely run out, by the log's clock
-	LeavesTrace          bool                   `protobuf:"varint,5400,opt,name=leaves_trace,json=leavesTrace,proto3" json:"leaves_trace,omitempty"`                          // from level 3: its service still shows it after its undo
+	OverByUs             int64                  `protobuf:"varint,6400,opt,name=over_by_us,json=overByUs,proto3" json:"over_by_us,omitempty"`                                 // with fresh_for_ms and a result: when it has surely run out, by the log's clock
+	LeavesTrace          bool                   `protobuf:"varint,5400,opt,name=leaves_trace,json=leavesTrace,proto3" json:"leaves_trace,omitempty"`                          // its service still shows it after its undo
 	StandIn              uint64                 `protobuf:"varint,3400,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`                                      // unless 0, the effect that has had this hold since it grew old in an intent
 	Result               *Result                `protobuf:"bytes,10,opt,name=result,proto3" json:"result,omitempty"`                                                          // once known, and
 	AnsweredAt           uint64                 `protobuf:"varint,60,opt,name=answered_at,json=answeredAt,proto3" json:"answered_at,omitempty"`                               // the position at which it was logged
@@ -3687,7 +3687,7 @@ type Ask struct {
 	Digest        string                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`                            // as in Approval
 	WaitUs        int64                  `protobuf:"varint,3,opt,name=wait_us,json=waitUs,proto3" json:"wait_us,omitempty"`             // how long they may take
 	StopsClock    bool                   `protobuf:"varint,4,opt,name=stops_clock,json=stopsClock,proto3" json:"stops_clock,omitempty"` // that time does not count towards the attempt's deadline
-	Owner         string                 `protobuf:"bytes,870,opt,name=owner,proto3" json:"owner,omitempty"`                            // as in Grant, from level 3
+	Owner         string                 `protobuf:"bytes,870,opt,name=owner,proto3" json:"owner,omitempty"`                            // as in Grant
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4505,7 +4505,7 @@ type Submit struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Request          *api.SubmitRequest     `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	Digest           uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`                                                 // of the input, as in Attempt
-	DigestOmitsUnset bool                   `protobuf:"varint,5230,opt,name=digest_omits_unset,json=digestOmitsUnset,proto3" json:"digest_omits_unset,omitempty"` // from level 3: its gateway leaves a list of unset fields out of the digest
+	DigestOmitsUnset bool                   `protobuf:"varint,5230,opt,name=digest_omits_unset,json=digestOmitsUnset,proto3" json:"digest_omits_unset,omitempty"` // its gateway leaves a list of unset fields out of the digest
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -5255,7 +5255,7 @@ type Step struct {
 	Exact   bool    `protobuf:"varint,4,opt,name=exact,proto3" json:"exact,omitempty"`
 	Payload []byte  `protobuf:"bytes,5,opt,name=payload,proto3" json:"payload,omitempty"`
 	Result  *Result `protobuf:"bytes,6,opt,name=result,proto3" json:"result,omitempty"` // of a read, which must get it again
-	// From level 3, the collection of a search that stands in its place among the writes. The value of its result
+	// The collection of a search that stands in its place among the writes. The value of its result
 	// is the search.Digest of what the run was told. An earlier step has the same search's committed records.
 	Searched      string `protobuf:"bytes,7,opt,name=searched,proto3" json:"searched,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -5571,8 +5571,8 @@ type Configure struct {
 	Request          *api.ConfigureRequest  `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	Settings         *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`                                            // those of the request's text
 	EarlierSchemas   []*EarlierSchema       `protobuf:"bytes,910,rep,name=earlier_schemas,json=earlierSchemas,proto3" json:"earlier_schemas,omitempty"`        // those that the text changes, without their changed_in
-	LoweredLifetimes []*LoweredLifetime     `protobuf:"bytes,6530,rep,name=lowered_lifetimes,json=loweredLifetimes,proto3" json:"lowered_lifetimes,omitempty"` // from level 3, those that the text lowers or drops, without their lowered_in
-	DroppedTools     []*DroppedTool         `protobuf:"bytes,6531,rep,name=dropped_tools,json=droppedTools,proto3" json:"dropped_tools,omitempty"`             // from level 3: see Catalog.ToolsDroppedBy
+	LoweredLifetimes []*LoweredLifetime     `protobuf:"bytes,6530,rep,name=lowered_lifetimes,json=loweredLifetimes,proto3" json:"lowered_lifetimes,omitempty"` // those that the text lowers or drops, without their lowered_in
+	DroppedTools     []*DroppedTool         `protobuf:"bytes,6531,rep,name=dropped_tools,json=droppedTools,proto3" json:"dropped_tools,omitempty"`             // see Catalog.ToolsDroppedBy
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -5968,7 +5968,7 @@ type Declare struct {
 	Changed       []string               `protobuf:"bytes,4,rep,name=changed,proto3" json:"changed,omitempty"`   // the hosted services whose contracts it changes or drops, which nobody may be offering
 	By            string                 `protobuf:"bytes,5,opt,name=by,proto3" json:"by,omitempty"`
 	Owners        []string               `protobuf:"bytes,870,rep,name=owners,proto3" json:"owners,omitempty"`                                  // as in Configuration
-	DroppedTools  []*DroppedTool         `protobuf:"bytes,6531,rep,name=dropped_tools,json=droppedTools,proto3" json:"dropped_tools,omitempty"` // as in Configure. Ignored below level 3
+	DroppedTools  []*DroppedTool         `protobuf:"bytes,6531,rep,name=dropped_tools,json=droppedTools,proto3" json:"dropped_tools,omitempty"` // as in Configure
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6385,7 +6385,7 @@ type Settings struct {
 	Services        []*ServiceLimits       `protobuf:"bytes,9,rep,name=services,proto3" json:"services,omitempty"`
 	Routes          []*Route               `protobuf:"bytes,10,rep,name=routes,proto3" json:"routes,omitempty"`
 	MaxApprovals    uint32                 `protobuf:"varint,11,opt,name=max_approvals,json=maxApprovals,proto3" json:"max_approvals,omitempty"`
-	MaxKeptMib      uint32                 `protobuf:"varint,3100,opt,name=max_kept_mib,json=maxKeptMib,proto3" json:"max_kept_mib,omitempty"` // see txn/cluster/kept.go. It is 0 for the default, and so always below level 3
+	MaxKeptMib      uint32                 `protobuf:"varint,3100,opt,name=max_kept_mib,json=maxKeptMib,proto3" json:"max_kept_mib,omitempty"` // see txn/cluster/kept.go. It is 0 for the default
 	SoleWriter      []string               `protobuf:"bytes,130,rep,name=sole_writer,json=soleWriter,proto3" json:"sole_writer,omitempty"`     // the collections of accounts on which no other program makes entries
 	Embedded        []*EmbeddedCollection  `protobuf:"bytes,600,rep,name=embedded,proto3" json:"embedded,omitempty"`
 	Level           uint32                 `protobuf:"varint,700,opt,name=level,proto3" json:"level,omitempty"` // which rules are in force: see level.go. No configuration changes it
@@ -7580,8 +7580,8 @@ type Links struct {
 	Noop              bool                   `protobuf:"varint,10,opt,name=noop,proto3" json:"noop,omitempty"`                         // an undo of something that never took effect
 	Gateway           uint64                 `protobuf:"fixed64,11,opt,name=gateway,proto3" json:"gateway,omitempty"`                  // the preferred relay
 	Resources         []string               `protobuf:"bytes,12,rep,name=resources,proto3" json:"resources,omitempty"`
-	ExactResources    []string               `protobuf:"bytes,871,rep,name=exact_resources,json=exactResources,proto3" json:"exact_resources,omitempty"` // from level 3, if a first segment stands for any of them in resources
-	TracedBefore      uint64                 `protobuf:"varint,872,opt,name=traced_before,json=tracedBefore,proto3" json:"traced_before,omitempty"`      // from level 3, the highest bound of a trace that has reached it: see outbox/trace.go
+	ExactResources    []string               `protobuf:"bytes,871,rep,name=exact_resources,json=exactResources,proto3" json:"exact_resources,omitempty"` // if a first segment stands for any of them in resources
+	TracedBefore      uint64                 `protobuf:"varint,872,opt,name=traced_before,json=tracedBefore,proto3" json:"traced_before,omitempty"`      // the highest bound of a trace that has reached it: see outbox/trace.go
 	Attempt           uint64                 `protobuf:"varint,13,opt,name=attempt,proto3" json:"attempt,omitempty"`                                     // for a pending call or an undo, when its attempt was born
 	Submission        uint64                 `protobuf:"varint,410,opt,name=submission,proto3" json:"submission,omitempty"`                              // for an undo, the birth of the submission that counts it as owed
 	Account           bool                   `protobuf:"varint,14,opt,name=account,proto3" json:"account,omitempty"`                                     // it makes or undoes an entry of
@@ -8499,7 +8499,7 @@ type Postponement struct {
 	PauseUs       int64                  `protobuf:"varint,1,opt,name=pause_us,json=pauseUs,proto3" json:"pause_us,omitempty"`
 	NoEffect      bool                   `protobuf:"varint,2,opt,name=no_effect,json=noEffect,proto3" json:"no_effect,omitempty"` // none of this relay's requests took effect, or ever will
 	Stalled       bool                   `protobuf:"varint,3,opt,name=stalled,proto3" json:"stalled,omitempty"`                   // it has been failing for longer than a caller would wait
-	Overdue       bool                   `protobuf:"varint,860,opt,name=overdue,proto3" json:"overdue,omitempty"`                 // it is a reversible call that keeps failing, and an outage may not be the reason. Ignored below level 3
+	Overdue       bool                   `protobuf:"varint,860,opt,name=overdue,proto3" json:"overdue,omitempty"`                 // it is a reversible call that keeps failing, and an outage may not be the reason
 	Failing       *Failing               `protobuf:"bytes,4,opt,name=failing,proto3" json:"failing,omitempty"`
 	NeverSent     bool                   `protobuf:"varint,215,opt,name=never_sent,json=neverSent,proto3" json:"never_sent,omitempty"`    // no byte left this relay, nor one that handed the job back before
 	HoldUnused    bool                   `protobuf:"varint,932,opt,name=hold_unused,json=holdUnused,proto3" json:"hold_unused,omitempty"` // no request that named this job's hold took effect, whatever became of earlier jobs' requests
@@ -8698,11 +8698,11 @@ type Result struct {
 	HoldExpired        bool                   `protobuf:"varint,6,opt,name=hold_expired,json=holdExpired,proto3" json:"hold_expired,omitempty"`                            // it was parked because of its hold_expires_wall_ms
 	HoldUnused         bool                   `protobuf:"varint,6400,opt,name=hold_unused,json=holdUnused,proto3" json:"hold_unused,omitempty"`                            // with hold_expired, as in Postponement
 	HoldLeft           bool                   `protobuf:"varint,6401,opt,name=hold_left,json=holdLeft,proto3" json:"hold_left,omitempty"`                                  // for an undo: it must not be sent, and its hold runs out by itself, so no operator is needed
-	RunningUntilWallMs int64                  `protobuf:"varint,871,opt,name=running_until_wall_ms,json=runningUntilWallMs,proto3" json:"running_until_wall_ms,omitempty"` // from level 3, with IN_DOUBT: until when its service or its worker may be at work on it
-	Keyed              bool                   `protobuf:"varint,6700,opt,name=keyed,proto3" json:"keyed,omitempty"`                                                        // from level 3, with IN_DOUBT: its service tells its requests by their key
+	RunningUntilWallMs int64                  `protobuf:"varint,871,opt,name=running_until_wall_ms,json=runningUntilWallMs,proto3" json:"running_until_wall_ms,omitempty"` // with IN_DOUBT: until when its service or its worker may be at work on it
+	Keyed              bool                   `protobuf:"varint,6700,opt,name=keyed,proto3" json:"keyed,omitempty"`                                                        // with IN_DOUBT: its service tells its requests by their key
 	Loaded             bool                   `protobuf:"varint,7,opt,name=loaded,proto3" json:"loaded,omitempty"`                                                         // with DONE, for a load: value and version are the record's
 	Status             uint32                 `protobuf:"varint,260,opt,name=status,proto3" json:"status,omitempty"`                                                       // of a refusal over HTTP
-	// With DONE. For a renewal, the lifetime that its tool has now, or 0 for ever. From level 3, for any other call
+	// With DONE. For a renewal, the lifetime that its tool has now, or 0 for ever. For any other call
 	// that expires, the longest that its tool has had since the call's version.
 	HoldLifetimeMs    int64    `protobuf:"varint,910,opt,name=hold_lifetime_ms,json=holdLifetimeMs,proto3" json:"hold_lifetime_ms,omitempty"`
 	LoweredLifetimeMs int64    `protobuf:"varint,6530,opt,name=lowered_lifetime_ms,json=loweredLifetimeMs,proto3" json:"lowered_lifetime_ms,omitempty"` // with DONE, for a renewal: the longest lifetime that has been lowered since its version, if any

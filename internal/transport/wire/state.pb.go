@@ -455,7 +455,7 @@ type AttemptRow struct {
 	ResumedAt         uint64                 `protobuf:"varint,410,opt,name=resumed_at,json=resumedAt,proto3" json:"resumed_at,omitempty"`                             // the position at which its last wait for a person ended
 	RefusedBefore     [][]byte               `protobuf:"bytes,411,rep,name=refused_before,json=refusedBefore,proto3" json:"refused_before,omitempty"`                  // the names of the refused calls that were dropped when it was last adopted
 	Standing          *Standing              `protobuf:"bytes,2911,opt,name=standing,proto3" json:"standing,omitempty"`                                                // as of the last seal that only checked
-	Yielded           string                 `protobuf:"bytes,430,opt,name=yielded,proto3" json:"yielded,omitempty"`                                                   // the resource for which it, or the attempt before, last had to yield, from level 3
+	Yielded           string                 `protobuf:"bytes,430,opt,name=yielded,proto3" json:"yielded,omitempty"`                                                   // the resource for which it, or the attempt before, last had to yield
 	StandsBackUntilUs int64                  `protobuf:"varint,431,opt,name=stands_back_until_us,json=standsBackUntilUs,proto3" json:"stands_back_until_us,omitempty"` // 0 once it has taken its place: see txn/standback.go
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -673,7 +673,7 @@ type SubmissionRow struct {
 	DueBeforeMs       int64                  `protobuf:"varint,845,opt,name=due_before_ms,json=dueBeforeMs,proto3" json:"due_before_ms,omitempty"`                     // unless 0, due_ms as it was before the time of day was put back
 	DueOnceBelievedMs int64                  `protobuf:"varint,860,opt,name=due_once_believed_ms,json=dueOnceBelievedMs,proto3" json:"due_once_believed_ms,omitempty"` // unless 0, due_ms as it was before a step forward of the time of day put it off
 	DueSetMs          int64                  `protobuf:"varint,840,opt,name=due_set_ms,json=dueSetMs,proto3" json:"due_set_ms,omitempty"`                              // the time of day from which due_ms was counted; 0 below level 3
-	AtMs              int64                  `protobuf:"varint,841,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`                                            // as in its request, from level 3
+	AtMs              int64                  `protobuf:"varint,841,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`                                            // as in its request
 	Name              string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Digest            uint64                 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	Born              uint64                 `protobuf:"varint,4,opt,name=born,proto3" json:"born,omitempty"`
@@ -2220,7 +2220,7 @@ type Wait struct {
 	Reconciliation uint64                 `protobuf:"varint,123,opt,name=reconciliation,proto3" json:"reconciliation,omitempty"`                       // it waits only for the end of the one that started at this position
 	InReadQueue    bool                   `protobuf:"varint,9,opt,name=in_read_queue,json=inReadQueue,proto3" json:"in_read_queue,omitempty"`          // for the advisory claims on the record that resource names
 	Kept           bool                   `protobuf:"varint,8,opt,name=kept,proto3" json:"kept,omitempty"`                                             // it has its own copy of the command, as every stored wait has
-	KeptBytes      uint32                 `protobuf:"varint,3100,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`               // the size of that copy when it was made, from level 3
+	KeptBytes      uint32                 `protobuf:"varint,3100,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`               // the size of that copy when it was made
 	ForEverything  bool                   `protobuf:"varint,240,opt,name=for_everything,json=forEverything,proto3" json:"for_everything,omitempty"`    // it is at the gate, and its holder has claimed every resource
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -2799,7 +2799,7 @@ type BalanceTracker struct {
 	AnsweredAt        uint64                 `protobuf:"varint,8,opt,name=answered_at,json=answeredAt,proto3" json:"answered_at,omitempty"`       // the last answer, whatever its version
 	VersionAt         uint64                 `protobuf:"varint,220,opt,name=version_at,json=versionAt,proto3" json:"version_at,omitempty"`        // when the newest answer was logged
 	FellAt            uint64                 `protobuf:"varint,221,opt,name=fell_at,json=fellAt,proto3" json:"fell_at,omitempty"`                 // when the committed balance was last found to be lower than Sluice's entries explain
-	MovedAt           uint64                 `protobuf:"varint,2900,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"`             // when it was last found to be anything but what they explain. From level 3
+	MovedAt           uint64                 `protobuf:"varint,2900,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"`             // when it was last found to be anything but what they explain
 	DistrustedAt      uint64                 `protobuf:"varint,9,opt,name=distrusted_at,json=distrustedAt,proto3" json:"distrusted_at,omitempty"` // answers to requests that were sent before this are not trusted
 	Running           *Reconciliation        `protobuf:"bytes,10,opt,name=running,proto3" json:"running,omitempty"`
 	ReconciledAt      uint64                 `protobuf:"varint,11,opt,name=reconciled_at,json=reconciledAt,proto3" json:"reconciled_at,omitempty"`      // the committed balance allows for every answer up to here

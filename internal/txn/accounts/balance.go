@@ -86,7 +86,7 @@ func (ac *Table) ExpireReadings(t *attempts.Attempt) {
 	for _, reading := range use.GetReadings() {
 		reading.AnsweredAt = 0
 	}
-	if use != nil && ac.log.Level() >= 3 {
+	if use != nil {
 		use.LastBalance = nil
 	}
 }

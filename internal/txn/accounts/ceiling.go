@@ -25,7 +25,7 @@ import (
 // awaitOppositeEntries returns what a new entry must wait for because its account may refuse an undo.
 func (ac *Table) awaitOppositeEntries(t *attempts.Attempt, p *wire.PendingCall, r *resources.Row) *claims.Blocker {
 	hasCeiling := p.Ceiling != nil || ac.tracker(r) != nil && ac.tracker(r).Ceiling != nil
-	mayHideBounds := ac.log.Level() >= 3 && !p.SharesWithOpposites
+	mayHideBounds := !p.SharesWithOpposites
 	if !hasCeiling && !mayHideBounds && !ac.hasFalseBounds(r.Name) || p.Delta == 0 {
 		return nil
 	}

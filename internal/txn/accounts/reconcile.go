@@ -136,9 +136,7 @@ func (ac *Table) setBalance(r *resources.Row, committed int64) {
 	if r.Known && balanceOf(r) == committed {
 		return
 	}
-	if ac.log.Level() >= 3 {
-		ac.tracker(r).MovedAt = ac.log.Position
-	}
+	ac.tracker(r).MovedAt = ac.log.Position
 	if r.Known {
 		ac.resources.Change(r) // another program has made an entry
 		ac.noteOtherWriter(r.Name)

@@ -57,7 +57,7 @@ func (ap *Table) count(request *wire.ApprovalRequest, n int) {
 
 // WithinShare reports whether a request may be opened although other owners have filled max_approvals.
 func (ap *Table) WithinShare(ask *wire.Ask) bool {
-	return ap.log.Level() >= 3 && ap.shares.HasRoomFor(ask.Owner, ap.open, int(ap.log.Settings.MaxApprovals))
+	return ap.shares.HasRoomFor(ask.Owner, ap.open, int(ap.log.Settings.MaxApprovals))
 }
 
 // Request returns an attempt's open request, or nil.
@@ -94,7 +94,7 @@ func (ap *Table) ApprovedAt(t *attempts.Attempt) uint64 { return ap.rows.Get(t.B
 // its records quiet, so the error is retryable.
 func (ap *Table) Outrun(t *attempts.Attempt) *api.Error {
 	yeses := ap.rows.Get(t.Born).GetYesesBeforeRepeats()
-	if yeses < maxSpoiledYeses || ap.log.Level() < 3 {
+	if yeses < maxSpoiledYeses {
 		return nil
 	}
 	return api.Errorf(api.Error_SERVICE_FAILED, "the effects of workflow %q changed after each of %d approvals: they follow from something "+
@@ -107,13 +107,6 @@ func (ap *Table) Outrun(t *attempts.Attempt) *api.Error {
 // It keeps parts of the seal.
 func (ap *Table) Open(t *attempts.Attempt, seal *wire.Seal) *api.Error {
 	row, ask := ap.edit(t), seal.Ask
-	if row.YesesBeforeRepeats >= maxSpoiledYeses && ap.log.Level() < 3 {
-		reason := api.Errorf(api.Error_SERVICE_FAILED, "the effects of workflow %q changed after each of %d approvals, "+
-			"when its refused calls and opaque reads were made again; keep what differs each time, "+
-			"such as a request id or the time, out of its effects", t.Id.Workflow, row.YesesBeforeRepeats)
-		reason.Retryable = false
-		return reason
-	}
 	ap.startUnchanged(row, seal)
 	row.ReadDigests, row.Yes = seal.ReadDigests, nil
 	row.Request = &wire.ApprovalRequest{Ask: ask, Position: ap.log.Next(), SinceUs: ap.log.ClockUs, DeadlineUs: t.Id.DeadlineUs}

@@ -39,9 +39,7 @@ func (ap *Table) Decide(command uint64, v *api.ApprovalDecision) (approved *atte
 	t := branches[i]
 	row := ap.close(t)
 	row.Yes, row.UnansweredUs, row.ApprovedAt = v, 0, ap.log.Position
-	if seal := t.Seal(); len(seal.GetRefusals())+len(seal.GetOpaqueReads()) > 0 || ap.log.Level() >= 3 {
-		row.YesesBeforeRepeats++
-	}
+	row.YesesBeforeRepeats++
 	return t, nil, &wire.Reply{}
 }
 

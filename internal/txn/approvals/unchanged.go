@@ -20,7 +20,7 @@ import (
 func (ap *Table) NoteUnchanged() {
 	for row := range ap.rows.All() {
 		// After a yes or an answer, a submitted workflow may still have to wait for a worker.
-		waits := row.Request != nil || len(row.Unchanged) > 0 && ap.log.Level() >= 3
+		waits := row.Request != nil || len(row.Unchanged) > 0
 		if !waits || ap.log.ClockUs < row.UnchangedUs+ap.log.Settings.RecordMemoryUs/2 {
 			continue
 		}

@@ -25,7 +25,7 @@ func (c *Table) HasHorizons(t *attempts.Attempt) bool { return len(c.of(t).GetHo
 
 // KeepHorizons gives the attempt its own horizon for each of some resources, unless it has one.
 func (c *Table) KeepHorizons(t *attempts.Attempt, resources []string) {
-	if len(resources) == 0 || c.log.Level() < 3 {
+	if len(resources) == 0 {
 		return
 	}
 	h := c.claimant(t)

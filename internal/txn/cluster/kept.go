@@ -35,7 +35,7 @@ func (s *State) Kept() int { return s.kept.total }
 // MayKeepMore reports whether the owner of an id or a name may start another workflow.
 func (s *State) MayKeepMore(id string) bool {
 	limit := s.maxKeptMiB() << 20
-	return s.kept.total < limit || s.Level() < 3 || s.kept.owners.HasRoomFor(wire.OwnerOf(id), s.kept.total, limit)
+	return s.kept.total < limit || s.kept.owners.HasRoomFor(wire.OwnerOf(id), s.kept.total, limit)
 }
 
 // KeepsTooMuch is the refusal of a new workflow that may not start.

@@ -126,7 +126,7 @@ func (d *Dispatcher) Placement() *wire.Placement {
 		p.Homes = append(p.Homes, &wire.Home{
 			Number: row.Home.Number, Group: row.Home.Group, Replicas: row.Home.Replicas,
 			FeedBacklog: d.feeds[i].Backlog(), Trouble: d.feeds[i].Trouble(), Answered: d.feeds[i].Acknowledged() > 0,
-			UnawareOfRestore: d.feeds[i].Acknowledged() < row.MustAcknowledge && d.owner.Level() >= 3,
+			UnawareOfRestore: d.feeds[i].Acknowledged() < row.MustAcknowledge,
 		})
 	}
 	return p
@@ -139,7 +139,7 @@ func (d *Dispatcher) Placement() *wire.Placement {
 // read the write, and that workflow's mail finds nothing to wait for.
 func (d *Dispatcher) Resolve(proxy *wire.Effect, r *api.ResolveRequest, configurationVersion uint64) {
 	d.send(proxy.Links.Home, &wire.Item{Kind: wire.Item_RESOLVE, Resolve: r, ConfigurationVersion: configurationVersion})
-	if r.Action == api.ResolveRequest_RETRY && d.owner.Level() >= 3 {
+	if r.Action == api.ResolveRequest_RETRY {
 		d.raiseTally(proxy, configurationVersion)
 	}
 	d.Outbox.UnparkProxy(proxy.Id)

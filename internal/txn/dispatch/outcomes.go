@@ -33,13 +33,10 @@ func (d *Dispatcher) Remember(workflow string, row *wire.OutcomeRow) {
 // maxTimeHeldMs is how far two leaders' times of day may differ.
 const maxTimeHeldMs = 1000
 
-// dateDecision returns the next place in the history, which from level 3 is never before the last. A time of day that is a little
+// dateDecision returns the next place in the history, which is never before the last. A time of day that is a little
 // behind is rounded up. One that has been put back further starts a new era, so that each decision keeps the time that it had.
 func (d *Dispatcher) dateDecision() (era uint32, wallMs int64) {
 	wallMs = d.owner.WallMs()
-	if d.owner.Level() < 3 {
-		return 0, wallMs
-	}
 	if wallMs < d.row.ListedWallMs-maxTimeHeldMs {
 		d.row.Era = min(d.row.Era+1, outcome.MaxEra)
 	} else {
@@ -55,7 +52,7 @@ func (d *Dispatcher) LeaveRetryState(workflow string, retryState *wire.RetryStat
 	var source outcome.Source = d.recent
 	if d.HomeOf(workflow) == BuiltIn {
 		source = d.outcomes
-	} else if d.owner.Level() >= 3 {
+	} else {
 		d.retryStates.KeepRetryState(workflow, retryState)
 	}
 	outcome.LeaveRetryState(source, workflow, retryState)
@@ -64,7 +61,7 @@ func (d *Dispatcher) LeaveRetryState(workflow string, retryState *wire.RetryStat
 // owesAny says whether the built-in home must keep a commit past its time. Its effects need not be in the built-in home:
 // a deferred write goes to the home that its record has when the load arrives (H5).
 func (d *Dispatcher) owesAny(after, last uint64) bool {
-	if d.owner.Level() >= 3 && d.inForce().Homes > 0 {
+	if d.inForce().Homes > 0 {
 		return d.Outbox.OwedSpans().Overlap(after, last)
 	}
 	return d.Outbox.OwesAny(after, last)

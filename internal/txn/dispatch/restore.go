@@ -70,23 +70,11 @@ func (d *Dispatcher) takeRecovery(home uint32, loss *wire.Loss, lastFed uint64) 
 		d.supersede(loss)
 	}
 	d.feedLoss(home, loss)
-	d.row.Homes[home-1].AskedForRestored = d.owner.Level() >= 3
+	d.row.Homes[home-1].AskedForRestored = true
 }
 
 func (d *Dispatcher) noteLoss() {
-	if d.owner.Level() >= 3 {
-		d.row.LostPosition = d.owner.Position()
-	}
-}
-
-// leastRestoredPosition is the year 2001 in microseconds. Only a restore, which moves the position to the time of day, gets so far.
-const leastRestoredPosition = 1e15
-
-// NoteEarlierLoss follows the switch to level 3. Level 2 has not kept the position of a restore, so that counts as the present one.
-func (d *Dispatcher) NoteEarlierLoss() {
-	if d.owner.Position() >= leastRestoredPosition {
-		d.noteLoss()
-	}
+	d.row.LostPosition = d.owner.Position()
 }
 
 // PredatesLoss reports whether an effect was made before the latest restore or recovery of any group.
@@ -94,9 +82,6 @@ func (d *Dispatcher) PredatesLoss(effect uint64) bool { return effect <= d.row.L
 
 // supersede has a RESEND speak for a new loss, and no longer for what any home withholds now: see outbox/inherited.go.
 func (d *Dispatcher) supersede(loss *wire.Loss) {
-	if d.owner.Level() < 3 {
-		return
-	}
 	d.row.LostWallMs, d.row.Superseded = max(d.owner.WallMs(), loss.SinceWallMs), true
 	for i, home := range d.row.Homes {
 		home.Superseded, home.FedBeforeLoss = true, d.feeds[i].Sent()
@@ -107,9 +92,7 @@ func (d *Dispatcher) supersede(loss *wire.Loss) {
 func (d *Dispatcher) feedLoss(home uint32, loss *wire.Loss) {
 	row, fed := d.row.Homes[home-1], wire.Copy(loss)
 	fed.Later = row.Superseded
-	if d.owner.Level() >= 3 {
-		fed.WantsAnswer, row.UnansweredLoss = true, loss.History
-	}
+	fed.WantsAnswer, row.UnansweredLoss = true, loss.History
 	d.send(home, &wire.Item{Kind: wire.Item_RESTORED, Loss: fed})
 	row.Resent, row.Superseded = nil, false
 	for _, t := range d.row.Tallies {
@@ -156,19 +139,11 @@ func (d *Dispatcher) Resend(r *api.ResolveRequest) bool {
 			continue
 		}
 		f.Send(&wire.Item{Kind: wire.Item_RESEND, Resolve: r})
-		if d.owner.Level() >= 3 && !slices.Contains(home.Resent, r.Service) {
+		if !slices.Contains(home.Resent, r.Service) {
 			home.Resent = append(home.Resent, r.Service)
 		}
 	}
-	if d.owner.Level() >= 3 {
-		d.unlistResent(1)
-		return true
-	}
-	for _, e := range d.Outbox.ListParked(0, d.Outbox.CountParked()) {
-		if e.Links.Proxy && e.Links.Inherited && e.Service == r.Service {
-			d.Outbox.UnparkProxy(e.Id)
-		}
-	}
+	d.unlistResent(1)
 	return true
 }
 
@@ -187,7 +162,7 @@ func (d *Dispatcher) IsBeingResent(listed *wire.Effect) bool {
 }
 
 // isResent reports whether a home has parked an effect only because it had not yet taken a RESEND, which will send it.
-// From protocol level 3 such an effect is not listed. Otherwise:
+// Such an effect is not listed. Otherwise:
 //
 //	a home parks an inherited mail, and returns that     the orderer feeds a RESEND, and then hears of the mail, and lists it
 //	the home sends the mail                              an operator gives it up, and is told that it will not be sent

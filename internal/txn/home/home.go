@@ -315,9 +315,7 @@ func (m owner) Finished(e *wire.Effect, result *wire.Result) {
 	}
 	if result.Kind != wire.Result_DONE {
 		m.brief.Workflow, m.brief.Detailed, m.links.Hold = e.Workflow, e.Detailed, e.Links.Hold
-		if m.Level() >= 3 {
-			m.brief.HoldExpiresWallMs, m.links.RaisedLifetimeMs = e.HoldExpiresWallMs, e.Links.RaisedLifetimeMs
-		}
+		m.brief.HoldExpiresWallMs, m.links.RaisedLifetimeMs = e.HoldExpiresWallMs, e.Links.RaisedLifetimeMs
 	}
 	m.item = wire.Item{Kind: wire.Item_FINISHED, Effect: &m.brief, Result: result.Kind}
 	if result.Loaded {
@@ -335,7 +333,7 @@ const maxReturnedAtOnce = 8 << 20
 
 func (m owner) Parked(e *wire.Effect) {
 	m.orderer.Send(&wire.Item{Kind: wire.Item_PARKED, Effect: e})
-	if m.Level() >= 3 && m.orderer.Unflushed() >= maxReturnedAtOnce {
+	if m.orderer.Unflushed() >= maxReturnedAtOnce {
 		m.orderer.Flush(m.state.Leadership, 0)
 	}
 }

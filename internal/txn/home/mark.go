@@ -44,7 +44,7 @@ func (m *Machine) hasReached(seen *wire.Mark) *wire.Reply {
 // noteRewind stops the home if a gateway has logged a mark that it lacks, as the orderer's does.
 func (m *Machine) noteRewind(seen *wire.Mark) {
 	s := m.state
-	if seen != nil && s.Settings.Level >= 3 && m.hasReached(seen).Error != nil && !seen.MayBeForgotten(s.PastLeaderships, keptLeaderships) {
+	if seen != nil && s.Settings.Level != 0 && m.hasReached(seen).Error != nil && !seen.MayBeForgotten(s.PastLeaderships, keptLeaderships) {
 		s.Rewound = true
 	}
 }

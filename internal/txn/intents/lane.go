@@ -205,10 +205,8 @@ func (in *Table) TakeVerdicts(report *wire.Verdicts) {
 // some that the log has not. Nobody can then say from the numbers which intents it has applied.
 func (in *Table) stopLane(l *lane) {
 	l.Stopped = true
-	if in.log.Level() >= 3 {
-		for _, t := range l.intents {
-			l.StoppedIds = append(l.StoppedIds, intentID(t))
-		}
+	for _, t := range l.intents {
+		l.StoppedIds = append(l.StoppedIds, intentID(t))
 	}
 	reason := fmt.Sprintf("the database and the log disagree, so it is not known whether this commit was applied: %s", l.Trouble)
 	for _, t := range l.intents {

@@ -255,7 +255,7 @@ func (in *Table) Blocker(t *attempts.Attempt, seal *wire.Seal) *claims.Blocker {
 			}
 		}
 		timestamp := in.locks.Blocker(frontier.Claim{Timestamp: frontier.Newest, Resource: u.resource, Mode: u.waits})
-		if timestamp == 0 && u.waits == frontier.Add && in.log.Level() >= 3 {
+		if timestamp == 0 && u.waits == frontier.Add {
 			timestamp = in.orderLocks.Blocker(frontier.Claim{Timestamp: frontier.Newest, Resource: u.resource, Mode: u.waits})
 		}
 		if timestamp != 0 && u.waits == frontier.LogCall {
@@ -281,7 +281,7 @@ func (in *Table) Blocker(t *attempts.Attempt, seal *wire.Seal) *claims.Blocker {
 //	A reads 145, and awaits its verdict     another program pays in 18
 //	B reads 163, and commits                A commits after B, having seen less
 func (in *Table) readerOfAnotherValue(a *wire.Access) *attempts.Attempt {
-	if inStore := a.Decided && in.log.Level() >= 3; !inStore && (!a.Account || escrowed(a)) {
+	if !a.Decided && (!a.Account || escrowed(a)) {
 		return nil // covers sees to adds and checks
 	}
 	for timestamp := range in.locks.Older(frontier.Claim{Timestamp: frontier.Newest, Resource: a.Base.Resource, Mode: frontier.Read}) {
@@ -299,7 +299,7 @@ func (in *Table) readerOfAnotherValue(a *wire.Access) *attempts.Attempt {
 // record can reach, and at the highest. The lowest counts no credit, since its intent may be refused:
 // on a balance of 10, with a credit of 10 pending, two debits of 10 must not be pending together.
 func (in *Table) covers(e *escrow, t *attempts.Attempt, newcomer *wire.Access) bool {
-	reshapes := in.log.Level() >= 3 && slices.ContainsFunc(newcomer.Ops, e.reshapes)
+	reshapes := slices.ContainsFunc(newcomer.Ops, e.reshapes)
 	if e.bounded == 0 && record.Unconditional(newcomer.Ops) && !reshapes && !in.mayOverflow(e, newcomer) {
 		return true
 	}
@@ -335,7 +335,7 @@ func largeAdd(op *wire.Op) bool { return op.Delta > smallAdd || op.Delta < -smal
 // mayOverflow reports whether unbounded adds could together pass the limit of an integer. The intent that came
 // last would then commit, and its add would be refused. An account's service has taken its entries already.
 func (in *Table) mayOverflow(e *escrow, newcomer *wire.Access) bool {
-	if newcomer.Account || in.log.Level() < 3 {
+	if newcomer.Account {
 		return false
 	}
 	_, value, _ := in.resources.Committed(newcomer.Base.Resource)

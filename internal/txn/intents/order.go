@@ -61,9 +61,6 @@ func (in *Table) unlockLaneKeys(t *attempts.Attempt, seal *wire.Seal) {
 // AwaitOrder returns what a seal must wait for by those two rules. owed reports whether an effect with a key is undelivered.
 // The seal claims the key, or a stream of later seals could keep it waiting for ever.
 func (in *Table) AwaitOrder(t *attempts.Attempt, seal *wire.Seal, owed func(key string) bool) *claims.Blocker {
-	if in.log.Level() < 3 {
-		return nil
-	}
 	for _, held := range seal.Held {
 		if held.OrderingKey == "" {
 			continue

@@ -18,9 +18,7 @@ import (
 // startDetour is called when a gateway's relay hands back an effect's job, or leaves it in doubt.
 func (o *Outbox) startDetour(gateway uint64, e *wire.Effect) {
 	if wire.IsHosted(e.Service) {
-		if o.owner.Level() >= 3 {
-			e.Links.Gateway = gateway // see hostFor
-		}
+		e.Links.Gateway = gateway // see hostFor
 		return
 	}
 	if !o.Stays(gateway) {

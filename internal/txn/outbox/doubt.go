@@ -28,14 +28,12 @@ func (o *Outbox) Doubt(grants uint64, loss *wire.Loss) {
 		e := o.edit(id)
 		e.FirstWallMs = min(cmp.Or(e.FirstWallMs, sinceMs(e)), sinceMs(e))
 		e.Grants, e.Sends, e.DeadlineWallNs = e.Grants+1, e.Sends+1, max(e.DeadlineWallNs, o.owner.WallMs()*1e6)
-		if o.owner.Level() >= 3 {
-			e.InheritedSend = e.Sends
-			e.Links.FirstClockUs = 0 // a restore moves the log's clock on by more than has passed
-			e.Links.HoldUnsent, e.Links.HoldWasUnsent = false, false
-			e.Links.HoldInherited = lifetimeMs(e) != 0
-			o.skipHoldRounds(e)
-			o.doubtHold(e)
-		}
+		e.InheritedSend = e.Sends
+		e.Links.FirstClockUs = 0 // a restore moves the log's clock on by more than has passed
+		e.Links.HoldUnsent, e.Links.HoldWasUnsent = false, false
+		e.Links.HoldInherited = lifetimeMs(e) != 0
+		o.skipHoldRounds(e)
+		o.doubtHold(e)
 		e.Links.InheritedEarlier = e.Links.InheritedEarlier || loss.Later && o.withholds(e)
 		e.Links.Inherited = e.Links.Inherited || e.Parked == nil
 		if e.Parked != nil {

@@ -72,7 +72,7 @@ func (o *Outbox) listHosts() {
 // hostFor chooses among the gateways with a free slot. A job that has been handed back goes round them in order, from the one
 // that had it last. Otherwise a worker in which the function hangs would get it for ever, if that worker had the most slots.
 func (o *Outbox) hostFor(e *wire.Effect) uint64 {
-	if e.Failing == nil || o.owner.Level() < 3 {
+	if e.Failing == nil {
 		return o.freestHost(e.Service)
 	}
 	var first uint64

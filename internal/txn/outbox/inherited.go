@@ -16,7 +16,7 @@ import "sluice/internal/transport/wire"
 //	a mail is retried and sent, and a restore parks it     the operator leaves it parked, and takes a new backup
 //	that backup is restored                                nothing was resolved after it, and yet the mail would go twice
 
-// ResentPerSweep is how many parked effects one step of the log looks at, as for a Resend, from protocol level 3.
+// ResentPerSweep is how many parked effects one step of the log looks at, as for a Resend.
 // A million in one step would stop every replica for half a minute. Only tests change it.
 var ResentPerSweep = 1024
 
@@ -77,9 +77,6 @@ func (o *Outbox) resendFrom(service string, from uint64) {
 // SweepParked visits as many parked effects as one step may, from an id on. It returns where to go on, or 0 at the end.
 func (o *Outbox) SweepParked(from uint64, visit func(*wire.Effect)) (next uint64) {
 	limit := ResentPerSweep
-	if o.owner.Level() < 3 {
-		limit = o.CountParked() + 1
-	}
 	page := o.ListParked(from-1, limit)
 	if len(page) == limit {
 		next = page[limit-1].Id + 1

@@ -28,8 +28,8 @@ func (o *Outbox) enqueue(e *wire.Effect, first bool) {
 		o.parkInherited(e)
 		return
 	}
-	if e.Links.Inherited && o.owner.Level() >= 3 {
-		e.InheritedSend = e.Sends // which a restore at level 2 has not noted. Nothing has been sent since
+	if e.Links.Inherited {
+		e.InheritedSend = e.Sends // which a row that was stored at level 2 lacks. Nothing has been sent since
 	}
 	e.Links.Inherited = false
 	if e.Links.Orphaned {
@@ -153,9 +153,7 @@ func (o *Outbox) grant(e *wire.Effect, gateway uint64, direct bool) (grant uint6
 	o.correctHoldExpiry(e)
 	if e.FirstWallMs == 0 {
 		e.FirstWallMs = o.owner.WallMs()
-		if o.owner.Level() >= 3 {
-			e.Links.FirstClockUs = o.owner.ClockUs()
-		}
+		e.Links.FirstClockUs = o.owner.ClockUs()
 	}
 	o.correctFirstSend(e)
 	if e.Links.JobSize == 0 {
@@ -262,7 +260,7 @@ func (o *Outbox) describe(job *wire.Job, head *wire.Effect, grant uint64) *wire.
 			InheritedSend: e.InheritedSend, RenewedHold: e.RenewedHold, Purchase: o.purchaseOf(e), VersionAtCommit: e.VersionAtCommit,
 			HandBackWallMs: o.handBackTime(e), RenewableLifetimeMs: lifetimeMs(e), Reversible: e.VersionAtCommit != nil && isCall(e),
 			HoldOverByWallMs: o.overByWallMs(e), KeyId: e.KeyId, KeyGeneration: e.KeyGeneration, KeyLeadership: e.KeyLeadership,
-			PendingCall: isCall(e) && e.Record == "" && o.owner.Level() >= 3,
+			PendingCall: isCall(e) && e.Record == "",
 		}
 	}
 	return job
@@ -345,7 +343,7 @@ func (o *Outbox) Report(gateway uint64, r *wire.Report) {
 	case kind == wire.Result_REFUSED && (isCall(e) || e.Links.Intent != 0):
 		o.finishJob(e, r.Result) // an answer to a call, which owes nothing
 	default:
-		if kind == wire.Result_IN_DOUBT && o.owner.Level() >= 3 && e.Failing.GetDoubt() == nil {
+		if kind == wire.Result_IN_DOUBT && e.Failing.GetDoubt() == nil {
 			o.startDetour(job.Gateway, e) // since the relay that failed has not handed it back
 		}
 		o.Park(e, r.Result)

@@ -21,9 +21,7 @@ func (o *Outbox) Park(e *wire.Effect, reason *wire.Result) {
 	o.unlistOverdue(e)
 	e.Detach()
 	e.Parked = wire.Copy(reason)
-	if o.owner.Level() >= 3 {
-		e.Links.Inherited = o.withholds(e) // so that it says whether a Resend will let the effect go
-	}
+	e.Links.Inherited = o.withholds(e) // so that it says whether a Resend will let the effect go
 	o.parked.add(e.Id)
 	o.stall(e)
 	o.owner.Parked(e)
@@ -95,7 +93,7 @@ func (o *Outbox) Retry(id, configurationVersion uint64) {
 		member = o.edit(member.Links.Followers[0])
 		member.ConfigurationVersion = configurationVersion
 	}
-	if e.VersionAtCommit == nil && o.owner.Level() >= 3 {
+	if e.VersionAtCommit == nil {
 		e.VersionAtCommit = new(e.ConfigurationVersion)
 	}
 	e.ConfigurationVersion = configurationVersion
@@ -115,7 +113,7 @@ func (o *Outbox) Retry(id, configurationVersion uint64) {
 // which the operator has not been shown. They go on as a job that may have been sent, and their versions settle them.
 func (o *Outbox) Settle(id uint64, result *wire.Result) {
 	e := o.edit(id)
-	if size := e.Links.JobSize; size > 1 && o.owner.Level() >= 3 {
+	if size := e.Links.JobSize; size > 1 {
 		next := o.edit(e.Links.Followers[0])
 		e.Links.JobSize, next.Links.JobSize = 1, size-1
 		next.Grants = max(next.Grants, 1)

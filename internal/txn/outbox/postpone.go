@@ -35,7 +35,7 @@ func (o *Outbox) postpone(e *wire.Effect, p *wire.Postponement) {
 		}
 	}
 	o.awaitTurn(e, o.owner.ClockUs()+p.PauseUs)
-	if p.Overdue && isCall(e) && o.owner.Level() >= 3 {
+	if p.Overdue && isCall(e) {
 		e.Links.Overdue = true
 		o.ListIfOverdue(e.Id)
 	}

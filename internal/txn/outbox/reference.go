@@ -52,7 +52,7 @@ func (o *Outbox) passResult(e *wire.Effect, result *wire.Result, successor *wire
 		text := whole.text
 		switch {
 		case path == "":
-		case len(paths) >= indexFrom && o.owner.Level() >= 3:
+		case len(paths) >= indexFrom:
 			text = whole.find(path)
 		default:
 			text = gjson.Get(whole.text, path).Raw

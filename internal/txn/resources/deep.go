@@ -9,7 +9,7 @@ import (
 	"sluice/internal/txn/frontier"
 )
 
-// A name of 250 segments would need 250 rows above it, each with a name of its own. So from level 3 the tree has rows for
+// A name of 250 segments would need 250 rows above it, each with a name of its own. So the tree has rows for
 // only the first treeDepth segments, and the row of a deep name, which has more, is a child of the last of those. What lies below a
 // deep name is looked up in a deepIndex instead. The answers are as exact as those of the tree.
 
@@ -138,17 +138,4 @@ func (n *changeTree) lastWithin(name string) uint64 {
 		}
 	}
 	return 0
-}
-
-// Relink follows the switch to level 3. The rows that only stood between a deep name and the tree go to the cache,
-// with the changes that they have summed up.
-func (t *Table) Relink() {
-	for r := range t.rows.All() {
-		r.parent, r.below = nil, nil
-	}
-	for r := range t.rows.All() {
-		if t.link(r); r.deep != nil {
-			t.noteUnused(r)
-		}
-	}
 }

@@ -32,10 +32,10 @@ type namedLock struct {
 func (*rig) Freed(*Row)         {}
 func (*rig) DropTracker(uint32) {}
 
-func newRig(level uint32) *rig {
+func newRig() *rig {
 	g := &rig{stored: table.Memory{}, changes: map[string]uint64{}}
 	g.load()
-	g.log.Settings.Level, g.log.Settings.RecordMemoryUs = level, 40
+	g.log.Settings.RecordMemoryUs = 40
 	return g
 }
 
@@ -109,11 +109,11 @@ func (g *rig) check(t *testing.T, name string) {
 	visited := 0
 	g.EachLock(name, nil, func(*Lock) { visited++ })
 	if got := fmt.Sprint(undelivered, around, undoing, visited, g.LastChange(name)); got != want {
-		t.Fatalf("at level %d, about %q the table says %s, and the lists %s", g.log.Level(), name, got, want)
+		t.Fatalf("about %q the table says %s, and the lists %s", name, got, want)
 	}
 }
 
-// The names lie on both sides of treeDepth. The table restarts, and goes from level 2 to level 3.
+// The names lie on both sides of treeDepth. The table restarts now and then.
 func TestATableAgreesWithListsAboutDeepNames(t *testing.T) {
 	for seed := range uint64(60) {
 		r := rand.New(rand.NewPCG(seed, 0))
@@ -124,13 +124,9 @@ func TestATableAgreesWithListsAboutDeepNames(t *testing.T) {
 			}
 			return name
 		}
-		g := newRig(2 + uint32(seed%2))
+		g := newRig()
 		g.Watch("doc")
-		for step := range 300 {
-			if step == 100 && g.log.Level() == 2 {
-				g.log.Settings.Level = 3
-				g.Relink()
-			}
+		for range 300 {
 			if g.step(r, draw()); r.IntN(60) == 0 {
 				g.restart()
 			}
@@ -142,7 +138,7 @@ func TestATableAgreesWithListsAboutDeepNames(t *testing.T) {
 }
 
 func TestTheIndexOfDeepNamesForgetsOldChanges(t *testing.T) {
-	g, r := newRig(3), rand.New(rand.NewPCG(1, 0))
+	g, r := newRig(), rand.New(rand.NewPCG(1, 0))
 	g.Watch("doc")
 	for i := range 20_000 {
 		g.step(r, fmt.Sprint("doc", strings.Repeat("/x", treeDepth), "/", i))
@@ -154,7 +150,7 @@ func TestTheIndexOfDeepNamesForgetsOldChanges(t *testing.T) {
 }
 
 func TestAWorkerCannotHaveEverMoreFirstSegmentsWatched(t *testing.T) {
-	g := newRig(3)
+	g := newRig()
 	e := &wire.Effect{Links: &wire.Links{}}
 	g.Owe(e, g.UseForEffect("mail/1"))
 	for i := range 3 * maxWatched {

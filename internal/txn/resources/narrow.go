@@ -12,7 +12,7 @@ func (t *Table) OweOpaque(e *wire.Effect, names []string) {
 	for _, name := range names {
 		t.Owe(e, t.UseForEffect(name))
 	}
-	if t.log.Level() >= 3 && !slices.Equal(e.Links.Resources, names) {
+	if !slices.Equal(e.Links.Resources, names) {
 		e.Links.ExactResources = names
 	}
 }

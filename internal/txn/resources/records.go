@@ -121,7 +121,7 @@ func (r *Row) MarkExternal() {
 
 // MarkParked is MarkExternal for a record whose write is parked. Unlike one that is given up, that write may yet be delivered.
 func (t *Table) MarkParked(r *Row) {
-	onlyParked := t.log.Level() >= 3 && (!r.External || r.OnlyParked)
+	onlyParked := !r.External || r.OnlyParked
 	r.MarkExternal()
 	r.OnlyParked = onlyParked
 }

@@ -36,13 +36,13 @@ func Root(name string) string {
 	return name
 }
 
-// maxWatched is the number of watched first segments from which all are watched, at level 3. A worker can declare its
+// maxWatched is the number of watched first segments from which all are watched. A worker can declare its
 // function again and again with new ones. Each would be kept for good, and would take a look at every row.
 const maxWatched = 1024
 
 // Watched reports whether an opaque tool has ever read under a resource's first segment, or may have.
 func (t *Table) Watched(name string) bool {
-	return len(t.watched) > 0 && (t.watched[Root(name)] || len(t.watched) >= maxWatched && t.log.Level() >= 3)
+	return len(t.watched) > 0 && (t.watched[Root(name)] || len(t.watched) >= maxWatched)
 }
 
 // Watch starts to watch a resource's first segment, for good.
@@ -53,9 +53,7 @@ func (t *Table) Watch(name string) {
 	all := t.all.Edit()
 	all.Watched = append(all.Watched, strings.Clone(Root(name)))
 	t.watched[all.Watched[len(all.Watched)-1]] = true
-	if t.log.Level() >= 3 {
-		all.NarrowFrom, all.NarrowBefore = 1, max(all.NarrowBefore, t.log.Position)+1 // a new bound, for a new trace
-	}
+	all.NarrowFrom, all.NarrowBefore = 1, max(all.NarrowBefore, t.log.Position)+1 // a new bound, for a new trace
 	for r := range t.rows.All() {
 		t.link(r) // Earlier changes need not be summed up, since no opaque read is older than this.
 	}
@@ -66,7 +64,7 @@ func (t *Table) link(r *Row) {
 		return
 	}
 	name := parentName(r.Name)
-	if r.deep != nil && t.log.Level() >= 3 {
+	if r.deep != nil {
 		name = lastInTree(r.Name)
 	}
 	parent := t.Use(name)
@@ -169,7 +167,7 @@ func (t *Table) Undoing(name string) (waitFor string, found bool) {
 func (t *Table) LastChange(name string) uint64 {
 	_, own := t.remembered(name)
 	last := max(t.Horizon(), own.changed, own.changedBelow)
-	if isDeep(name) && t.log.Level() >= 3 {
+	if isDeep(name) {
 		last = max(last, t.deep.lastChange(name))
 	}
 	for name := range frontier.Above(name) {

@@ -127,7 +127,7 @@ func (s *Table) Take(take *wire.Take, waiter *wire.Waiter) *wire.Reply {
 	taker.Lease, taker.Names, taker.Slots = r.Lease, slices.Compact(slices.Sorted(slices.Values(r.Names))), r.Slots
 	s.countUsers(taker.Names, +1)
 	taker.TimeoutUs = take.TimeoutUs
-	if s.log.Level() >= 3 && s.retold[take.Owner] > maxRetold && taker.LastGrant > r.After && len(s.holding(r.Lease).rows) > 0 {
+	if s.retold[take.Owner] > maxRetold && taker.LastGrant > r.After && len(s.holding(r.Lease).rows) > 0 {
 		if r.Slots == 0 {
 			return cluster.Failure(api.Error_OVERLOADED, "too many of this caller's workers are asking for their grants at once")
 		}
@@ -142,13 +142,10 @@ func (s *Table) Take(take *wire.Take, waiter *wire.Waiter) *wire.Reply {
 }
 
 func (s *Table) learnNames(owner string, names []string) *api.Error {
-	if s.log.Level() >= 3 && !s.makeRoom(owner, names) {
+	if !s.makeRoom(owner, names) {
 		return api.Errorf(api.Error_TOO_LARGE, "this caller would have over %d names of workflows that are offered or submitted", maxNames)
 	}
 	for _, name := range names {
-		if s.log.Level() < 3 && s.queue(name) == nil && len(s.queues) >= maxNames {
-			return api.Errorf(api.Error_TOO_LARGE, "the cluster knows %d names of workflows already", maxNames)
-		}
 		s.learnName(name)
 	}
 	return nil

@@ -37,12 +37,8 @@ func TestOneOwnersPausedWorkflowsFitInAReplicasMemory(t *testing.T) {
 
 func TestOneOwnerCannotKeepAllOfTheReplicasMemory(t *testing.T) {
 	log := cluster.Load(table.NewSet(table.Memory{}))
-	log.Settings.Level, log.Settings.MaxKeptMib = 2, 16
+	log.Settings.MaxKeptMib = 16
 	log.CountKept("hog:job", 16<<20)
-	if !log.MayKeepMore("hog:job") {
-		t.Error("the bound applies at level 2")
-	}
-	log.Settings.Level = 3
 	log.CountKept("large:job", 1<<20)
 	for id, want := range map[string]bool{"hog:job": false, "job": false, "large:job": false, "billing:job": true} {
 		if log.MayKeepMore(id) != want {

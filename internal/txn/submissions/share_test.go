@@ -14,7 +14,6 @@ func TestOneOwnerCannotTakeAllTheRoomForSubmissions(t *testing.T) {
 	const limit = 64
 	set := table.NewSet(table.Memory{})
 	log := cluster.Load(set)
-	log.Settings.Level = 2
 	s := Load(set, log, nil)
 	s.limit = limit
 	fill := func(owner string) (added int) {
@@ -27,10 +26,9 @@ func TestOneOwnerCannotTakeAllTheRoomForSubmissions(t *testing.T) {
 			s.Add(submit)
 		}
 	}
-	if first, second := fill("hog:"), fill("billing:"); first != limit || second != 0 {
-		t.Fatalf("at level 2 two owners had room for %d and %d", first, second)
+	if first := fill("hog:"); first != limit {
+		t.Fatalf("the first owner had room for %d", first)
 	}
-	log.Settings.Level = 3
 	if hog, nobody, other := fill("hog:"), fill(""), fill("billing:"); hog != 0 || nobody != 0 || other != wire.Share(limit) {
 		t.Errorf("at the bound, its owner had room for %d more, a caller with no token for %d, and another owner for %d", hog, nobody, other)
 	}

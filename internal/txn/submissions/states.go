@@ -17,9 +17,7 @@ func (s *Table) requeue(row *Row, afterMs int64, change func()) {
 		// Without a delay it keeps its place, ahead of all that was submitted since.
 		if afterMs > 0 {
 			row.DueMs = s.log.WallMs + afterMs
-			if s.log.Level() >= 3 {
-				row.DueSetMs, row.DueBeforeMs, row.DueOnceBelievedMs = s.log.WallMs, 0, 0
-			}
+			row.DueSetMs, row.DueBeforeMs, row.DueOnceBelievedMs = s.log.WallMs, 0, 0
 		}
 		change()
 	})
@@ -65,9 +63,8 @@ func (s *Table) TimeOut(row *Row, reason string) {
 		return
 	}
 	grant := row.Grant
-	if s.Lose(row, reason); s.log.Level() >= 3 {
-		row.TimedOut = grant
-	}
+	s.Lose(row, reason)
+	row.TimedOut = grant
 }
 
 const keptWaiting = ", while it waited for a service or another workflow"
@@ -215,7 +212,7 @@ func (s *Table) CountCompensated(row *Row) { s.rows.Edit(row.Workflow).Compensat
 // AttemptEnded notes the end of an attempt of a submission, and the last of its compensations, if it has any.
 func (s *Table) AttemptEnded(row *Row, id *wire.Attempt, lastUndo uint64) {
 	s.rows.Edit(row.Workflow)
-	row.LastUndo = max(row.LastUndo, lastUndo) // before level 3, OwedUndos stays 0
+	row.LastUndo = max(row.LastUndo, lastUndo)
 	if id.Grant != 0 && id.Grant == row.Grant {
 		row.ExpiresUs, row.Attempted = s.log.ClockUs+releaseWithinUs, true
 	}

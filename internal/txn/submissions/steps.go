@@ -95,9 +95,7 @@ func (s *Table) Answer(row *Row, answer *api.RecordedStep) *api.Error {
 	case !s.keep(row, answer, hasStep(row, answer.Key), answerSlack):
 		return api.Errorf(api.Error_TOO_LARGE, "workflow %q has no room for another answer", row.Workflow)
 	}
-	if s.log.Level() >= 3 {
-		row.AnswerDigests = cluster.KeepLast(row.AnswerDigests, AnswerDigest(answer.Key, answer.ResultJson), keptAnswers)
-	}
+	row.AnswerDigests = cluster.KeepLast(row.AnswerDigests, AnswerDigest(answer.Key, answer.ResultJson), keptAnswers)
 	s.Resume(row)
 	return nil
 }
@@ -111,11 +109,11 @@ func AnswerDigest(key []byte, answer string) uint64 {
 // These are shorter than the key of any step.
 var buriedReadsKey, questionKey = []byte("reads"), []byte("question")
 
-// storeQuestion returns what stays in the row. From level 3 a question's text is a blob, since any number
+// storeQuestion returns what stays in the row. A question's text is a blob, since any number
 // of workflows that have started may pause, and none can be refused that.
 func (s *Table) storeQuestion(row *Row, question *api.Question) *api.Question {
-	if s.log.Level() < 3 || question == nil {
-		return question
+	if question == nil {
+		return nil
 	}
 	s.blobs.Insert(blobKey(row, questionKey)).Text = question.ValueJson
 	return &api.Question{Key: bytes.Clone(question.Key)}

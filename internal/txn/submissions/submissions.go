@@ -145,7 +145,7 @@ func (s *Table) CheckChild(submit *wire.Submit) *api.Error {
 		return nil
 	case s.queue(r.Name) == nil:
 		return api.Errorf(api.Error_NOT_FOUND, "no worker has ever offered a workflow named %q: check its spelling, and start such a worker first", r.Name)
-	case s.Len() >= s.limit && (s.log.Level() < 3 || !s.shares.HasRoomFor(wire.OwnerOf(r.Name), s.Len(), s.limit)):
+	case s.Len() >= s.limit && !s.shares.HasRoomFor(wire.OwnerOf(r.Name), s.Len(), s.limit):
 		return api.Errorf(api.Error_OVERLOADED, "%d submitted workflows have not ended", s.Len())
 	}
 	return nil
@@ -163,9 +163,7 @@ func (s *Table) Add(submit *wire.Submit) *Row {
 		Workflow: strings.Clone(r.Workflow), Name: s.queue(r.Name).name, Digest: submit.Digest, Born: s.log.Next(),
 		State: api.Submission_WAITING, DueMs: max(r.AtMs, s.log.WallMs+r.DelayMs),
 	}
-	if s.log.Level() >= 3 {
-		row.DueSetMs, row.AtMs = s.log.WallMs, r.AtMs
-	}
+	row.DueSetMs, row.AtMs = s.log.WallMs, r.AtMs
 	s.blobs.Insert(blobKey(row, nil)).Text = strings.Clone(r.InputJson)
 	s.index(row)
 	return row

@@ -1,0 +1,27 @@
+package catalog
+
+import (
+	"fmt"
+	"strings"
+
+	"sluice/internal/transport/wire"
+)
+
+// CheckKnownAt returns an error if the configuration has a key that a gateway of the level in force may not know.
+// Every gateway parses the stored text, and one that cannot must stop.
+func (c *Catalog) CheckKnownAt(level uint32) error {
+	if level >= wire.Level || len(c.newKeys) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%s can be used from protocol level %d, and the cluster is at level %d: run `sluice upgrade finish` first",
+		strings.Join(c.newKeys, ", "), wire.Level, level)
+}
+
+// findNewKeys lists the keys that level 3 lacks.
+func (c *Catalog) findNewKeys(file *table) {
+	file.each("tools", func(_ string, t *table) {
+		if t.has("repeat") {
+			c.newKeys = append(c.newKeys, t.field("repeat"))
+		}
+	})
+}
