@@ -2262,6 +2262,7 @@ type ToolDeclaration struct {
 	ApprovalMs        int64                  `protobuf:"varint,9,opt,name=approval_ms,json=approvalMs,proto3" json:"approval_ms,omitempty"`             // 0 if it needs none
 	TimeoutMs         int64                  `protobuf:"varint,10,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`               // 0 means a minute
 	KeyLifetimeMs     int64                  `protobuf:"varint,11,opt,name=key_lifetime_ms,json=keyLifetimeMs,proto3" json:"key_lifetime_ms,omitempty"` // 0 means a day
+	Repeat            bool                   `protobuf:"varint,1080,opt,name=repeat,proto3" json:"repeat,omitempty"`                                    // as in Tool. It is no part of the contract
 	// A function that changes something must be keyed or unkeyed, and have resources or no_resources.
 	// An irreversible one must have never_refuses or may_refuse. None of these four is part of the contract.
 	Unkeyed      bool `protobuf:"varint,12,opt,name=unkeyed,proto3" json:"unkeyed,omitempty"`
@@ -2381,6 +2382,13 @@ func (x *ToolDeclaration) GetKeyLifetimeMs() int64 {
 		return x.KeyLifetimeMs
 	}
 	return 0
+}
+
+func (x *ToolDeclaration) GetRepeat() bool {
+	if x != nil {
+		return x.Repeat
+	}
+	return false
 }
 
 func (x *ToolDeclaration) GetUnkeyed() bool {
@@ -5315,6 +5323,9 @@ type Tool struct {
 	Blind         bool                   `protobuf:"varint,5,opt,name=blind,proto3" json:"blind,omitempty"`                                      // given valid arguments, its answer is known without asking
 	Held          bool                   `protobuf:"varint,6,opt,name=held,proto3" json:"held,omitempty"`                                        // it answers HELD
 	NeedsApproval bool                   `protobuf:"varint,7,opt,name=needs_approval,json=needsApproval,proto3" json:"needs_approval,omitempty"` // a run that uses it commits only after a person's yes
+	// A second call with the same arguments is to be made again: the tool declares that, or it is a record's put or delete.
+	// Otherwise a client refuses such a call from code, and answers one from a model with the first result. Reads are exempt.
+	Repeat bool `protobuf:"varint,1080,opt,name=repeat,proto3" json:"repeat,omitempty"`
 	// The collection of documents whose records a call reads or changes, in its order among the run's calls. It is "*" for a statement
 	// that commits with those records, and may touch any. A client that keeps records or delays their writes must allow for such a call.
 	Collection    string `protobuf:"bytes,8,opt,name=collection,proto3" json:"collection,omitempty"`
@@ -5398,6 +5409,13 @@ func (x *Tool) GetHeld() bool {
 func (x *Tool) GetNeedsApproval() bool {
 	if x != nil {
 		return x.NeedsApproval
+	}
+	return false
+}
+
+func (x *Tool) GetRepeat() bool {
+	if x != nil {
+		return x.Repeat
 	}
 	return false
 }
@@ -9192,7 +9210,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"approvalMs\x12$\n" +
 	"\vqueue_reads\x18\x04 \x01(\bH\x00R\n" +
 	"queueReads\x88\x01\x01B\x0e\n" +
-	"\f_queue_reads\"\xaa\x04\n" +
+	"\f_queue_reads\"\xc3\x04\n" +
 	"\x0fToolDeclaration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12 \n" +
@@ -9208,7 +9226,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\n" +
 	" \x01(\x03R\ttimeoutMs\x12&\n" +
-	"\x0fkey_lifetime_ms\x18\v \x01(\x03R\rkeyLifetimeMs\x12\x18\n" +
+	"\x0fkey_lifetime_ms\x18\v \x01(\x03R\rkeyLifetimeMs\x12\x17\n" +
+	"\x06repeat\x18\xb8\b \x01(\bR\x06repeat\x12\x18\n" +
 	"\aunkeyed\x18\f \x01(\bR\aunkeyed\x12!\n" +
 	"\fno_resources\x18\r \x01(\bR\vnoResources\x12#\n" +
 	"\rnever_refuses\x18\x0e \x01(\bR\fneverRefuses\x12\x1d\n" +
@@ -9548,7 +9567,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\a_raised\"\x12\n" +
 	"\x10ListToolsRequest\":\n" +
 	"\x11ListToolsResponse\x12%\n" +
-	"\x05tools\x18\x01 \x03(\v2\x0f.sluice.v1.ToolR\x05tools\"\xfb\x01\n" +
+	"\x05tools\x18\x01 \x03(\v2\x0f.sluice.v1.ToolR\x05tools\"\x94\x02\n" +
 	"\x04Tool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\x12\x12\n" +
@@ -9557,7 +9576,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"schemaJson\x12\x14\n" +
 	"\x05blind\x18\x05 \x01(\bR\x05blind\x12\x12\n" +
 	"\x04held\x18\x06 \x01(\bR\x04held\x12%\n" +
-	"\x0eneeds_approval\x18\a \x01(\bR\rneedsApproval\x12\x1e\n" +
+	"\x0eneeds_approval\x18\a \x01(\bR\rneedsApproval\x12\x17\n" +
+	"\x06repeat\x18\xb8\b \x01(\bR\x06repeat\x12\x1e\n" +
 	"\n" +
 	"collection\x18\b \x01(\tR\n" +
 	"collection\x12\x17\n" +

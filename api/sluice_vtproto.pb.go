@@ -1453,6 +1453,18 @@ func (m *ToolDeclaration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Repeat {
+		i--
+		if m.Repeat {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x43
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.UndoLeavesTrace != nil {
 		i--
 		if *m.UndoLeavesTrace {
@@ -4215,6 +4227,18 @@ func (m *Tool) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x89
 		i--
 		dAtA[i] = 0xd0
+	}
+	if m.Repeat {
+		i--
+		if m.Repeat {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x43
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.Collection) > 0 {
 		i -= len(m.Collection)
@@ -8321,6 +8345,9 @@ func (m *ToolDeclaration) SizeVT() (n int) {
 	if m.UndoLeavesTrace != nil {
 		n += 3
 	}
+	if m.Repeat {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9411,6 +9438,9 @@ func (m *Tool) SizeVT() (n int) {
 	l = len(m.Collection)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Repeat {
+		n += 3
 	}
 	if m.Hosted {
 		n += 4
@@ -14305,6 +14335,26 @@ func (m *ToolDeclaration) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.UndoLeavesTrace = &b
+		case 1080:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Repeat", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Repeat = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21246,6 +21296,26 @@ func (m *Tool) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Collection = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 1080:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Repeat", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Repeat = bool(v != 0)
 		case 4250:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Hosted", wireType)

@@ -213,6 +213,8 @@ type Tool struct {
 	Completes, Checks bool
 	// Retired says that workflows may no longer call it, though what is owed is delivered and undone.
 	Retired bool
+	// Repeat says that a second call with the same arguments is meant to take effect too.
+	Repeat bool
 	// Approval is how long a run that uses it may wait for a person's yes, or 0 if it needs none.
 	Approval time.Duration
 
@@ -321,9 +323,15 @@ func (t *Tool) Describe() *api.Tool {
 		Blind:         t.Blind(),
 		Held:          t.Held(),
 		NeedsApproval: t.Approval > 0,
+		Repeat:        t.Repeat || t.overwrites(),
 		Collection:    t.Collection(),
 		Hosted:        t.Request != nil && t.Request.Hosted,
 	}
+}
+
+// overwrites reports whether a tool is a record's put or delete, of which a repeat doubles nothing.
+func (t *Tool) overwrites() bool {
+	return t.op != nil && (t.op.kind == wire.Op_PUT || t.op.kind == wire.Op_DELETE)
 }
 
 func inOrder[T any](byName map[string]T) []T {

@@ -97,6 +97,9 @@ func describeTool(t *api.ToolDeclaration) Declared {
 	d.contract = maps.Clone(d.values)
 	maps.Copy(d.contract, d.service)
 	d.contract["schema"], _ = normalSchema(schema)
+	if t.GetRepeat() {
+		d.values["repeat"] = true
+	}
 	d.values["schema"], d.values["description"], d.values["service"] = schema, t.GetDescription(), d.Service()
 	return d
 }
@@ -213,7 +216,7 @@ type Merge struct {
 }
 
 // MergeDeclarations adds or replaces each of a worker's declarations. With describe, it also takes their
-// descriptions where the contract is the same.
+// descriptions, and their word on repeats, where the contract is the same.
 func MergeDeclarations(present, own []*api.Declaration, describe bool) Merge {
 	m := Merge{Declarations: slices.Clone(present)}
 	places := map[string]int{}
@@ -239,7 +242,7 @@ func MergeDeclarations(present, own []*api.Declaration, describe bool) Merge {
 			if earlier.Service() != "" {
 				m.Replaced = append(m.Replaced, earlier.Service())
 			}
-		} else if !describe || d.values["description"] == earlier.values["description"] {
+		} else if !describe || d.values["description"] == earlier.values["description"] && d.values["repeat"] == earlier.values["repeat"] {
 			continue
 		}
 		m.Declarations[i], m.Changed = declaration, true

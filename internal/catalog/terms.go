@@ -21,7 +21,7 @@ import (
 // later: an owed effect keeps its schema (see AsCommitted), and a hold that is made again gets the present lifetime.
 // A late undo goes by the present late_undo, so that an operator can state it while undos are owed.
 // undo_leaves_trace is not listed, because a call is marked with it when it is logged, and one that stood already would have no mark.
-var admissionKeys = []string{"description", "retired", "approval", "schema", "lifetime", "late_undo", "never_refuses", "may_refuse", "always_integer", "touches_records"}
+var admissionKeys = []string{"description", "retired", "repeat", "approval", "schema", "lifetime", "late_undo", "never_refuses", "may_refuse", "always_integer", "touches_records"}
 
 // dedupeKeys are a service's part in the terms. Its other keys say where it is and how it
 // behaves, which must be able to change while effects are owed to it.

@@ -87,6 +87,9 @@ func (c *Catalog) parseTool(name string, t *table) *Tool {
 	} else {
 		c.parseOpaqueTool(tool, t)
 	}
+	// With it, a workflow may make one change twice. It gains no speed. It is off because a model that repeats itself would
+	// charge twice. Turn it on for a tool that only sets something, or whose equal calls are all meant. See journal/sdk-contract.md.
+	tool.Repeat = t.flag("repeat")
 	if t.has("approval") {
 		if tool.Approval = t.duration("approval", day, time.Second, 30*day); tool.Tier == Read {
 			t.failf("approval", "is for tools that change something, and this one only reads")

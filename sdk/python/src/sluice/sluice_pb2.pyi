@@ -215,7 +215,7 @@ class CollectionDeclaration(_message.Message):
     def __init__(self, name: _Optional[str] = ..., index: _Optional[_Iterable[str]] = ..., approval_ms: _Optional[int] = ..., queue_reads: bool = ...) -> None: ...
 
 class ToolDeclaration(_message.Message):
-    __slots__ = ("name", "version", "description", "tier", "schema_json", "keyed", "remembers_refusals", "resources", "approval_ms", "timeout_ms", "key_lifetime_ms", "unkeyed", "no_resources", "never_refuses", "may_refuse", "undo_leaves_trace")
+    __slots__ = ("name", "version", "description", "tier", "schema_json", "keyed", "remembers_refusals", "resources", "approval_ms", "timeout_ms", "key_lifetime_ms", "repeat", "unkeyed", "no_resources", "never_refuses", "may_refuse", "undo_leaves_trace")
     NAME_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
     DESCRIPTION_FIELD_NUMBER: _ClassVar[int]
@@ -227,6 +227,7 @@ class ToolDeclaration(_message.Message):
     APPROVAL_MS_FIELD_NUMBER: _ClassVar[int]
     TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
     KEY_LIFETIME_MS_FIELD_NUMBER: _ClassVar[int]
+    REPEAT_FIELD_NUMBER: _ClassVar[int]
     UNKEYED_FIELD_NUMBER: _ClassVar[int]
     NO_RESOURCES_FIELD_NUMBER: _ClassVar[int]
     NEVER_REFUSES_FIELD_NUMBER: _ClassVar[int]
@@ -243,12 +244,13 @@ class ToolDeclaration(_message.Message):
     approval_ms: int
     timeout_ms: int
     key_lifetime_ms: int
+    repeat: bool
     unkeyed: bool
     no_resources: bool
     never_refuses: bool
     may_refuse: bool
     undo_leaves_trace: bool
-    def __init__(self, name: _Optional[str] = ..., version: _Optional[int] = ..., description: _Optional[str] = ..., tier: _Optional[str] = ..., schema_json: _Optional[str] = ..., keyed: bool = ..., remembers_refusals: bool = ..., resources: _Optional[_Iterable[str]] = ..., approval_ms: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., key_lifetime_ms: _Optional[int] = ..., unkeyed: bool = ..., no_resources: bool = ..., never_refuses: bool = ..., may_refuse: bool = ..., undo_leaves_trace: bool = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., version: _Optional[int] = ..., description: _Optional[str] = ..., tier: _Optional[str] = ..., schema_json: _Optional[str] = ..., keyed: bool = ..., remembers_refusals: bool = ..., resources: _Optional[_Iterable[str]] = ..., approval_ms: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., key_lifetime_ms: _Optional[int] = ..., repeat: bool = ..., unkeyed: bool = ..., no_resources: bool = ..., never_refuses: bool = ..., may_refuse: bool = ..., undo_leaves_trace: bool = ...) -> None: ...
 
 class Invocation(_message.Message):
     __slots__ = ("id", "name", "arguments_json", "key", "undo", "result_json", "workflow", "ticket", "complete", "unset_json")
@@ -891,7 +893,7 @@ class ListToolsResponse(_message.Message):
     def __init__(self, tools: _Optional[_Iterable[_Union[Tool, _Mapping]]] = ...) -> None: ...
 
 class Tool(_message.Message):
-    __slots__ = ("name", "description", "tier", "schema_json", "blind", "held", "needs_approval", "collection", "hosted")
+    __slots__ = ("name", "description", "tier", "schema_json", "blind", "held", "needs_approval", "repeat", "collection", "hosted")
     NAME_FIELD_NUMBER: _ClassVar[int]
     DESCRIPTION_FIELD_NUMBER: _ClassVar[int]
     TIER_FIELD_NUMBER: _ClassVar[int]
@@ -899,6 +901,7 @@ class Tool(_message.Message):
     BLIND_FIELD_NUMBER: _ClassVar[int]
     HELD_FIELD_NUMBER: _ClassVar[int]
     NEEDS_APPROVAL_FIELD_NUMBER: _ClassVar[int]
+    REPEAT_FIELD_NUMBER: _ClassVar[int]
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
     HOSTED_FIELD_NUMBER: _ClassVar[int]
     name: str
@@ -908,9 +911,10 @@ class Tool(_message.Message):
     blind: bool
     held: bool
     needs_approval: bool
+    repeat: bool
     collection: str
     hosted: bool
-    def __init__(self, name: _Optional[str] = ..., description: _Optional[str] = ..., tier: _Optional[str] = ..., schema_json: _Optional[str] = ..., blind: bool = ..., held: bool = ..., needs_approval: bool = ..., collection: _Optional[str] = ..., hosted: bool = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., description: _Optional[str] = ..., tier: _Optional[str] = ..., schema_json: _Optional[str] = ..., blind: bool = ..., held: bool = ..., needs_approval: bool = ..., repeat: bool = ..., collection: _Optional[str] = ..., hosted: bool = ...) -> None: ...
 
 class GetStatusRequest(_message.Message):
     __slots__ = ("members", "may_be_owed")
