@@ -18,7 +18,7 @@ func testWithABank(t *testing.T, binary string, command []string) {
 	numbersAreNotRounded(stage{r, rig, shop, "numbers"}, bank)
 	refusedByACallThatDecides(stage{r, rig, shop, "loan"}, bank)
 	anotherInputsCommit(stage{r, rig, shop, "another-input"})
-	callsInsideAStepThatIsApproved(stage{r, rig, shop, "approved-step"}, bank)
+	anApprovedRunIsRepaired(stage{r, rig, shop, "approved-step"}, bank)
 	mistakesUnderFaults(stage{r, rig, shop, "counter"}, bank)
 }
 
@@ -35,8 +35,7 @@ func numbersAreNotRounded(s stage, bank *bank) {
 
 func refusedByACallThatDecides(s stage, bank *bank) {
 	j, f := s.begin()
-	f.start(debit(s.name), call("lend", object{}), call("email", s.text("")))
-	f.answers()
+	f.callInTurn(debit(s.name), call("lend", object{}), call("email", s.text("")))
 	f.finish(nil)
 	s.commitIsRefused(j, "no credit today")
 	s.expect(10)
@@ -68,11 +67,11 @@ func (s stage) restartLeader() {
 	Await(s.t, "the old leader to catch up", func() bool { return s.rig.CaughtUp(s.t.Context(), leader) })
 }
 
-// The repair makes the same effects, so the yes stands. Had it dropped the step's, it would commit without them.
-func callsInsideAStepThatIsApproved(s stage, bank *bank) {
+// The repair makes the same effects, so the yes stands.
+func anApprovedRunIsRepaired(s stage, bank *bank) {
 	play := func(f fn) {
 		f.call("get", s.key())
-		f.stepWithCalls(nil, debit(s.name), call("wire", s.text("")))
+		f.callInTurn(debit(s.name), call("wire", s.text("")))
 		f.finish(nil)
 	}
 	j, f := s.begin()
@@ -88,7 +87,7 @@ func callsInsideAStepThatIsApproved(s stage, bank *bank) {
 	equal(s.t, "money spent", bank.spent(s.name), 1)
 }
 
-// A sale is a workflow that pays and books inside a step, and counts itself in a record that all sales share.
+// A sale is a workflow that pays and books, and counts itself in a record that all sales share.
 type sale struct {
 	id      string
 	mistake object // an order that it obeys before it returns, if any
@@ -158,7 +157,7 @@ func (c *crowd) react() {
 	switch e.Event {
 	case "entered":
 		c.runs[e.Fn] = &saleRun{sale: c.byJob[e.Job]}
-		f.tell("step", object{"name": "agent", "calls": []object{debit(c.name), call("book", object{"order": c.byJob[e.Job].id})}})
+		f.start(debit(c.name))
 	case "answered":
 		c.goOn(f, c.runs[e.Fn])
 	case "thinking":
@@ -178,8 +177,10 @@ func (c *crowd) goOn(f fn, run *saleRun) {
 	case last.Error != failure{}:
 		f.throw()
 	case run.answered == 1:
-		f.start(call("get", c.key()))
+		f.start(call("book", object{"order": run.id}))
 	case run.answered == 2:
+		f.start(call("get", c.key()))
+	case run.answered == 3:
 		f.start(call("put", c.value(int(last.Value.(float64))+1)))
 	case run.mistake == nil:
 		f.finish(nil)

@@ -37,7 +37,6 @@ var recordsScenarios = []recordsScenario{
 	{"every language spells a value alike", false, (*recordsRig).spellings},
 	{"a phantom is repaired, and a bystander is not", false, (*recordsRig).phantoms},
 	{"a repair troubles the model only if its answer has changed", false, (*recordsRig).quietRepair},
-	{"a value that is changed in place is written", true, (*recordsRig).changesInPlace},
 	{"a function that throws drops its writes and keeps its reads", true, (*recordsRig).throwing},
 	{"a function is never left half-done", true, (*recordsRig).halfDone},
 	{"functions that are called together take turns", true, (*recordsRig).together},
@@ -164,26 +163,12 @@ func (r *recordsRig) quietRepair() {
 	r.expect("[[2]]", calling(op{"get", "quiet"}))
 }
 
-func (r *recordsRig) changesInPlace() {
-	r.overHTTP("orders.put", `{"key":"place","value":{"by":"here","extra":[1]}}`)
-	r.expect("[[_ [place] []] [[place]]]",
-		calling(op{"change", "place", "by", "there"}, findBy("there"), findBy("here")), calling(findBy("there")))
-	stored := r.overHTTP("orders.get", `{"key":"place"}`)
-	equal(r.t, "the record", stored, object{"by": "there", "n": 0.0, "paid": false, "extra": []any{1.0}})
-}
-
 func (r *recordsRig) throwing() {
 	r.commit(setOrder("throw/read", "x"))
 	harmless := op{"try", []op{{"get", "throw/inner"}, {"throw"}}}
-	r.expect("[thrown [_ thrown 5 _]]",
+	r.expect("[thrown [_ thrown 1 _]]",
 		trying(setOrder("throw/dropped", "x"), op{"throw"}),
-		calling(op{"change", "throw/read", "n", 5}, harmless, op{"get", "throw/read"}, op{"get", "throw/dropped"}))
-
-	// A nested function that throws after a change takes its caller's writes with it, and the caller's caller is told.
-	inner := op{"try", []op{{"change", "throw/read", "n", 9}, setOrder("throw/inner", "x"), {"throw"}}}
-	r.expect("[thrown [5 _ _]]",
-		trying(setOrder("throw/outer", "x"), inner),
-		calling(op{"get", "throw/read"}, op{"get", "throw/inner"}, op{"get", "throw/outer"}))
+		calling(op{"count", "throw/read"}, harmless, op{"get", "throw/read"}, op{"get", "throw/dropped"}))
 
 	j := r.start(trying(op{"get", "throw/read"}, op{"throw"}), thinking)
 	j.thinks()

@@ -198,6 +198,14 @@ func (f fn) call(tool string, arguments object) any {
 	return a.Value
 }
 
+// callInTurn makes calls that must succeed, each after the last.
+func (f fn) callInTurn(calls ...object) {
+	f.t.Helper()
+	for _, c := range calls {
+		f.call(c["tool"].(string), c["arguments"].(object))
+	}
+}
+
 func (f fn) step(name string, input, value any) any {
 	f.t.Helper()
 	f.tell("step", object{"name": name, "input": input, "value": value})
@@ -206,6 +214,7 @@ func (f fn) step(name string, input, value any) any {
 
 func (f fn) finish(value any) { f.tell("return", object{"value": value}) }
 func (f fn) throw()           { f.tell("throw", object{}) }
+func (f fn) fail()            { f.tell("throw", object{"final": true}) }
 
 func (f fn) left() {
 	f.t.Helper()

@@ -299,7 +299,9 @@ func aRepeatedIDThatRanAheadHasNoEffect(s stage, v *valve) {
 	f.finish("first")
 	first := j.committed()
 	for _, ending := range []func(fn){
-		func(f fn) { f.start(call("charge", s.text("")), call("ship", s.text("")), call("set", s.value(1))) },
+		func(f fn) { f.start(call("charge", s.text(""))) },
+		func(f fn) { f.start(call("ship", s.text(""))) },
+		func(f fn) { f.start(call("set", s.value(1))) },
 		func(f fn) { f.finish("second"); f.left() },
 		func(f fn) { f.throw(); f.left() },
 	} {

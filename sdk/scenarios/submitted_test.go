@@ -23,8 +23,7 @@ func testSubmitted(t *testing.T, binary string, command []string) {
 		shop := newShop(t)
 		rig := startWith(t, binary, shop.config(time.Minute)+WireTool, cluster.Options{Homes: 1})
 		play(t, rig, shop, rig.RequireTokens(t, "agents"),
-			submitAndResult, badSubmissions, aFailureIsValidatedAndFinal, children, aStepThatSubmitsIsNotRemembered, branchesThatChangePlacesAfterAPause,
-			slotsAndStopping, cancelling, aGrantOutlivesItsGateway)
+			submitAndResult, badSubmissions, aFailureIsValidatedAndFinal, children, slotsAndStopping, cancelling, aGrantOutlivesItsGateway)
 	})
 	t.Run("history", func(t *testing.T) {
 		shop := newShop(t)
@@ -162,12 +161,12 @@ func aFailureIsValidatedAndFinal(p *troupe) {
 	f := w.entered()
 	equal(p.t, "the first read", f.call("get", p.key()), 10)
 	p.interfere(20)
-	f.throw()
+	f.fail()
 
 	f = w.entered()
 	equal(p.t, "the read after the repair", f.call("get", p.key()), 20)
 	equal(p.t, "the state meanwhile", p.ask("status", p.name).State, "RUNNING")
-	f.throw()
+	f.fail()
 	p.fails(p.name, "FAILED", "the function's own error")
 	p.submit(p.name, nil)
 	p.fails(p.name, "FAILED", "the function's own error")
@@ -207,26 +206,6 @@ func children(p *troupe) {
 	equal(p.t, "the others", []string{p.ask("status", orphan).Error.Code, p.ask("status", stale).Error.Code, p.ask("status", later).State},
 		[]string{"NOT_FOUND", "NOT_FOUND", "WAITING"})
 	p.expect(20)
-}
-
-func aStepThatSubmitsIsNotRemembered(p *troupe) {
-	w := p.worker(0)
-	run := func(f fn) string {
-		f.call("get", p.key())
-		f.tell("step", object{"name": "delegate", "submits": p.name, "value": "the task"})
-		return f.answers()[0].Value.(string)
-	}
-	j, f := p.begin()
-	run(f)
-	p.interfere(20)
-	f.finish(nil)
-	f = j.entered()
-	child := run(f)
-	f.finish(nil)
-	j.committed()
-	equal(p.t, "the error of the child's status", p.ask("status", child).Error, failure{})
-	w.entered().finish("done")
-	p.returns(child, "done")
 }
 
 // slotsAndStopping has a lease of a minute, so the workflow can only have been handed back.

@@ -7,34 +7,6 @@ const lossy = "$lossy"
 
 var invalid = failure{Type: "aborted", Code: "INVALID"}
 
-// stepWithCalls runs a step whose body makes the calls, as a model with tools does, and then returns value.
-func (f fn) stepWithCalls(value any, calls ...object) any {
-	f.t.Helper()
-	f.tell("step", object{"name": "agent", "value": value, "calls": calls})
-	a := f.answers()[0]
-	equal(f.t, "the error of the step", a.Error, failure{})
-	return a.Value
-}
-
-// If the repair took the step's result from memory, it would drop the booking and keep the charge.
-func callsInsideAStep(s stage) {
-	j, f := s.begin()
-	f.call("charge", s.text(""))
-	f.step("plan", nil, "first")
-	f.stepWithCalls("from 10", call("get", s.key()), call("book", s.text("")))
-	f.call("get", s.key())
-	s.interfere(20)
-	f.finish(nil)
-
-	f = j.entered()
-	f.call("charge", s.text(""))
-	equal(s.t, "a step without calls", f.step("plan", nil, "again"), "first")
-	equal(s.t, "a step with calls", f.stepWithCalls("from 20", call("get", s.key()), call("book", s.text(""))), "from 20")
-	f.finish(nil)
-	j.committed()
-	s.expect(20, "charge()", "book()")
-}
-
 func returningWithACallInFlight(s stage) {
 	waiting, release := s.holdQuotes()
 	j, f := s.begin()
