@@ -69,7 +69,7 @@ def refund(result, order, cents, card, rate):
     ask("refund", result, order=order, cents=cents)
 
 
-@app.reversible(undo=refund, dedupe="key", resources=["order/{order}"])
+@app.reversible(undo=refund, undo_leaves_trace=False, dedupe="key", resources=["order/{order}"])
 @styled
 def charge(order: str, cents: int, card: Card | None = None, rate: float = 0):
     """Takes a payment."""
@@ -105,12 +105,12 @@ def describe(error):
     return {"type": "other", "reason": str(error)}
 
 
-def steps(job, answers):
+def steps(tx, job, answers):
     """Yields each call's value, or its coroutine, and is sent the value."""
     answers.clear()
     for call in job["calls"]:
         last = {call["with"]: answers[-1]["value"]} if call.get("with") else {}
-        answers.append({"value": (yield globals()[call["tool"]](**call["arguments"] | last))})
+        answers.append({"value": (yield globals()[call["tool"]](*tx, **call["arguments"] | last))})
     if job["end"] == "throw":
         raise KeyError("it changed its mind")
     if job["end"] == "hang":
@@ -119,8 +119,8 @@ def steps(job, answers):
 
 
 def run(job):
-    def workflow():
-        calls, value = steps(job, answers), None
+    def workflow(*tx):
+        calls, value = steps(tx, job, answers), None
         with contextlib.suppress(StopIteration):
             while True:
                 value = calls.send(value)
@@ -134,8 +134,8 @@ def run(job):
 
 
 async def run_async(job):
-    async def workflow():
-        calls, value = steps(job, answers), None
+    async def workflow(*tx):
+        calls, value = steps(tx, job, answers), None
         with contextlib.suppress(StopIteration):
             while True:
                 value = await calls.send(value)

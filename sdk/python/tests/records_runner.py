@@ -7,7 +7,7 @@ import queue
 import sys
 import threading
 from collections import defaultdict
-from contextvars import copy_context
+from functools import partial
 
 import sluice
 
@@ -15,7 +15,7 @@ STYLE, GATEWAYS = sys.argv[1:]
 ASYNC = STYLE == "asyncio"
 
 
-@dataclasses.dataclass
+@dataclasses.dataclass(frozen=True)
 class Order:
     by: str
     n: int = 0
@@ -49,61 +49,49 @@ def complete(job):
         return returned.value
 
 
-async def get(key):
-    return await orders.get_async(key) if ASYNC else orders.get(key)
+async def done(value):
+    return await value if ASYNC else value
 
 
-async def find(where, **more):
-    return await orders.find_async(where, **more) if ASYNC else orders.find(where, **more)
-
-
-async def obey(verb, *arguments):
+async def obey(tx, verb, *arguments):
     match verb, arguments:
         case "get", [key]:
-            order = await get(key)
+            order = await done(orders.get(tx, key))
             return order and order.n
         case "set", [key, value]:
-            orders[key] = Order(**value)
+            await done(orders.set(tx, key, Order(**value)))
         case "delete", [key]:
-            orders.discard(key)
+            await done(orders.discard(tx, key))
         case "find", [where, more]:
-            return list(await find(where, **more))
-        case "change", [key, field, value]:
-            setattr(await get(key), field, value)
+            return list(await done(orders.find(tx, where, **more)))
+        case "change" | "update", [key, field, value]:
+            await done(orders.update(tx, key, **{field: value}))
         case "count", [key]:
-            n = (await get(key)).n
-            await get(key + "/pause")
-            orders[key] = Order("counter", n + 1)
+            n = await obey(tx, "get", key)
+            await obey(tx, "get", key + "/pause")
+            await done(orders.update(tx, key, n=n + 1))
         case "toggle", [by, key]:
-            found = list(await find({"by": by}))
-            if len(found) < 3:
-                orders[key] = Order(by)
-            else:
-                orders.discard(found[0])
+            found = await obey(tx, "find", {"by": by}, {})
+            await done(orders.set(tx, key, Order(by)) if len(found) < 3 else orders.discard(tx, found[0]))
             return found
         case "mail", [text]:
-            await sluice.to_thread(mail, text) if ASYNC else mail(text)
+            await done(mail(tx, text))
         case "try", [operations]:
-            return await attempt(operations)
+            return await attempt(tx, operations)
         case "throw", []:
             raise OwnError()
 
 
-async def interpret(operations):
-    return [await obey(*operation) for operation in operations]
+async def interpret(tx, operations):
+    return [await obey(tx, *operation) for operation in operations]
 
 
-transact_async = app.transactional(interpret)
-transact = app.transactional(lambda operations: complete(interpret(operations)))
+transact = app.transactional(interpret if ASYNC else lambda tx, operations: complete(interpret(tx, operations)))
 
 
-async def call(operations):
-    return await transact_async(operations) if ASYNC else transact(operations)
-
-
-async def attempt(operations):
+async def attempt(tx, operations):
     try:
-        return await call(operations)
+        return await done(transact(tx, operations))
     except (OwnError, ValueError, TypeError, sluice.CallError):
         return "thrown"
 
@@ -116,15 +104,11 @@ async def workflow(tx, job, script):
     answers = []
     for step in script:
         if "call" in step:
-            answers.append(await call(step["call"]))
+            answers.append(await done(transact(tx, step["call"])))
         elif "try" in step:
-            answers.append(await attempt(step["try"]))
-        elif "together" in step and ASYNC:
-            await asyncio.gather(*map(call, step["together"]))
+            answers.append(await attempt(tx, step["try"]))
         elif "together" in step:
-            threads = [threading.Thread(target=copy_context().run, args=[transact, each]) for each in step["together"]]
-            [thread.start() for thread in threads]
-            [thread.join() for thread in threads]
+            await done(tx.all(*(partial(transact, operations=each) for each in step["together"])))
         elif ASYNC:
             await tx.step("think", answers, lambda: asyncio.to_thread(think), pure=True)
         else:

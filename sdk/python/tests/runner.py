@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import contextvars
 import dataclasses
 import itertools
 import json
@@ -10,7 +9,6 @@ import os
 import queue
 import sys
 import threading
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import pydantic
@@ -28,6 +26,8 @@ writing = threading.Lock()
 numbers = itertools.count(1)
 inboxes = {}
 servers = []
+bodies = {}  # of the steps that are being called, by thread or by task
+app = sluice.App()  # which only declares steps
 background = []  # asyncio does not keep its tasks alive
 
 
@@ -41,6 +41,8 @@ def describe(error):
         return {"type": "commit_refused", "retryable": error.retryable, "reason": error.reason}
     if isinstance(error, sluice.FailedError):
         return {"type": "failed", "code": error.code.name, "reason": error.reason}
+    if isinstance(error, sluice.ParkedError):
+        return {"type": "parked", "reason": error.reason}
     if type(error) is sluice.SluiceError:
         return {"type": "own", "code": error.code.name}
     kind = ERROR_TYPES.get(type(error), "own")
@@ -109,38 +111,44 @@ def try_call(action, *arguments):
         return error
 
 
-def think(tx, function, order):
+@app.recorded
+def declared_step(name: str, input):
+    return bodies[threading.current_thread()]()
+
+
+@app.recorded
+async def declared_async_step(name: str, input):
+    return await bodies[asyncio.current_task()]()
+
+
+def think(function, order):
     if order.get("background"):
         write("thinking", fn=function.fn)
         threading.Event().wait()
-    for call in order.get("calls") or ():
-        with ThreadPoolExecutor(1) as pool:  # whose thread shares no context with the step
-            pool.submit(tx.call, call["tool"], function.arguments(call), repeat=True).result()
-    if order.get("changes_input"):
-        order["input"]["changed"] = True
-    if "inner" in order:
-        return tx.step(order["inner"], None, lambda: order["value"], pure=True)
-    return tx.submit(order["submits"], order["value"]) if "submits" in order else order.get("value")
+    return order.get("value")
 
 
-def pause_or_submit(tx, order):
+def action(tx, order, body):
+    """Returns what carries out an order that has one answer."""
     if order["op"] == "pause":
-        return try_call(tx.pause, order["value"])
-    return try_call(partial(tx.submit, order["name"], order.get("input"), delay=order.get("delay_ms", 0) / 1000))
+        return partial(tx.pause, order["value"])
+    if order["op"] == "child":
+        return partial(tx.submit, order["name"], order.get("input"), delay=order.get("delay_ms", 0) / 1000)
+    if order.get("pure"):
+        return partial(tx.step, order["name"], expand(order.get("input")), body, pure=True)
+    is_async = isinstance(tx, sluice.AsyncTx)
+    bodies[asyncio.current_task() if is_async else threading.current_thread()] = body
+    return partial(declared_async_step if is_async else declared_step, tx, order["name"], expand(order.get("input")))
 
 
-def step(tx, order, body):
-    call = partial(tx.step, order["name"], expand(order.get("input")), body, pure=order.get("pure", False))
-    return contextvars.copy_context().run(call) if order.get("branch") else call()  # as a task has its own context
+def start(tx, function, order):
+    return [try_call(partial(tx.start, repeat=True), call["tool"], function.arguments(call)) for call in order["calls"]]
 
 
 def perform(tx, function, order):
-    if order["op"] == "step":
-        return [try_call(step, tx, order, partial(think, tx, function, order))]
-    started = [
-        try_call(partial(tx.start, repeat=True), call["tool"], function.arguments(call)) for call in order["calls"]
-    ]
-    return [call if isinstance(call, Exception) else try_call(call.result) for call in started]
+    if order["op"] != "calls":
+        return [try_call(action(tx, order, partial(think, function, order)))]
+    return [call if isinstance(call, Exception) else try_call(call.result) for call in start(tx, function, order)]
 
 
 def obey(job, input, tx):
@@ -155,37 +163,39 @@ def obey(job, input, tx):
             match order:
                 case {"op": "return", "value": value}:
                     return expand(value)
+                case {"op": "throw", "final": True}:
+                    raise sluice.Fail("the function's own error")
                 case {"op": "throw"}:
                     raise function.error
                 case {"op": "change_input"}:
                     input["changed"] = True
-                case {"op": "pause" | "child"}:
-                    function.answer(order, [pause_or_submit(tx, order)])
+                case {"op": "calls", "background": True}:
+                    start(tx, function, order)
                 case {"background": True}:
                     threading.Thread(target=perform, args=[tx, function, order]).start()
                 case _:
                     function.answer(order, perform(tx, function, order))
 
 
-async def think_async(tx, function, order):
+async def think_async(function, order):
     if order.get("background"):
         write("thinking", fn=function.fn)
         await asyncio.sleep(3600)
-    for call in order.get("calls") or ():
-        await tx.call(call["tool"], function.arguments(call), repeat=True)
-    if order.get("changes_input"):
-        order["input"]["changed"] = True
-    if "inner" in order:
-        return await tx.step(order["inner"], None, lambda: asyncio.sleep(0, order["value"]), pure=True)
-    return tx.submit(order["submits"], order["value"]) if "submits" in order else order.get("value")
+    return order.get("value")
 
 
-def perform_async(tx, function, order):
-    if order["op"] == "step":
-        work = [step(tx, order, partial(think_async, tx, function, order))]
-    else:
-        work = [tx.call(call["tool"], function.arguments(call), repeat=True) for call in order["calls"]]
-    return asyncio.gather(*work, return_exceptions=True)
+async def try_await(action):
+    try:
+        return await action()
+    except (sluice.SluiceError, TypeError) as error:
+        return error
+
+
+async def perform_async(tx, function, order):
+    if order["op"] != "calls":
+        return [await try_await(action(tx, order, partial(think_async, function, order)))]
+    calls = start(tx, function, order)
+    return [call if isinstance(call, Exception) else await try_await(call.result) for call in calls]
 
 
 async def obey_async(job, input, tx):
@@ -197,14 +207,16 @@ async def obey_async(job, input, tx):
             match order := await inbox.get():
                 case {"op": "return", "value": value}:
                     return expand(value)
+                case {"op": "throw", "final": True}:
+                    raise sluice.Fail("the function's own error")
                 case {"op": "throw"}:
                     raise function.error
                 case {"op": "change_input"}:
                     input["changed"] = True
-                case {"op": "pause" | "child"}:
-                    function.answer(order, [pause_or_submit(tx, order)])
+                case {"op": "calls", "background": True}:
+                    start(tx, function, order)
                 case {"background": True}:
-                    background.append(perform_async(tx, function, order))
+                    background.append(asyncio.create_task(perform_async(tx, function, order)))
                 case _:
                     function.answer(order, await perform_async(tx, function, order))
 

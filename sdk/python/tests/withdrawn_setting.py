@@ -4,10 +4,7 @@ import asyncio
 import subprocess
 import sys
 
-import pytest
-
 import sluice
-from sluice._current import current_tx
 
 caller, *command = sys.argv[1:]
 app = sluice.App()
@@ -15,32 +12,33 @@ stocks = app.records("stocks", int)
 
 
 @app.transactional
-def restock():
-    stocks["crate"] = 50
-    current_tx().call("audit", {"what": "crate"})
+def restock(tx):
+    stocks.set(tx, "crate", 50)
+    tx.call("audit", {"what": "crate"})
 
 
-async def restock_beside_the_call():
+async def restock_beside_the_call(tx):
     """Makes the call outside the function, between that function's set and its return."""
     has_set, has_called = asyncio.Event(), asyncio.Event()
 
     @app.transactional
-    async def restock_slowly():
-        stocks["crate"] = 40
+    async def restock_slowly(tx):
+        stocks.set(tx, "crate", 40)
         has_set.set()
-        await has_called.wait()
+        if tx.run == 1:  # once the worker knows what the statement does, that waits for this function
+            await has_called.wait()
 
-    async def audit():
+    async def audit(tx):
         await has_set.wait()
-        await current_tx().call("audit", {"what": "crate"})
+        await tx.call("audit", {"what": "crate"})
         has_called.set()
 
-    await asyncio.gather(restock_slowly(), audit())
+    await tx.all(restock_slowly, audit)
 
 
 @app.transactional
-def stock():
-    return stocks["crate"]
+def stock(tx):
+    return stocks.get(tx, "crate")
 
 
 with app:
@@ -48,9 +46,8 @@ with app:
     assert app.run(stock).value == 50
     subprocess.run(command, check=True)  # nothing commits with the old statement once this has returned
     if caller == "sibling":
-        with pytest.raises(sluice.SluiceError, match="would undo that"):
-            asyncio.run(app.run_async(restock_beside_the_call))
-        assert app.run(stock).value == 50
+        assert asyncio.run(app.run_async(restock_beside_the_call)).repairs == 1
+        assert app.run(stock).value == 39
     else:
         app.run(restock)
         assert app.run(stock).value == 49

@@ -83,6 +83,10 @@ class Refused(Exception):
         self.data = data
 
 
+class Fail(Exception):
+    """Raise it in a submitted workflow to end that for good. Any other exception but a refusal only costs a try."""
+
+
 class Retry(Exception):
     """Raise it in a tool's function to be run again, in no less than `after` seconds.
 
@@ -134,6 +138,14 @@ class FailedError(SluiceError):
         self.workflow, self.reason = workflow, str(cause)
 
 
+class ParkedError(SluiceError):
+    """Sluice has given up on a submitted workflow, for `reason`. It may yet commit, if somebody retries it."""
+
+    def __init__(self, workflow: str, reason: str):
+        super().__init__(f"workflow {workflow!r} is parked, until `sluice submissions retry` or `cancel`: {reason}")
+        self.workflow, self.reason = workflow, reason
+
+
 class UnknownOutcomeError(SluiceError):
     """The caller gave up, or closed the client, while a commit was unanswered.
 
@@ -180,3 +192,7 @@ def retry_after(error: BaseException | None) -> float | None:
 
 class BadKey(ValueError):
     """A string that cannot be a record's key. A model that has given it is told so, and may try another."""
+
+
+class MissingTx(TypeError):
+    """Something that takes a `tx` was called, or declared, without one."""

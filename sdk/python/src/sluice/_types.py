@@ -7,7 +7,7 @@ from typing import Any, Generic, Literal, TypedDict, TypeVar
 
 from . import sluice_pb2 as pb
 from ._errors import SluiceError, from_wire
-from ._json import decode
+from ._values.json import decode
 
 T = TypeVar("T")
 

@@ -1,0 +1,365 @@
+"""The decorators that make tools of functions."""
+
+import asyncio
+import concurrent.futures
+import contextlib
+import dataclasses
+import functools
+import gc
+import inspect
+from collections import deque
+from collections.abc import Callable, Coroutine, Iterator, MappingView, Sequence
+from datetime import timedelta
+from types import SimpleNamespace
+from typing import Any, Literal, ParamSpec, TypedDict, TypeVar, Unpack, cast, overload
+
+import pydantic
+
+from .. import sluice_pb2 as pb
+from .._errors import CallError, Code, Refused, SluiceError
+from .._tx.calls import Asked
+from .._tx.handle import BaseTx, missing_tx
+from .._values.codec import plain
+from .._values.difference import difference, has_made_default, replaces_null
+from .._values.json import decode, encode
+from .._values.signature import Sent, Signature, signature_of
+from .._wire.style import on_own_thread
+from .._worker.host import ResultLost, current_invocation, done, log
+from .base import BaseApp
+from .declared import Declared, Decorator, Function, Kind, refuse_generator, refuse_tx, taking_tx
+from .resources import holes_of, respelled
+
+P = ParamSpec("P")
+T = TypeVar("T")
+Seconds = float | timedelta
+
+
+class ReadOptions(TypedDict, total=False):
+    """The optional settings of any function."""
+
+    name: str
+    """The tool's name, in place of the function's."""
+    version: int
+    """Raise it to change the function's contract while workers that have the old one still run."""
+    resources: Sequence[str]
+    """What it reads or changes, such as "customer/{customer}". Calls on one resource are serializable."""
+    timeout: Seconds
+    """How long it may run before its call counts as unanswered; a minute by default. It is not interrupted."""
+    # It allows a change that is meant twice; that gain was not measured. It is off because a retry by mistake would
+    # charge twice. Turn it on only where both calls should take effect. See journal/accounting-for-calls.md.
+    repeat: bool
+    """One run may call it twice with the same arguments. Otherwise that aborts the attempt, as a likely mistake."""
+
+
+class ChangeOptions(ReadOptions, total=False):
+    """The settings of a function that changes something. It must have `dedupe`, and `resources`, which may be empty."""
+
+    dedupe: Literal["key", "none"]
+    """With "key" the function, and its undo, promise to act once for each `idempotency_key()`, however often they run.
+    Only then is a call exactly once. With "none" it is at most once, and is parked if its outcome is unknown."""
+    # It lets a refusal that follows an unanswered request count as final, where it is otherwise parked in doubt. The
+    # gain was not measured. It is off because the first request could still take effect. Turn it on if a key that was
+    # refused once never does. See journal/exactly-once.md.
+    remembers_refusals: bool
+    """A key that has been refused once never takes effect. Otherwise a refusal after an unanswered run is in doubt."""
+    key_lifetime: Seconds
+    """How long a key is remembered; a day by default."""
+    approval: Seconds
+    """A workflow that calls it commits only after a person's yes, which may take this long."""
+
+
+class ReversibleOptions(ChangeOptions, total=False):
+    """A reversible function must also say whether its undo is complete."""
+
+    undo_leaves_trace: bool
+    """Somebody can tell that an undone call was made, as a customer can who sees a charge and its refund."""
+
+
+class IrreversibleOptions(ChangeOptions, total=False):
+    """An irreversible function must also say how it can be refused, with one of these."""
+
+    # It brings a refusal before the commit, so that the rest of the workflow aborts with it. The gain was not
+    # measured. It is off because it needs a service that deduplicates and remembers refusals, and a workflow can make
+    # only one such call. Turn it on for a call that can be refused and has no hold. See journal/deciding-writes.md.
+    decides: bool
+    """It runs just before the commit, which happens only if it does not refuse. That needs `dedupe="key"` and
+    `remembers_refusals`, and a workflow can make one such call."""
+    # The next two let a function do without deciding. The gain was not measured. Both are off because a refusal after
+    # the commit leaves a workflow half done. Turn the first on if it takes every call, and the second only if there
+    # is no safe choice and somebody settles what is parked. See journal/bugs/refusal-after-commit.md.
+    never_refuses: bool
+    """It promises to take every call."""
+    may_refuse: bool
+    """It can refuse, and cannot decide. A refusal is parked, and the rest of its workflow stands."""
+
+
+def idempotency_key() -> str:
+    """Returns the key of the call, or of the undo, that is running. It is the same each time that one is run."""
+    invocation = current_invocation.get(None)
+    if invocation is None or not invocation.key:
+        raise SluiceError("only a reversible or an irreversible function, or an undo, has a key", Code.INVALID)
+    return invocation.key
+
+
+class Functions(BaseApp):
+    """Each decorator returns a function that takes a `tx` first, and is awaited if that is an `AsyncTx`.
+
+    The decorated function itself takes no `tx`, and is the result's `__wrapped__`.
+    """
+
+    @overload
+    def read(self, function: Callable[P, Coroutine[Any, Any, T]], /) -> Function[P, T]: ...
+    @overload
+    def read(self, function: Callable[P, T], /) -> Function[P, T]: ...
+    @overload
+    def read(self, /, **options: Unpack[ReadOptions]) -> Decorator: ...
+    def read(self, function: Callable[..., Any] | None = None, /, **options: Unpack[ReadOptions]) -> Any:
+        """Makes a tool of a function that changes nothing. It runs at once, and may run again."""
+        _check(options, ReadOptions)
+        decorate = functools.partial(self._add, "read", None, cast(ChangeOptions, options))
+        return decorate(function) if function else decorate
+
+    def reversible(self, *, undo: Callable[..., Any], **options: Unpack[ReversibleOptions]) -> Decorator:
+        """Makes a tool of a function that runs at once, and is undone unless its workflow commits.
+
+        `undo` is given the function's result, and then its arguments. It may run in any worker.
+        """
+        _check(options, ReversibleOptions)
+        if not isinstance(options.get("undo_leaves_trace"), bool):
+            raise TypeError(
+                "a reversible function must say whether anybody can tell that an undone call was made: use "
+                "@app.reversible(undo_leaves_trace=True, ...) for a charge and its refund, or False for a freed seat"
+            )
+        return functools.partial(self._add, "reversible", undo, options)
+
+    @overload
+    def irreversible(self, function: Callable[P, Coroutine[Any, Any, T]], /) -> Function[P, T]: ...
+    @overload
+    def irreversible(self, function: Callable[P, T], /) -> Function[P, T]: ...
+    @overload
+    def irreversible(self, /, **options: Unpack[IrreversibleOptions]) -> Decorator: ...
+    def irreversible(
+        self, function: Callable[..., Any] | None = None, /, **options: Unpack[IrreversibleOptions]
+    ) -> Any:
+        """Makes a tool of a function that runs only after its workflow has committed, in any worker.
+
+        A call returns a `Placeholder`, which stands for the result in the arguments of later irreversible calls.
+        """
+        _check(options, IrreversibleOptions)
+        decorate = functools.partial(self._add, "irreversible", None, options)
+        return decorate(function) if function else decorate
+
+    def _add(self, tier: Kind, undo: Callable[..., Any] | None, options: ChangeOptions, function: Any) -> Any:
+        tool = HostedTool(self, function, tier, undo, options)
+        handler = tool.serve_async if inspect.iscoroutinefunction(function) else tool.serve
+        self._declare(pb.Declaration(tool=tool.declaration), tool.name, handler)
+        if undo and options.get("dedupe") != "key":
+            log.warning('%s has no dedupe="key", so each unanswered call or undo will need an operator', tool.name)
+        return taking_tx(tool.declared, tool.call, tool.call_without_tx)
+
+
+class HostedTool:
+    """Both ends of one function: a workflow's call of it, and a gateway's invocation."""
+
+    def __init__(
+        self, app: BaseApp, function: Callable[..., Any], tier: Kind, undo: Callable[..., Any] | None, o: ChangeOptions
+    ):
+        refuse_generator(function)
+        refuse_tx(function, "a hosted function may run in any worker")
+        if undo is not None and inspect.iscoroutinefunction(call := type(undo).__call__):
+            undo = functools.partial(call, undo)
+        self._app, self._function, self._undo = app, function, undo
+        self._holes = holes_of(o.get("resources") or ())
+        needed = {name for hole in self._holes for name in hole[1:]}
+        self._signature = Signature(function.__name__, signature_of(function), needed=needed)
+        self.declaration = pb.ToolDeclaration(
+            name=o.get("name", function.__name__),
+            version=o.get("version", 1),
+            description=inspect.getdoc(function) or "",
+            tier="deciding" if o.get("decides") else tier,
+            schema_json=encode(self._signature.schema),
+            keyed=o.get("dedupe") == "key",
+            unkeyed=o.get("dedupe") == "none",
+            no_resources=o.get("resources") is not None and not o["resources"],
+            never_refuses=bool(o.get("never_refuses")),
+            may_refuse=bool(o.get("may_refuse")),
+            remembers_refusals=o.get("remembers_refusals", False),
+            repeat=o.get("repeat", False),
+            resources=o.get("resources", ()),
+            approval_ms=_milliseconds(o.get("approval", 0)),
+            timeout_ms=_milliseconds(o.get("timeout", 0)),
+            key_lifetime_ms=_milliseconds(o.get("key_lifetime", 0)),
+        )
+        version = self.declaration.version
+        self.name = self.declaration.name + (f"-v{version}" if version > 1 else "")
+        self.declared = Declared(self.name, tier, function, repeat=o.get("repeat", False))
+        if undo:
+            _check_undo(function, undo)
+            self.declaration.undo_leaves_trace = bool(o.get("undo_leaves_trace"))
+
+    def call(self, tx: BaseTx, args: Sequence[Any], kwargs: dict[str, Any]) -> Any:
+        _ = self._app.client  # which raises if the cluster has refused this contract
+        arguments, unset = self._arguments(args, kwargs)
+        asked = Asked(self.name, encode(arguments), unset, self.declared.repeat, "declare it with repeat=True")
+        return tx._call(asked, self._signature.result.load)
+
+    def call_without_tx(self, args: Sequence[Any], kwargs: dict[str, Any]) -> Any:
+        """Another tool's function has no `tx`. To that, a read is plain code."""
+        outer = current_invocation.get(None)
+        if outer is None:
+            raise missing_tx(self._function.__name__, is_tool=True)
+        if self.declaration.tier != "read":
+            message = f"{outer.name} calls {self.name}, which would commit alone each time that {outer.name} is run"
+            raise SluiceError(f"{message}: call both from the workflow, or call its __wrapped__", Code.INVALID)
+        return self._function(*args, **kwargs)
+
+    def _arguments(self, args: Sequence[Any], kwargs: dict[str, Any]) -> Sent:
+        sent, misfit = self._signature.dump(args, kwargs)
+        if misfit and self.declaration.tier == "irreversible":  # whose function could say so only after the commit
+            raise CallError(self.name, SluiceError(f"an argument does not fit its type hint: {misfit}", Code.INVALID))
+        if self._undo:
+            sent = self._signature.with_defaults(sent)
+        for *_, changed in respelled(self._signature, self._holes, sent.members):
+            sent = Sent(changed, sent.unset)
+        return sent
+
+    def serve(self, invocation: pb.Invocation) -> pb.Return:
+        """Needs no event loop for the function itself, since the function's caller may be blocking that."""
+        if invocation.complete:
+            return self._complete(invocation)
+        if invocation.undo and inspect.iscoroutinefunction(self._undo):
+            return self._app._on_loop(self.serve_async(invocation))
+        return self._result_of(invocation, self._prepare(invocation)())
+
+    async def serve_async(self, invocation: pb.Invocation) -> pb.Return:
+        if invocation.complete:
+            return self._complete(invocation)
+        run = self._prepare(invocation)
+        value = await (run() if inspect.iscoroutinefunction(run) else on_own_thread(run))
+        return self._result_of(invocation, value)
+
+    def _complete(self, invocation: pb.Invocation) -> pb.Return:
+        """Checks a held call's arguments, or fills in a reversible call's defaults. A model can do neither."""
+        if self.declaration.tier == "irreversible":
+            if misfit := self._signature.parameters.misfit(invocation.arguments_json, invocation.unset_json):
+                raise Refused(f"the values do not fit the type hints of {self.name}: {misfit}")
+            self._require_one_spelling(invocation)
+            return done("null")
+        given = Sent(decode(invocation.arguments_json), invocation.unset_json)
+        try:
+            filled = self._signature.with_defaults(given, whole=True)
+        except Exception:  # the call itself will say what is wrong
+            return done("null")
+        return done("null") if filled == given else done(encode(filled.members), filled.unset)
+
+    def _prepare(self, invocation: pb.Invocation) -> Callable[[], Any]:
+        """Refuses what the function cannot be given, since nothing has happened yet."""
+        try:
+            bound = self._signature.load(invocation.arguments_json, invocation.unset_json)
+            if not invocation.undo:
+                self._require_same_for_undo(invocation, bound)
+                if self.declaration.tier != "irreversible":  # whose workflow has committed
+                    self._require_one_spelling(invocation)
+                return functools.partial(self._function, *bound.args, **bound.kwargs)
+            if not invocation.result_json:
+                raise Refused(f"the undo of {self.name} needs the call's result, which was lost")
+            assert self._undo is not None
+            result = self._signature.result.load(invocation.result_json)
+            return functools.partial(self._undo, result, *bound.args, **bound.kwargs)
+        except ValueError as error:
+            raise Refused(f"the values do not fit the type hints of {self.name}: {error}") from error
+
+    def _require_one_spelling(self, invocation: pb.Invocation) -> None:
+        for hole, spelling, _ in respelled(self._signature, self._holes, decode(invocation.arguments_json)):
+            raise Refused(f"{hole} names a resource of {self.name}, so it must be spelled {encode(spelling)}")
+
+    def _require_same_for_undo(self, invocation: pb.Invocation, bound: inspect.BoundArguments) -> None:
+        """Finds a default that was not filled in, because JSON cannot hold it or the cluster is being upgraded."""
+        if self._undo:
+            again = self._signature.load(invocation.arguments_json, invocation.unset_json)
+            given = decode(invocation.arguments_json)
+            has_new_default = has_made_default(bound.arguments, given) or replaces_null(bound.arguments, given)
+            if has_new_default or difference(bound.arguments, again.arguments, "", plain):
+                raise Refused(
+                    f"the undo of {self.name} would get other arguments: give those that have no fixed default"
+                )
+
+    def _result_of(self, invocation: pb.Invocation, value: Any) -> pb.Return:
+        parts = _parts_of(value)
+        if any(map(_is_pending, parts)):  # so its work has not been done
+            raise TypeError(f"{self.name} or its undo returned something to await: await it there, in an async def")
+        if any(map(_is_lazy, parts)):
+            raise TypeError(f"{self.name} or its undo returned a generator, whose code has not run")
+        if invocation.undo:
+            return done("null")
+        try:
+            if self.declaration.tier == "irreversible":  # whose result is used only as JSON, through a placeholder
+                text = self._signature.result.dump(value, whole=True)
+            else:
+                text, _ = self._signature.result.round_trip(value)
+        except Exception as error:
+            for_the_undo = self._signature.result.dump_for_an_undo(value) if self._undo else ""
+            raise ResultLost(f"its result is not JSON: {error}", for_the_undo) from error
+        return done(text)
+
+
+def _parts_of(value: Any) -> list[Any]:
+    """Returns a value, and all that its collections, dataclasses and models hold."""
+    parts, opened = [value], set()
+    for part in parts:
+        if not isinstance(part, str | int | float | None) and id(part) not in opened:
+            opened.add(id(part))
+            parts.extend(_held_by(part))
+    return [part for part in parts if not isinstance(part, str | int | float | None)]
+
+
+def _held_by(value: Any) -> list[Any]:
+    """Uses up no iterator, and loads no attribute of an ORM's object. A `zip` is as lazy as the iterators it holds."""
+    if isinstance(value, list | tuple | set | frozenset | deque | dict):
+        return list(value.values() if isinstance(value, dict) else value)
+    is_record = isinstance(value, pydantic.BaseModel | SimpleNamespace) or dataclasses.is_dataclass(type(value))
+    is_plain_iterator = isinstance(value, Iterator) and type(value).__module__ == "builtins" and not _is_lazy(value)
+    return gc.get_referents(value) if is_record or is_plain_iterator or isinstance(value, MappingView) else []
+
+
+def _is_pending(value: Any) -> bool:
+    if isinstance(value, concurrent.futures.Future | asyncio.Future):
+        return not value.done() or value.cancelled() or value.exception() is not None
+    return inspect.isawaitable(value)
+
+
+def _is_lazy(value: Any) -> bool:
+    """Not every iterator is: a database's cursor has done its work. `contextmanager` keeps its generator as `gen`."""
+    if isinstance(value, contextlib.ContextDecorator | contextlib.AsyncContextDecorator):
+        value = getattr(value, "gen", None)
+    return inspect.isgenerator(value) or inspect.isasyncgen(value) or _is_lazy_iterator(value)
+
+
+def _is_lazy_iterator(value: Any) -> bool:
+    return isinstance(value, map | filter) or type(value).__module__ == "itertools"
+
+
+def _check(options: Any, allowed: type) -> None:
+    if unknown := options.keys() - allowed.__annotations__.keys():
+        raise TypeError(f"{', '.join(sorted(unknown))}: the options here are {', '.join(allowed.__annotations__)}")
+    if options.get("dedupe", "key") not in ("key", "none"):
+        raise ValueError(f'dedupe must be "key" or "none", not {options["dedupe"]!r}')
+    if isinstance(options.get("resources"), str):
+        raise TypeError("resources must be a list, not one string")
+
+
+def _check_undo(function: Callable[..., Any], undo: Callable[..., Any]) -> None:
+    """Finds the mistake now. At the first abort it would be too late, and the call would stand."""
+    if inspect.isgeneratorfunction(undo) or inspect.isasyncgenfunction(undo):
+        raise TypeError(f"the undo of {function.__name__} is a generator, whose code would never run")
+    signature = inspect.signature(function)
+    bound = inspect.BoundArguments(signature, dict.fromkeys(signature.parameters))
+    try:
+        inspect.signature(undo).bind(None, *bound.args, **bound.kwargs)
+    except TypeError as error:
+        wanted = ", ".join(["result", *signature.parameters])
+        raise TypeError(f"the undo of {function.__name__} must take ({wanted}): {error}") from None
+
+
+def _milliseconds(duration: Seconds) -> int:
+    return round(1000 * (duration.total_seconds() if isinstance(duration, timedelta) else duration))

@@ -1,0 +1,1 @@
+"""A workflow's attempts and runs, as the protocol has them."""

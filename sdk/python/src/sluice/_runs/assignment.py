@@ -1,0 +1,124 @@
+"""A submitted workflow on this worker: its grant, and the steps that outlive the worker."""
+
+import hashlib
+import secrets
+from functools import partial
+from json.encoder import encode_basestring_ascii
+
+from .. import sluice_pb2 as pb
+from .._errors import (
+    AbortedError,
+    CallError,
+    ClosedError,
+    Code,
+    CommitRefusedError,
+    Fail,
+    Refused,
+    RefusedError,
+    SluiceError,
+    UnknownOutcomeError,
+    retry_after,
+)
+from .._wire.link import log
+from .._wire.stream import Stream
+
+KEY_BYTES = 16
+MAX_RECORDED_BYTES = 1 << 20
+MAX_REASON_BYTES = 2000
+PAUSE_BEFORE_LEVEL_4_MS = 10_000
+
+# Of its branches' kinds, a workflow is released with the last in this list. So it fails only if every branch says no.
+RELEASE_ORDER = [pb.Release.FAIL, pb.Release.RAISED, pb.Release.HUNG, pb.Release.RETRY, pb.Release.PARK]
+
+_warned: set[str] = set()  # the names of steps that could not be recorded
+
+
+class Unfit(Exception):
+    """This worker cannot parse the whole of a workflow's input."""
+
+
+def digest(*parts: str) -> bytes:
+    """The keys of stored answers are made with it, so it must not change."""
+    return hashlib.sha256(f"[{', '.join(map(encode_basestring_ascii, parts))}]".encode()).digest()[:KEY_BYTES]
+
+
+def release_kind(failure: BaseException) -> "pb.Release.Kind":
+    """Says what a failure costs: see Release in api/sluice.proto."""
+    code = failure.code if isinstance(failure, SluiceError) else None
+    interrupted = isinstance(failure, ClosedError | UnknownOutcomeError) or isinstance(failure.__cause__, ClosedError)
+    if isinstance(failure, Unfit):
+        return pb.Release.UNFIT
+    if retry_after(failure) is not None or interrupted or code == Code.SUSPENDED:
+        return pb.Release.RETRY
+    if code == Code.DEADLINE:
+        return pb.Release.HUNG
+    if isinstance(failure, BaseExceptionGroup):
+        return max(map(release_kind, failure.exceptions), key=RELEASE_ORDER.index)
+    if isinstance(failure, Fail | Refused | RefusedError | CommitRefusedError) or code == Code.REQUESTED:
+        return pb.Release.FAIL
+    return pb.Release.PARK if isinstance(failure, AbortedError | CallError) else pb.Release.RAISED
+
+
+class Assignment:
+    """The link's lock guards `unsaved` and `question`."""
+
+    def __init__(self, given: pb.Assignment):
+        self.given = given
+        self.attempt = given.attempt  # the one that its release is about
+        self.recorded = {step.key: step.result_json for step in given.steps}
+        self.unsaved: dict[bytes, tuple[pb.RecordedStep, Stream | None]] = {}  # with where each was last sent
+        self.question: pb.Question | None = None  # set once it pauses
+        self.question_number = 0  # its place in its run
+
+    def attempts(self, branches: int) -> dict[int, int]:
+        """Returns the id of each branch's attempt. If one is still open, only that goes on."""
+        if self.given.attempt:
+            return {self.given.attempt % branches: self.given.attempt}
+        first = (secrets.randbelow(2**32 // branches - 1) + 1) * branches
+        return {branch: first + branch for branch in range(branches)}
+
+    def pause(self, attempt: int, question: pb.Question, number: int) -> None:
+        """Only the first branch that asks is heard."""
+        if self.question is None:
+            self.attempt, self.question, self.question_number = attempt, question, number
+
+    def has_paused(self, attempt: int) -> bool:
+        return self.question is not None and self.attempt == attempt
+
+    def record(self, name: str, key: bytes, text: str) -> None:
+        """Has a step's record go with the attempt's next request."""
+        if len(text.encode()) <= MAX_RECORDED_BYTES:
+            self.unsaved[key] = pb.RecordedStep(key=key, result_json=text), None
+        elif name not in _warned:
+            _warned.add(name)
+            log.warning(
+                "step %s has over %d bytes to record, so another worker would repeat it", name, MAX_RECORDED_BYTES
+            )
+
+    def release(self, failure: Exception) -> pb.Release:
+        reason = f"{type(failure).__name__}: {failure}".encode(errors="replace")[:MAX_REASON_BYTES]
+        release = pb.Release(workflow=self.given.workflow, grant=self.given.grant, attempt=self.attempt)
+        release.kind, release.reason = release_kind(failure), reason.decode(errors="ignore")
+        if self.question is not None:
+            release.kind, release.question_number = pb.Release.PAUSE, self.question_number
+            release.question.CopyFrom(self.question)
+        elif release.kind == pb.Release.RETRY:
+            release.retry_after_ms = int((retry_after(failure) or 0) * 1000)
+        elif release.kind in (pb.Release.RAISED, pb.Release.PARK):
+            release.retry_after_ms = PAUSE_BEFORE_LEVEL_4_MS
+        return release
+
+    def save_on(self, stream: Stream) -> None:
+        """Queues the steps that a stream has not carried, ahead of the attempt's next request."""
+        for key, (step, sent_on) in list(self.unsaved.items()):
+            if sent_on is not stream:
+                self.unsaved[key] = step, stream
+                stream.enqueue(self.recording(step), partial(self._saved, key))
+
+    def _saved(self, key: bytes, _: pb.Response) -> None:
+        self.unsaved.pop(key, None)
+
+    def recording(self, step: pb.RecordedStep) -> pb.Request:
+        return pb.Request(
+            record_steps=pb.RecordSteps(workflow=self.given.workflow, grant=self.given.grant, steps=[step])
+        )

@@ -1,0 +1,1 @@
+"""The `tx` that a workflow's code is given, which enforces docs/contract.md."""

@@ -1,0 +1,1 @@
+"""The way between Python's values and JSON."""

@@ -1,0 +1,201 @@
+"""JSON that keeps a value's meaning, or refuses the value.
+
+A workflow's input and a step's input are recognised by their JSON. If two different values had the same JSON,
+a repair would reuse a step that was made from stale data, and an id would report another input's commit.
+"""
+
+import dataclasses
+import json
+import math
+from collections import deque
+from collections.abc import Callable, Mapping
+from decimal import Decimal
+from typing import Any
+
+import pydantic
+
+from .binary import to_base64, with_base64
+from .parts import has_fields, members, types_in
+from .untyped import is_untyped
+
+Omit = Callable[[pydantic.BaseModel, str], bool]
+"""Says whether a model's field that is not set is left out of its JSON, so that it is loaded as not set."""
+
+_scalar = json.JSONEncoder(ensure_ascii=False, allow_nan=False).encode
+_string = json.encoder.encode_basestring
+
+
+class Verbatim:
+    """JSON that `encode` takes as it is."""
+
+    def __init__(self, text: str):
+        self.text = text
+
+
+def encode(value: Any, *, ordered: bool = False) -> str:
+    """Returns JSON that is the same for equal values, so that a repair recognises its calls.
+
+    With `ordered` a mapping keeps its order, which code that gets it back can see.
+    """
+    if isinstance(value, str):
+        return _string(value)
+    if value is None:
+        return "null"
+    if type(value) is int:
+        return str(value)
+    if isinstance(value, int | float):
+        return _scalar(value)
+    if isinstance(value, Decimal):
+        if not value.is_finite():
+            raise ValueError(f"{value!r} cannot be sent as JSON")
+        return str(value)
+    if isinstance(value, list | tuple):
+        return "[" + ",".join(encode(item, ordered=ordered) for item in value) + "]"
+    if isinstance(value, dict | Mapping):  # the first is much quicker to check
+        for key in value:
+            if not isinstance(key, str):
+                raise TypeError("the keys of a JSON object must be strings: convert them with str()")
+        keys = value if ordered else sorted(value)
+        texts = [f"{_string(key)}:{encode(value[key], ordered=ordered)}" for key in keys]
+        return "{" + ",".join(texts) + "}"
+    if isinstance(value, Verbatim):
+        return value.text
+    if isinstance(value, bytes):
+        return _string(to_base64(value))
+    return encode(fields_of(value), ordered=ordered)
+
+
+def is_plain(value: Any) -> bool:
+    """Reports whether JSON gives a value back with the very same types, frozen or not."""
+    value = value._thawed() if hasattr(type(value), "_thawed") else value
+    if type(value) is dict:
+        return all(type(key) is str and is_plain(member) for key, member in value.items())
+    if type(value) is list:
+        return all(map(is_plain, value))
+    return value is None or type(value) in (str, int, float, bool)
+
+
+def encode_input(value: Any, *, ordered: bool = False) -> str:
+    """Returns the JSON by which an id knows its input. `Reject(1)` must not be told of the commit of `Approve(1)`."""
+    text, types = encode(value, ordered=ordered), types_in(value)
+    return encode({"$types": types, "input": Verbatim(text)}) if types else text
+
+
+def fields_of(value: Any) -> Any:
+    if dataclasses.is_dataclass(value) and not isinstance(value, type):
+        return {field.name: getattr(value, field.name) for field in dataclasses.fields(value)}
+    if hasattr(value, "model_dump"):  # a Pydantic model
+        return dump_model(value, by_alias=None)
+    raise TypeError(f"a {type(value).__name__} cannot be sent as JSON: convert it to dicts, lists, strings and numbers")
+
+
+def dump_model(model: Any, omit: Omit | None = None, *, by_alias: bool | None) -> Any:
+    """Returns a Pydantic model's JSON. If `by_alias` is None, the model chooses its fields' names."""
+    model = with_base64(model)
+    dumped = model.model_dump(mode="json", by_alias=False)
+    _check_dump(model, dumped, type(model).__name__)
+    return _tidy(model, dumped if by_alias is False else model.model_dump(mode="json", by_alias=by_alias), omit)
+
+
+def _tidy(value: Any, dumped: Any, omit: Omit | None, field: tuple[Any, str] | None = None) -> Any:
+    """Sorts the sets in Pydantic's dump of a value, so that every process spells it alike, and applies `omit`.
+
+    `field` is the nearest model or dataclass around the value, and the name under which that has it. Pydantic makes a
+    string of every `Decimal`. One that `decode` may have made is a number again if no type would convert it back.
+    """
+    if isinstance(value, Decimal) and field and dumped == str(value) and _is_long(value) and is_untyped(*field):
+        return value
+    if not isinstance(dumped, list | dict):
+        return dumped
+    if isinstance(value, pydantic.RootModel):
+        return _tidy(value.root, dumped, omit, (value, "root"))
+    if isinstance(dumped, list):
+        if not isinstance(value, list | tuple | deque | set | frozenset) or len(value) != len(dumped):
+            return dumped  # a serializer has given it another shape
+        pairs = list(zip(value, dumped, strict=True))
+        if isinstance(value, set | frozenset):
+            pairs.sort(key=lambda pair: encode(_tidy(pair[0], pair[1], None)))
+        return [_tidy(item, dumped_item, omit, field) for item, dumped_item in pairs]
+    if isinstance(value, Mapping) and len(value) == len(dumped):
+        names = value if value.keys() == dumped.keys() else dumped
+        named = zip(names, value.values(), strict=True)
+        return {name: _tidy(member, dumped[name], omit, field) for name, member in named}
+    fields, dumped = type(value).model_fields if isinstance(value, pydantic.BaseModel) else {}, dict(dumped)
+    for name, member in members(value) if has_fields(value) else ():
+        key = name if name in dumped else getattr(fields.get(str(name)), "serialization_alias", None)
+        if omit and name in fields and name not in value.model_fields_set and omit(value, str(name)):
+            dumped.pop(key, None)
+        elif key in dumped:
+            dumped[key] = _tidy(member, dumped[key], omit, (value, str(name)))
+    return dumped
+
+
+def _is_long(number: Decimal) -> bool:
+    return number.is_finite() and isinstance(_fraction(str(number)), Decimal)
+
+
+def _check_dump(value: Any, dumped: Any, path: str) -> None:
+    """Refuses a Pydantic model whose dump leaves something out, as it does for secrets and for excluded fields."""
+    masked = hasattr(value, "get_secret_value") and dumped == str(value)
+    not_finite = isinstance(value, float) and not math.isfinite(value)
+    merged = isinstance(value, Mapping) and isinstance(dumped, dict) and len({str(key) for key in value}) < len(value)
+    if masked or not_finite or merged or (dumped is None and value is not None):
+        raise TypeError(f"{path} would be lost in JSON: pass a dict of the values that matter instead")
+    if hasattr(value, "model_dump"):
+        for name, private in (getattr(value, "__pydantic_private__", None) or {}).items():
+            _check_dump(private, None, f"{path}.{name}")
+        value = value.root if getattr(value, "__pydantic_root_model__", False) else dict(iter(value))
+    if isinstance(value, Mapping) and isinstance(dumped, dict):
+        for name, member in value.items():
+            if isinstance(name, str):
+                _check_dump(member, dumped.get(name), f"{path}.{name}")
+    elif isinstance(value, list | tuple) and isinstance(dumped, list):
+        for index, (item, dumped_item) in enumerate(zip(value, dumped, strict=False)):
+            _check_dump(item, dumped_item, f"{path}[{index}]")
+
+
+def decode(text: str, *, unique_names: bool = False) -> Any:
+    """Parses JSON. A number that a float would round becomes a `Decimal`, so writing it back does not change it."""
+    return _parse(_strict_decoder if unique_names else _decoder, text) if text else None
+
+
+def same_value(a: str, b: str) -> bool:
+    """Compares two JSON texts as a service would: 1 is 1.0, but is not true."""
+    return a == b or bool(_comparable(a) == _comparable(b))
+
+
+def _comparable(text: str) -> Any:
+    def number(digits: str) -> tuple[Decimal]:
+        return (Decimal(digits),)  # in a tuple, because Python's True equals 1
+
+    return json.loads(text, parse_int=number, parse_float=number)
+
+
+def _unique_members(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
+    if len(dict(pairs)) < len(pairs):
+        raise ValueError("an object has the same name twice")
+    return dict(pairs)
+
+
+def _fraction(text: str) -> float | Decimal:
+    rounded, exact = float(text), Decimal(text)
+    return rounded if Decimal(repr(rounded)) == exact else exact
+
+
+def _parse(decoder: json.JSONDecoder, text: str) -> Any:
+    try:
+        return decoder.decode(text)
+    except ValueError:  # `int` refuses over 4,300 digits, which would hide the commit of another language's result
+        hook = decoder.object_pairs_hook
+        return json.loads(text, parse_float=_fraction, parse_int=_whole_number, object_pairs_hook=hook)
+
+
+def _whole_number(text: str) -> int | Decimal:
+    try:
+        return int(text)
+    except ValueError:
+        return Decimal(text)
+
+
+_decoder = json.JSONDecoder(parse_float=_fraction)
+_strict_decoder = json.JSONDecoder(parse_float=_fraction, object_pairs_hook=_unique_members)

@@ -1,0 +1,211 @@
+"""A function's parameters as one JSON object, and its result."""
+
+import contextlib
+import inspect
+import typing
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from typing import Any, NamedTuple
+
+import pydantic
+import typing_extensions  # Pydantic needs its TypedDict before Python 3.12
+
+from .classes import require_sendable
+from .codec import Codec, DoesNotFit, plain
+from .difference import difference, has_empty_default, is_none, with_defaults
+from .json import decode, encode
+from .parts import mark_unset, parts, unset_fields
+from .unset import list_unset, parse_unset, put_back, require_same_places
+
+_PLACEHOLDER = "{{sluice:"  # a parameter that holds one cannot be checked, since its value is not known yet
+
+
+class Sent(NamedTuple):
+    """Some named values as JSON, and the list of their unset fields."""
+
+    members: dict[str, Any]
+    unset: str = ""
+
+
+class Members:
+    """Named values of given types, as one JSON object. Fields with a name in `needed` are never omitted."""
+
+    def __init__(
+        self,
+        name: str,
+        kinds: Mapping[str, Any],
+        what: str,
+        *,
+        optional: Collection[str] = (),
+        needed: Collection[str] = (),
+        ordered: bool = False,
+    ):
+        kept = set(needed)
+
+        def omit(model: pydantic.BaseModel, field: str) -> bool:
+            return field not in kept and has_empty_default(model, field)
+
+        self.codecs = {
+            key: Codec(kind, what.replace("{}", key), omit=omit, ordered=ordered) for key, kind in kinds.items()
+        }
+        fields = {key: typing.NotRequired[kind] if key in optional else kind for key, kind in kinds.items()}
+        self.codec = Codec(_closed_object(name, fields))
+        kept.update(_tags_in(self.codec.schema))
+
+    def dump(self, values: Mapping[str, Any]) -> tuple[Sent, str | None]:
+        """Also says why a value does not fit its type, if so. Raises as `Codec.round_trip` does."""
+        misfit = None
+        for name, value in values.items():
+            try:
+                self.codecs[name].round_trip(value)
+            except DoesNotFit as error:
+                if _PLACEHOLDER not in self.codecs[name].dump(value):
+                    misfit = f"{name}: {error}"
+        members = {name: self.codecs[name].shortened(value) for name, value in values.items()}
+        if not unset_fields(values):
+            return Sent(members), misfit
+        unset = list_unset(values, members, _whole(values))
+        return Sent(members, unset), misfit or self.misfit(encode(members), unset)
+
+    def load(self, text: str, unset_json: str) -> dict[str, Any]:
+        """Raises a `ValueError` if the JSON does not fit the types."""
+        return self._load(self.codec.load, text, unset_json)
+
+    def misfit(self, text: str, unset_json: str) -> str | None:
+        """Says why some JSON would not load, whatever its placeholders stand for."""
+
+        def load_one(text: str) -> dict[str, Any]:
+            return {name: self.codecs[name].load(encode(value, ordered=True)) for name, value in decode(text).items()}
+
+        for name, value in decode(text).items():
+            try:
+                if _PLACEHOLDER not in (spelled := encode({name: value}, ordered=True)):
+                    self._load(load_one, spelled, unset_json)
+            except Exception as error:
+                return f"{name}: {error}"
+        return None
+
+    @staticmethod
+    def _load(load: Callable[[str], dict[str, Any]], text: str, unset_json: str) -> dict[str, Any]:
+        loaded = load(text)
+        if unset_json:
+            (unset, omitted), sent, whole = parse_unset(unset_json), decode(text), _whole(loaded)
+            require_same_places(unset, sent, whole)
+            were_unset = unset_fields(loaded)
+            if put_back(sent, omitted, whole):  # this process has another default
+                loaded = load(encode(sent, ordered=True))
+                require_same_places(unset, sent, _whole(loaded))
+            mark_unset(loaded, unset + were_unset)
+        return loaded
+
+
+class Signature:
+    """`signature` has the parameters that a caller gives, with their resolved hints: see `signature_of`."""
+
+    def __init__(self, name: str, signature: inspect.Signature, *, needed: Collection[str] = (), ordered: bool = False):
+        self._signature, parameters = signature, signature.parameters.values()
+        for parameter in parameters:
+            if parameter.kind in (parameter.VAR_POSITIONAL, parameter.VAR_KEYWORD):
+                raise TypeError(f"{name} takes {parameter}, but its schema needs every parameter by name")
+        self.parameters = Members(
+            name,
+            {parameter.name: kind_of(parameter.annotation) for parameter in parameters},
+            f"the parameter {{}} of {name}",
+            optional=[parameter.name for parameter in parameters if parameter.default is not parameter.empty],
+            needed=needed,
+            ordered=ordered,
+        )
+        self.schema = self.parameters.codec.schema
+        self.result = Codec(kind_of(signature.return_annotation), f"the result of {name}", omit=is_none)
+        require_sendable(self.result.core_schema, self.result.what)
+
+    def dump(self, args: Sequence[Any], kwargs: Mapping[str, Any]) -> tuple[Sent, str | None]:
+        """As `Members.dump`. The arguments that the call leaves out get their defaults where the function runs."""
+        return self.parameters.dump(self._signature.bind(*args, **kwargs).arguments)
+
+    def load(self, text: str, unset_json: str = "") -> inspect.BoundArguments:
+        """Raises a `ValueError` if the JSON does not fit the parameters."""
+        bound = inspect.BoundArguments(self._signature, self.parameters.load(text, unset_json))  # type: ignore[arg-type, unused-ignore]
+        bound.apply_defaults()
+        return bound
+
+    def with_defaults(self, sent: Sent, *, whole: bool = False) -> Sent:
+        """Fills in the defaults, so that a call and its undo get the same ones, even if they are made at random.
+
+        With `whole` that includes the empty ones of a model's fields.
+        """
+        members, unset = sent
+        with contextlib.suppress(TypeError, ValueError):  # a default need not be JSON
+            loaded = self.load(encode(members), unset).arguments
+            for name, value in loaded.items():
+                with contextlib.suppress(TypeError, ValueError):
+                    codec = self.parameters.codecs[name]
+                    complete = decode(codec.dump(value, whole=whole))
+                    filled = with_defaults(members[name], complete) if name in members else complete
+                    if not difference(value, codec.load(encode(filled)), name, plain):
+                        members = {**members, name: filled}
+            unset = list_unset(loaded, members, _whole(loaded)) if unset_fields(loaded) else ""
+        return Sent(members, unset)
+
+
+def signature_of(function: Callable[..., Any], skip: Collection[str] = ()) -> inspect.Signature:
+    """Returns a function's signature with its hints resolved, and without the parameters that Sluice itself gives."""
+    signature, hints = inspect.signature(function), typing.get_type_hints(function, include_extras=True)
+    kept = [
+        p.replace(annotation=hints.get(p.name, p.empty)) for p in signature.parameters.values() if p.name not in skip
+    ]
+    return signature.replace(parameters=kept, return_annotation=hints.get("return", signature.empty))
+
+
+def kind_of(annotation: Any) -> Any:
+    return Any if annotation is inspect.Signature.empty else annotation
+
+
+def with_own_defaults(bound: inspect.BoundArguments) -> inspect.BoundArguments:
+    """Copies the lists, dicts and sets of a workflow's defaults, which all its runs would otherwise share.
+
+    Any other object may be a service, and what is done to a copy of a service is not done at all.
+    """
+    for name, parameter in bound.signature.parameters.items():
+        if bound.arguments[name] is parameter.default:
+            bound.arguments[name] = _copy_containers(parameter.default, {})
+    return bound
+
+
+def _copy_containers(value: Any, copies: dict[int, Any]) -> Any:
+    if id(value) in copies:
+        return copies[id(value)]
+    if type(value) is tuple:
+        return tuple(_copy_containers(item, copies) for item in value)
+    if type(value) is set:
+        return set(value)
+    if type(value) not in (list, dict):
+        return value
+    own = copies[id(value)] = value.copy()
+    for key, item in value.items() if isinstance(value, dict) else enumerate(value):
+        own[key] = _copy_containers(item, copies)
+    return own
+
+
+def _whole(values: Mapping[str, Any]) -> dict[str, Any]:
+    """Returns the JSON of those values that have any, with no field omitted."""
+    whole = {}
+    for name, value in values.items():
+        with contextlib.suppress(TypeError, ValueError):
+            whole[name] = plain(value, models=True)
+    return whole
+
+
+def _tags_in(schema: dict[str, Any]) -> Iterator[str]:
+    """Names the `Literal` fields of the classes that share a union, which tell them apart."""
+    definitions = schema.get("$defs", {})
+    for path, choices in parts(schema):
+        if path[-1:] not in [("anyOf",), ("oneOf",)] or sum(choice != {"type": "null"} for choice in choices) < 2:
+            continue
+        for place, reference in parts(choices):
+            member = definitions.get(str(reference).rpartition("/")[2], {}) if place[-1:] == ("$ref",) else {}
+            yield from (name for name, field in member.get("properties", {}).items() if {"const", "enum"} & {*field})
+
+
+def _closed_object(name: str, fields: dict[str, Any]) -> Any:
+    kind: Any = typing_extensions.TypedDict(name, fields)  # type: ignore[operator, unused-ignore, misc]
+    return pydantic.with_config(pydantic.ConfigDict(extra="forbid"))(kind)

@@ -1,0 +1,252 @@
+"""A worker's lease, and its way to whichever gateway works.
+
+It runs on threads of its own, so heartbeats go on while the application blocks or computes.
+"""
+
+import atexit
+import json
+import logging
+import math
+import os
+import random
+import sys
+import threading
+import time
+from collections.abc import Callable, Sequence
+from typing import Protocol
+
+from .. import sluice_pb2 as pb
+from .._errors import ClosedError, Code, SluiceError
+from .._types import TLS
+from .stream import Stream
+from .websocket import HandshakeError, tls_context
+
+LEVEL = 4  # of the protocol
+HEARTBEAT_SECONDS = 0.25
+# Silence is counted in heartbeats and not by the clock. A paused worker misses its ticks,
+# so it does not blame the gateway when it wakes.
+SILENT_BEATS = 4
+# The wait grows to this while every gateway fails, or a slow cluster could never be rejoined.
+MAX_SILENT_BEATS = 8
+# A worker that is away from its first gateway tries that again within this many seconds.
+RETURN_SECONDS = 20.0
+
+log = logging.getLogger("sluice")
+log.addHandler(logging.NullHandler())
+
+
+class Follower(Protocol):
+    def advance(self) -> None:
+        """Reacts to a new stream or lease, or to the link's end."""
+
+    def tick(self) -> None:
+        """Reacts to the passing of about one heartbeat."""
+
+    def is_on(self, stream: Stream) -> bool:
+        """Whether its requests go there."""
+
+
+class Link:
+    """One lock guards the link, its stream and all its attempts."""
+
+    def __init__(self, gateways: Sequence[str], local: str | None, name: str, tls: TLS | None, token: str | None):
+        self.lock = threading.RLock()
+        # None until a heartbeat has been confirmed on it. So the lease is safe before any attempt
+        # resumes, and none uses up an incarnation on a gateway that has no leader.
+        self.stream: Stream | None = None
+        self.lease = 0
+        self.level = 0  # the protocol level in force, as the last heartbeat was told
+        self.opened = 0  # how many Begins in a row have opened an attempt
+        self.details = False  # the cluster has recorded some attempt's details
+        self.begins_unawaited = False  # the last of those was answered before its function needed that
+        self.attempts: set[Follower] = set()
+        self.closed: SluiceError | None = None
+        self.outdated = False  # the cluster no longer accepts this worker's functions
+        self.is_registering: Callable[[], bool] = lambda: False  # it has yet to say so on the present stream
+        self.refusal: SluiceError | None = None  # set while every gateway refuses the token
+        self.serving = False  # a lease has one Take at a time
+        self.last_error = "no gateway has answered yet"
+        self._name, self._tls, self._token = name, tls_context(tls) if tls else None, token
+        self._visiting: Stream | None = None
+        self._retiring: threading.Thread | None = None  # tends the last stream that was left open for its attempts
+        self._process = os.getpid()
+        self._clock_us = 0
+        # As named, or else from the first lease, so that another cluster's gateway refuses this worker.
+        named = os.environ.get("SLUICE_CLUSTER")
+        self._cluster = json.dumps(named, ensure_ascii=False) if named else ""
+        self._beats_left = 0
+        self._refusing: set[str] = set()  # the gateways that refused the token when they were last tried
+        # Each worker has its own order, so those that leave a gateway spread over the rest,
+        # and it returns to the first, so that they spread out again after a restart.
+        order = ([local] if local else []) + random.sample(gateways, len(gateways))
+        self._gateways = set(order)
+        self._thread = threading.Thread(target=self._stay_connected, args=[order], name="sluice-link", daemon=True)
+        self._thread.start()
+        atexit.register(self.close)  # so that no thread is inside OpenSSL while the interpreter shuts down
+
+    def is_inherited(self) -> bool:
+        """Reports whether this process is a forked child of the one that made the link."""
+        return os.getpid() != self._process
+
+    def check_process(self) -> None:
+        """Refuses a forked child, which has none of the link's threads. Call it before taking the lock."""
+        if self.is_inherited():
+            raise SluiceError("this client was made before a fork: make one in each process, after it", Code.INVALID)
+
+    def close(self) -> None:
+        atexit.unregister(self.close)
+        if self.is_inherited():
+            return  # the connection is the parent's
+        self._end(ClosedError("the client is closed"))
+        self._thread.join()
+        if self._retiring:
+            self._retiring.join()
+
+    def _end(self, cause: SluiceError) -> None:
+        with self.lock:
+            self.closed = self.closed or cause
+            if self._visiting:
+                self._visiting.fail(self.closed)
+            self._relink(None, 0)
+
+    def _relink(self, stream: Stream | None, lease: int) -> None:
+        if self.closed or (stream, lease) != (self.stream, self.lease):
+            self.stream, self.lease = stream, lease
+            for attempt in list(self.attempts):
+                attempt.advance()
+
+    def _tick(self) -> None:
+        for attempt in list(self.attempts):
+            attempt.tick()
+
+    def _stay_connected(self, gateways: list[str]) -> None:
+        failures = 0  # gateways in a row that did not serve for long
+        i = 0
+        while not self.closed:
+            start = time.monotonic()
+            max_wait = min(SILENT_BEATS + failures // len(gateways), MAX_SILENT_BEATS)
+            confirmed = self._visit(gateways[i], max_wait, start + jitter(RETURN_SECONDS) if i else math.inf)
+            i = 0 if confirmed is None else (i + 1) % len(gateways)
+            spent = time.monotonic() - start
+            failures = 0 if confirmed is not False and spent > HEARTBEAT_SECONDS else failures + 1
+            if failures and failures % len(gateways) == 0:
+                time.sleep(max(jitter(HEARTBEAT_SECONDS) - spent, 0))
+
+    def _visit(self, address: str, max_wait: int, return_at: float) -> bool | None:
+        """Keeps the lease alive through one gateway until that fails, and says whether it ever served.
+
+        None means that the stream was left open, because it is time to try the first gateway again.
+        """
+        with self.lock:
+            stream = self._visiting = Stream(address, self._tls, self._token, self.lock)
+            self._beats_left = max_wait
+            self._heartbeat(stream)
+        while not stream.failed.wait(HEARTBEAT_SECONDS):
+            with self.lock:
+                self._beat(stream)
+            if time.monotonic() >= return_at and not (self._retiring and self._retiring.is_alive()):
+                self._retiring = threading.Thread(target=self._retire, args=[stream], name="sluice-link", daemon=True)
+                self._retiring.start()
+                return None
+        with self.lock:
+            confirmed = self.stream is stream
+            self._leave(address, stream.reason)
+        stream.close()
+        return confirmed
+
+    def _retire(self, stream: Stream) -> None:
+        """Keeps a stream, and the lease, alive until another has taken over and the attempts on this one have ended.
+
+        Moving them would repeat the calls that they are waiting for.
+        """
+        silent = 0
+
+        def confirm(response: pb.Response) -> None:
+            nonlocal silent
+            if response.HasField("lease"):
+                silent, self._clock_us = 0, max(self._clock_us, response.lease.clock_us)
+
+        while not stream.failed.wait(HEARTBEAT_SECONDS):
+            with self.lock:
+                silent += 1
+                used = self.stream is stream or any(attempt.is_on(stream) for attempt in self.attempts)
+                if silent >= SILENT_BEATS or not self.lease or not used:
+                    stream.fail(SluiceError("the worker has moved on"))
+                else:
+                    stream.send_heartbeat(pb.Heartbeat(lease=self.lease, clock_us=self._clock_us, level=LEVEL), confirm)
+        with self.lock:
+            for attempt in list(self.attempts):
+                attempt.advance()
+        stream.close()
+
+    def _beat(self, stream: Stream) -> None:
+        self._beats_left -= 1
+        if self._beats_left <= 0 or self.closed:
+            stream.fail(SluiceError("no heartbeat was confirmed: the gateway is stalled or has no leader"))
+        elif self.lease:  # otherwise one is being taken, and this would take another
+            self._heartbeat(stream)
+        self._tick()
+
+    def _leave(self, address: str, reason: Exception | None) -> None:
+        if self.stream and not self.stream.failed.is_set():
+            return self._tick()  # the gateway that it is trying to return from still serves
+        self._relink(None, self.lease)
+        if self.closed:
+            return
+        self.last_error = f"gateway {address}: {reason}"
+        log.warning("worker %s is leaving %s", self._name, self.last_error)
+        self._judge_token(address, isinstance(reason, HandshakeError) and reason.denied)
+        self._tick()
+
+    def _judge_token(self, address: str, denied: bool) -> None:
+        """Fails workflows once every gateway refuses the token. The link goes on trying, since it may be put back."""
+        self.refusal = None
+        if not denied:
+            return self._refusing.discard(address)
+        connected = self._clock_us or self.lease
+        if connected and not self._refusing:
+            message = f"the token of worker {self._name} was refused ({self.last_error})"
+            log.error("%s", message)
+            if not logging.root.handlers and len(log.handlers) == 1:  # nobody has set up logging
+                print(f"sluice: {message}", file=sys.stderr)
+        self._refusing.add(address)
+        if self._refusing == self._gateways:
+            self.refusal = SluiceError(f"every gateway refuses this worker's token ({self.last_error})", Code.INVALID)
+            if not connected:
+                self._end(self.refusal)  # fails the connection at once
+
+    def _heartbeat(self, stream: Stream) -> None:
+        lease = self.lease
+        worker = "" if lease else self._name
+        heartbeat = pb.Heartbeat(
+            lease=lease, clock_us=self._clock_us, worker=worker, cluster=self._cluster, level=LEVEL
+        )
+        stream.send_heartbeat(heartbeat, lambda response: self._confirm(stream, lease, response))
+
+    def _confirm(self, stream: Stream, renewed: int, response: pb.Response) -> None:
+        lost = response.error.code == pb.Error.LEASE_LOST
+        if not lost and not response.HasField("lease"):
+            return
+        self.refusal = None
+        self._refusing.clear()
+        self._beats_left = MAX_SILENT_BEATS if response.lease.busy else SILENT_BEATS
+        if renewed != self.lease or stream is not self._visiting:
+            return  # about a lease that is already given up, or a stream that is retiring
+        if lost:
+            log.warning("the lease of worker %s expired", self._name)
+            self._relink(stream, 0)
+            self._heartbeat(stream)
+            return
+        if not response.lease.carries_unset:
+            return stream.fail(SluiceError("it is at a protocol level below 3: run `sluice upgrade finish`"))
+        self._clock_us = max(self._clock_us, response.lease.clock_us)
+        stream.backlogged = response.lease.backlogged
+        self.level = response.lease.level
+        self._cluster = self._cluster or response.lease.cluster
+        if renewed and self.stream is not stream:
+            self._heartbeat(stream)  # the one just answered was dated before the outage
+        self._relink(stream, response.lease.id)
+
+
+def jitter(seconds: float) -> float:
+    return random.uniform(seconds / 2, seconds)

@@ -1,0 +1,80 @@
+"""Which calls of a first run the SDK may answer without asking: see Shortcut in api/sluice.proto.
+
+It only ever says yes. Whatever it is unsure of is asked, so that a call that fails does so at the call.
+The commit checks these answers like a transcript's, so a mistake here costs a repair and never makes a wrong commit.
+"""
+
+import json
+import re
+from collections.abc import Callable
+from typing import Any
+
+from .. import sluice_pb2 as pb
+
+_MAX_NAME_BYTES = 128
+_MARKER = re.compile(r"\{\{sluice:", re.IGNORECASE)
+_PLACEHOLDER = re.compile(r"\{\{sluice:([\w-]+:)(\d{1,9})(?:\.[\w-]+)*\}\}", re.ASCII)
+_ODD_IN_A_NAME = re.compile(r"[{\x00-\x1f\x7f-\x9f]")
+
+
+class Shortcut:
+    """What a gateway has said about one tool. Its fields are copied, because reading a message's is slow."""
+
+    def __init__(self, tool: pb.Tool, offered: pb.Shortcut):
+        self.name, self.tier, self.held, self.amount = tool.name, tool.tier, tool.held, offered.amount
+        self.record_key, self._record_prefix = offered.record_key, offered.record_prefix
+        self.needs_no_load, self.max_bytes = offered.needs_no_load, offered.max_bytes
+        self._rules = {r.name: (r.type, r.minimum, r.maximum, r.min_length, r.max_length) for r in offered.arguments}
+        self._required = {*offered.required, *(rule.name for rule in offered.arguments if rule.required)}
+        self._paths, self._segments = list(offered.paths), list(offered.segments)
+
+    def accepted(self, arguments_json: str, referable: Callable[[str, int], bool]) -> dict[str, Any] | None:
+        """Returns the arguments if a gateway is sure to find them valid.
+
+        `referable` is given the prefix and the call of each placeholder in them.
+        """
+        if not self.max_bytes or len(arguments_json.encode()) > self.max_bytes:
+            return None
+        arguments = json.loads(arguments_json)
+        valid = (
+            isinstance(arguments, dict)
+            and arguments.keys() >= self._required
+            and all(self._fits(name, value) for name, value in arguments.items())
+            and all(_is_path(arguments.get(name)) for name in self._paths)
+            and all(_is_path(arguments.get(name)) and "/" not in str(arguments[name]) for name in self._segments)
+            and ("{{" not in arguments_json or self._references_only(arguments_json, referable))
+        )
+        return arguments if valid else None
+
+    def record(self, arguments_json: str) -> str | None:
+        """Names the record of a call, if the gateway has said how."""
+        arguments = json.loads(arguments_json) if self.record_key else None
+        return f"{self._record_prefix}{arguments.get(self.record_key)}" if isinstance(arguments, dict) else None
+
+    def _fits(self, name: str, value: object) -> bool:
+        if name not in self._rules:
+            return False
+        kind, minimum, maximum, min_length, max_length = self._rules[name]
+        if isinstance(value, str):
+            return kind in ("", "string") and min_length <= len(value) <= max_length
+        if isinstance(value, bool):
+            return kind in ("", "boolean")
+        return isinstance(value, int) and kind in ("", "integer", "number") and minimum <= value <= maximum
+
+    def _references_only(self, arguments_json: str, referable: Callable[[str, int], bool]) -> bool:
+        for marker in _MARKER.finditer(arguments_json):
+            found = _PLACEHOLDER.match(arguments_json, marker.start())
+            if not (self.held and found and referable(found[1], int(found[2]))):
+                return False
+        return True
+
+
+def shortcuts_of(welcome: pb.Welcome) -> dict[str, Shortcut]:
+    return {t.name: Shortcut(t, welcome.shortcuts[t.name]) for t in welcome.tools if t.name in welcome.shortcuts}
+
+
+def _is_path(value: object) -> bool:
+    if not isinstance(value, str):
+        return type(value) is int and value != 0  # which may have been spelled -0
+    proper = not {"", ".", ".."}.intersection(value.split("/"))
+    return proper and len(value.encode()) <= _MAX_NAME_BYTES and not _ODD_IN_A_NAME.search(value)

@@ -1,0 +1,1 @@
+"""A worker: it runs its own workflows, submitted ones, and the functions that it hosts."""
