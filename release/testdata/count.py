@@ -7,11 +7,12 @@ counts = app.records("counts", int)
 
 
 @app.transactional
-def add(n: int) -> int:
-    counts["total"] = counts.get("total", 0) + n
-    return counts["total"]
+def add(tx: sluice.Tx, n: int) -> int:
+    total = counts.get(tx, "total", 0) + n
+    counts.set(tx, "total", total)
+    return total
 
 
 with app:
-    assert [app.run(lambda: add(3)).value, app.run(lambda: add(4)).value] == [3, 7]
+    assert [app.run(lambda tx: add(tx, 3)).value, app.run(lambda tx: add(tx, 4)).value] == [3, 7]
     print("Two workflows have committed.")

@@ -21,8 +21,8 @@ app = sluice.App([first])
 
 def late_answer(ending):
     @app.workflow(name="discount_" + ending)
-    def discount() -> str:
-        return sluice.pause("how much?")
+    def discount(tx) -> str:
+        return tx.pause("how much?")
 
     with app:
         handle = discount.start()
@@ -56,7 +56,8 @@ def mistake(kind):
             tx.start(*debit)
         elif kind == "cancelled":
             with contextlib.suppress(Exception):
-                await asyncio.wait_for(tx.call(*debit), 0.0005)
+                async with asyncio.timeout(0.0005):
+                    await tx.call(*debit)
         elif kind == "repeated":
             await tx.call(*debit)
             with contextlib.suppress(Exception):
@@ -86,7 +87,7 @@ def stale_global():
     def sell(tx):
         global count
         count = tx.call("docs.get", {"key": "count"})
-        left = tx.step("subtract", None, subtract)
+        left = subtract(tx)
         if tx.run == 1:
             client.run(lambda other: other.call("docs.put", {"key": "count", "value": 5}), id="meddle")
         tx.call("docs.put", {"key": "count", "value": left})
@@ -102,15 +103,16 @@ def steps(seconds):
     """Workflows that share nothing, so that only a fault could make one of them repeat a step."""
     client, end, ran = sluice.Client([first, second]), time.time() + float(seconds), Counter()
 
+    @app.recorded
     def think(name):
         ran[name] += 1
         time.sleep(0.3)
 
     def work(tx, id):
         tx.call("docs.get", {"key": id})
-        tx.step("first", id, lambda: think(id + "/first"))
+        think(tx, id + "/first")
         tx.call("debit", {"key": "a" + id, "n": 1, "memo": id + "#debit"})
-        tx.step("second", id, lambda: think(id + "/second"))
+        think(tx, id + "/second")
         tx.call("mail", {"key": id, "n": 1, "memo": id + "#mail"})
 
     def caller(number):
@@ -124,7 +126,7 @@ def steps(seconds):
 
 def offer(version, contract, seconds):
     """Offers a reversible function for a while, and prints which version's undo it has run."""
-    @app.reversible(name="lend", version=int(version), dedupe="key", resources=[contract], undo=lambda receipt, n: print("undo", version, receipt, flush=True))
+    @app.reversible(name="lend", version=int(version), dedupe="key", resources=[contract], undo_leaves_trace=False, undo=lambda receipt, n: print("undo", version, receipt, flush=True))
     def lend(n: int) -> str:
         return "of" + version
 
@@ -135,6 +137,7 @@ def offer(version, contract, seconds):
         print("refused")
 
 
+@app.recorded
 def subtract():
     return count - 1
 

@@ -2,7 +2,6 @@
 import asyncio
 import json
 import logging
-import os
 import random
 import secrets
 import sys
@@ -54,7 +53,7 @@ def unpoke(receipt: dict, key: str, n: int, memo: str) -> None:
     post("/bare/undo", **receipt)
 
 
-@app.reversible(undo=unswap, dedupe="key", remembers_refusals=True, **CELL)
+@app.reversible(undo=unswap, undo_leaves_trace=False, dedupe="key", remembers_refusals=True, **CELL)
 def h_swap(key: str, n: int, memo: str) -> dict:
     return post("/host/h_swap", key=key, n=n, memo=memo)
 
@@ -64,7 +63,7 @@ def h_set(key: str, n: int, memo: str) -> dict:
     return post("/host/h_set", key=key, n=n, memo=memo)
 
 
-@app.reversible(undo=unpoke, dedupe="none", resources=[], timeout=3)
+@app.reversible(undo=unpoke, undo_leaves_trace=False, dedupe="none", resources=[], timeout=3)
 def h_poke(key: str, n: int, memo: str) -> dict:
     return post("/bare/h_poke", key=key, n=n, memo=memo)
 
@@ -74,10 +73,9 @@ def h_once(key: str, n: int, memo: str) -> dict:
     return post("/bare/h_once", key=key, n=n, memo=memo)
 
 
-if not os.environ.get("OLD_RELEASE"):
-    @app.irreversible(dedupe="key", remembers_refusals=True, decides=True, **CELL)
-    def h_pay(key: str, n: int, memo: str) -> dict:
-        return post("/host/h_pay", key=key, n=n, memo=memo)
+@app.irreversible(dedupe="key", remembers_refusals=True, decides=True, **CELL)
+def h_pay(key: str, n: int, memo: str) -> dict:
+    return post("/host/h_pay", key=key, n=n, memo=memo)
 
 
 class Declined(Exception):
@@ -87,22 +85,24 @@ class Declined(Exception):
 
 
 @app.transactional
-async def use_docs(tool: str, args: dict):
+async def use_docs(tx, tool: str, args: dict):
     if tool == "docs.get":
-        value = await docs.get_async(args["key"])
+        value = await docs.get(tx, args["key"])
         return value and dict(value)
     if tool == "docs.find":
         where = {"owner": args["equals"]} if "field" in args else {}
-        found = await docs.find_async(where, prefix=args.get("prefix", ""), limit=args.get("limit"))
+        found = await docs.find(tx, where, prefix=args.get("prefix", ""), limit=args.get("limit"))
         return [{"key": key, "value": dict(value)} for key, value in found.items()]
     if tool == "docs.delete":
-        docs.discard(args["key"])
+        await docs.discard(tx, args["key"])
     else:
-        docs[args["key"]] = dict(args["value"])
+        await docs.discard(tx, args["key"])  # so that a record which has been read may be replaced
+        await docs.set(tx, args["key"], args["value"])
     if tool == "spoil":
         raise sluice.Refused("this write must leave no trace")
 
 
+@app.recorded
 async def model(given, ms, result):
     await asyncio.sleep(ms / 1000)
     return result
@@ -113,33 +113,35 @@ class ThroughTx:
         self.call, self.pause, self.tx = tx.call, tx.pause, tx
 
     async def think(self, given, ms, result):
-        return await self.tx.step("think", given, lambda: model(given, ms, result), pure=ms % 2 == 1)
+        if ms % 2 == 0:
+            return await model(self.tx, given, ms, result)
+        return await self.tx.step("think", given, lambda: model.__wrapped__(given, ms, result), pure=True)
 
     async def submit(self, job):
-        return self.tx.submit("app_program" if job.get("app") else "program", {"job": job})
+        return await self.tx.submit("app_program" if job.get("app") else "program", {"job": job})
 
 
 class ThroughApp:
-    pause = staticmethod(sluice.pause)
+    def __init__(self, tx):
+        self.pause, self.tx = tx.pause, tx
 
     async def call(self, tool, args):
         if tool.startswith("h_"):
-            value = await sluice.to_thread(globals()[tool], **args)
-            return sluice.Placeholder(value) if tool in ("h_set", "h_once", "h_pay") else value
-        return await use_docs(tool, args)
+            return await globals()[tool](self.tx, **args)
+        return await use_docs(self.tx, tool, args)
 
     async def think(self, given, ms, result):
-        return await sluice.step(model, given, ms, result)
+        return await model(self.tx, given, ms, result)
 
     async def submit(self, job):
-        return (await app_program.submit_async(job)).id
+        return (await app_program.submit(self.tx, job)).id
 
 
 async def interpret(way, job, call_id=""):
     trace = {"id": job["id"], "salt": job["salt"], "by": me, "call": call_id, "nonce": secrets.token_hex(6), "t0": 0, "calls": []}
     held, refused, seen = None, False, 0
 
-    async def call(tool, **args):
+    async def call(tool, way=way, /, **args):
         nonlocal held, refused
         try:
             value, refused = await way.call(tool, args), False
@@ -173,9 +175,7 @@ async def interpret(way, job, call_id=""):
                 raise Declined(trace)
         elif op["do"] == "together":
             first, renamed = len(trace["calls"]), lambda each: {"memo": f"{each['args']['memo']}~{fresh}"} if each.get("fresh") else {}
-            for failure in await asyncio.gather(*(call(each["tool"], **each["args"] | renamed(each)) for each in op["ops"]), return_exceptions=True):
-                if isinstance(failure, BaseException):
-                    raise failure
+            await way.tx.all(*(lambda tx, each=each: call(each["tool"], type(way)(tx), **each["args"] | renamed(each)) for each in op["ops"]))
             trace.setdefault("groups", []).append([first, len(trace["calls"])])
         elif op["do"] == "update":
             old = await call(tool + "get", key=key)
@@ -192,14 +192,14 @@ async def interpret(way, job, call_id=""):
                 await call("docs.put", key=found[1]["key"], value={"owner": tool, "tag": tool, "by": job["id"]})
         elif op["do"] == "spoil" and isinstance(way, ThroughApp):
             try:
-                await use_docs("spoil", {"key": key, "value": {"n": -1, "by": "spoiled"}})
+                await use_docs(way.tx, "spoil", {"key": key, "value": {"n": -1, "by": "spoiled"}})
             except sluice.Refused:
                 trace["calls"].append(["spoil", {"key": key}, None])
         elif op["do"] == "think":
             await way.think(i, ms, i)
         elif op["do"] == "ask":
             question = {"id": job["id"], "op": i}
-            trace["calls"].append(["ask", question, way.pause(question)])
+            trace["calls"].append(["ask", question, await way.pause(question)])
         elif op["do"] == "child":
             trace["calls"].append(["child", {"id": op["child"]["id"]}, await way.submit(op["child"])])
         elif op["do"] == "fail":
@@ -208,8 +208,8 @@ async def interpret(way, job, call_id=""):
 
 
 @app.workflow
-async def app_program(job: dict) -> dict:
-    return await interpret(ThroughApp(), job)
+async def app_program(tx, job: dict) -> dict:
+    return await interpret(ThroughApp(tx), job)
 
 
 async def program(tx, given):
@@ -233,7 +233,7 @@ async def play(client, job):
             log("submitted", **names)
             return log("end", **names, nonce=(await client.result(job["id"]))["nonce"])
         if job.get("app"):
-            result = await app.run_async(lambda: interpret(ThroughApp(), job, names["call"]), **options)
+            result = await app.run_async(lambda tx: interpret(ThroughApp(tx), job, names["call"]), **options)
         else:
             result = await client.run(lambda tx: interpret(ThroughTx(tx), job, names["call"]), **options)
         log("end", **names, epoch=result.epoch, repeat=result.repeat, nonce=result.value["nonce"], attempts=result.attempts, repairs=result.repairs)

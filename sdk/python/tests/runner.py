@@ -121,13 +121,6 @@ async def declared_async_step(name: str, input):
     return await bodies[asyncio.current_task()]()
 
 
-def think(function, order):
-    if order.get("background"):
-        write("thinking", fn=function.fn)
-        threading.Event().wait()
-    return order.get("value")
-
-
 def action(tx, order, body):
     """Returns what carries out an order that has one answer."""
     if order["op"] == "pause":
@@ -147,7 +140,7 @@ def start(tx, function, order):
 
 def perform(tx, function, order):
     if order["op"] != "calls":
-        return [try_call(action(tx, order, partial(think, function, order)))]
+        return [try_call(action(tx, order, lambda: order.get("value")))]
     return [call if isinstance(call, Exception) else try_call(call.result) for call in start(tx, function, order)]
 
 
@@ -171,17 +164,11 @@ def obey(job, input, tx):
                     input["changed"] = True
                 case {"op": "calls", "background": True}:
                     start(tx, function, order)
-                case {"background": True}:
+                case {"background": True}:  # Python refuses such a step before its body can say this
+                    write("thinking", fn=function.fn)
                     threading.Thread(target=perform, args=[tx, function, order]).start()
                 case _:
                     function.answer(order, perform(tx, function, order))
-
-
-async def think_async(function, order):
-    if order.get("background"):
-        write("thinking", fn=function.fn)
-        await asyncio.sleep(3600)
-    return order.get("value")
 
 
 async def try_await(action):
@@ -193,7 +180,7 @@ async def try_await(action):
 
 async def perform_async(tx, function, order):
     if order["op"] != "calls":
-        return [await try_await(action(tx, order, partial(think_async, function, order)))]
+        return [await try_await(action(tx, order, lambda: asyncio.sleep(0, order.get("value"))))]
     calls = start(tx, function, order)
     return [call if isinstance(call, Exception) else await try_await(call.result) for call in calls]
 
@@ -215,7 +202,8 @@ async def obey_async(job, input, tx):
                     input["changed"] = True
                 case {"op": "calls", "background": True}:
                     start(tx, function, order)
-                case {"background": True}:
+                case {"background": True}:  # Python refuses such a step before its body can say this
+                    write("thinking", fn=function.fn)
                     background.append(asyncio.create_task(perform_async(tx, function, order)))
                 case _:
                     function.answer(order, await perform_async(tx, function, order))

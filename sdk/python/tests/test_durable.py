@@ -5,25 +5,20 @@ import contextlib
 import contextvars
 import datetime
 import enum
-import functools
-import logging
-import os
-import subprocess
-import sys
 import threading
 import time
 import uuid
-from collections.abc import Iterable
-from dataclasses import dataclass, make_dataclass
+from dataclasses import dataclass
+from decimal import Decimal
 
 import pydantic
 import pytest
-from conftest import MAX_WAIT_SECONDS, connect, until
+from conftest import MAX_WAIT_SECONDS, until
+from support import new_app, paused
 
 import sluice
 from sluice import sluice_pb2 as pb
-from sluice._current import current_tx
-from sluice._stream import Stream
+from sluice._wire.stream import Stream
 
 
 @dataclass
@@ -37,29 +32,22 @@ def name():
     return "w" + uuid.uuid4().hex
 
 
-def make_app(**options):
-    return sluice.App(os.environ["SLUICE_GATEWAY"], connect_timeout=MAX_WAIT_SECONDS, **options)
-
-
-def paused(handle):
-    status = handle.status(wait=MAX_WAIT_SECONDS)
-    assert status.state == "PAUSED", status
-    return status
-
-
 def test_types_survive_the_input_a_step_and_the_result(name):
-    app, thoughts = make_app(), []
+    app, thoughts = new_app(), []
 
+    now = app.recorded(lambda: time.time())
+
+    @app.recorded
     def think(day: datetime.date, now: float) -> Plan:
         thoughts.append(day)
         return Plan(day, len(thoughts))
 
     @app.workflow(name=name)
-    def plan(day: datetime.date) -> Plan:
+    def plan(tx, day: datetime.date) -> Plan:
         # The time differs in each run. As a step's result it does not, so the step that is given it is reused.
-        made = sluice.step(think, day, sluice.step(time.time))
+        made = think(tx, day, now(tx))
         assert isinstance(made, Plan)
-        return Plan(made.day, made.crates + sluice.pause({"plan": made}))
+        return Plan(made.day, made.crates + tx.pause({"plan": made}))
 
     with app:
         day = datetime.date(2030, 1, 2)
@@ -72,27 +60,8 @@ def test_types_survive_the_input_a_step_and_the_result(name):
         assert thoughts == [day]
 
 
-def test_a_result_that_json_would_change_is_not_reused(name, caplog):
-    app, seen = make_app(), []
-
-    def pair():
-        return 1, 2
-
-    @app.workflow(name=name)
-    def keep() -> None:
-        seen.append(sluice.step(pair))
-        sluice.pause("go on?")
-
-    with app, caplog.at_level(logging.WARNING, "sluice"):
-        handle = keep.start()
-        app.answer(paused(handle), True)
-        handle.result(MAX_WAIT_SECONDS)
-    assert seen == [(1, 2), (1, 2)]
-    assert "pair is not recorded" in caplog.text
-
-
 def test_a_pause_that_meets_an_overload_is_sent_again(name, monkeypatch):
-    app, send, refused = make_app(), Stream.send, []
+    app, send, refused = new_app(), Stream.send, []
 
     def overloaded_once(stream, request, handle):
         if not request.HasField("release") or refused:
@@ -103,8 +72,8 @@ def test_a_pause_that_meets_an_overload_is_sent_again(name, monkeypatch):
     monkeypatch.setattr(Stream, "send", overloaded_once)
 
     @app.workflow(name=name)
-    def ask() -> None:
-        sluice.pause("go on?")
+    def ask(tx) -> None:
+        tx.pause("go on?")
 
     with app:
         handle = ask.start()
@@ -114,11 +83,11 @@ def test_a_pause_that_meets_an_overload_is_sent_again(name, monkeypatch):
 
 
 def test_a_late_answer_does_not_answer_the_next_question(name):
-    app = make_app()
+    app = new_app()
 
     @app.workflow(name=name)
-    async def twice() -> list[str]:
-        return [sluice.pause("sure?"), sluice.pause("sure?")]
+    async def twice(tx) -> list[str]:
+        return [await tx.pause("sure?"), await tx.pause("sure?")]
 
     with app:
         handle = twice.start()
@@ -134,19 +103,20 @@ def test_a_late_answer_does_not_answer_the_next_question(name):
 
 
 def test_async_workflows_submit_children_and_run_on_the_callers_loop(name):
-    app = make_app()
+    app = new_app()
 
+    @app.recorded
     async def think(word: str) -> str:
         return word * 2
 
     @app.workflow(name=name + "child")
-    async def child(word: str) -> str:
+    async def child(tx, word: str) -> str:
         assert asyncio.get_running_loop() is loops[0]
-        return await sluice.step(think, word)
+        return await think(tx, word)
 
     @app.workflow(name=name)
-    async def parent() -> str:
-        handle = child.submit("ab")
+    async def parent(tx) -> str:
+        handle = await child.submit(tx, "ab")
         with pytest.raises(sluice.SluiceError, match="cannot wait for it"):
             await handle.result_async()
         return handle.id
@@ -162,18 +132,16 @@ def test_async_workflows_submit_children_and_run_on_the_callers_loop(name):
 
 
 def test_mistakes_are_the_callers(name):
-    app = make_app()
+    app = new_app()
 
-    @app.workflow(name=name)
-    def count(n: int) -> object:
-        return sluice.step(lambda: n) if n else threading.Lock()
+    @app.workflow(name=name, tries=1)
+    def count(tx, n: int) -> object:
+        return threading.Lock()
 
     with app:
         with pytest.raises(ValueError, match="valid integer"):
             count.start("many")
-        with pytest.raises(sluice.FailedError, match="named function"):
-            count.start(1).result(MAX_WAIT_SECONDS)
-        with pytest.raises(sluice.FailedError, match="cannot be sent as JSON"):
+        with pytest.raises(sluice.ParkedError, match="cannot be sent as JSON"):
             count.start(0).result(MAX_WAIT_SECONDS)
         with pytest.raises(sluice.SluiceError, match="no worker has ever offered"):
             app.client.submit(name + "misspelt")
@@ -182,19 +150,21 @@ def test_mistakes_are_the_callers(name):
 
 
 def test_workflows_that_fill_every_slot_do_not_starve_a_compensation(name):
-    app, refunded, running = make_app(slots=1, workflow_slots=1), threading.Event(), threading.Event()
+    app, refunded, running = new_app(slots=1, workflow_slots=1), threading.Event(), threading.Event()
 
-    @app.reversible(name=name + "charge", undo=lambda _: refunded.set(), dedupe="key", resources=[])
+    @app.reversible(
+        name=name + "charge", undo_leaves_trace=False, undo=lambda _: refunded.set(), dedupe="key", resources=[]
+    )
     def charge() -> None:
         pass
 
     @app.workflow(name=name)
-    def wait_for_the_refund() -> bool:
+    def wait_for_the_refund(tx) -> bool:
         running.set()
         return refunded.wait(MAX_WAIT_SECONDS)
 
-    def charge_and_fail():
-        charge()
+    def charge_and_fail(tx):
+        charge(tx)
         raise LookupError
 
     with app:
@@ -206,13 +176,13 @@ def test_workflows_that_fill_every_slot_do_not_starve_a_compensation(name):
 
 
 def test_an_error_that_is_raised_from_its_own_group_is_reported(name):
-    app = make_app()
+    app = new_app()
 
     async def fail():
         raise ValueError("no such crate")
 
-    @app.workflow(name=name)
-    async def job() -> None:
+    @app.workflow(name=name, tries=1)
+    async def job(tx) -> None:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(fail())
@@ -221,42 +191,25 @@ def test_an_error_that_is_raised_from_its_own_group_is_reported(name):
 
     with app:
         status = job.start().status(wait=MAX_WAIT_SECONDS)
-    assert (status.state, status.reason) == ("FAILED", "ValueError: no such crate")
-
-
-@pytest.mark.parametrize(("opened_before", "event"), [(False, "ship"), (True, datetime.date(2027, 1, 1))])
-def test_it_fails_if_a_steps_events_could_not_be_sent_again(name, opened_before, event):
-    app, screen = make_app(), []
-
-    def draft() -> None:
-        sluice.provisional(screen.append)(event)
-
-    @app.workflow(name=name)
-    def chat() -> None:
-        if opened_before:
-            sluice.provisional(screen.append)
-        sluice.step(draft)
-
-    with app, pytest.raises(sluice.SluiceError, match="cannot send the events of step .*draft again: .*before"):
-        chat.start().result()
+    assert status.state == "PARKED" and "ValueError: no such crate" in status.reason
 
 
 def test_a_step_runs_again_if_there_was_no_room_for_its_events(name):
-    app, screen = make_app(), []
+    app, screen = new_app(), []
     sizes = [1_100_000, *range(900_001, 900_006)]  # the first is too large for one record, and the last for all
 
     def send(event):
         screen.clear() if isinstance(event, sluice.Retraction) else screen.append(len(event))
 
-    def draft(size: int) -> None:
-        sluice.provisional(send)("x" * size)
+    @app.recorded
+    def draft(size: int, emit) -> None:
+        emit("x" * size)
 
     @app.workflow(name=name)
-    def chat() -> None:
-        sluice.provisional(send)
+    def chat(tx) -> None:
         for size in sizes:
-            sluice.step(draft, size)
-        sluice.pause("Send it?")
+            draft(tx, size, emit=tx.provisional(send))
+        tx.pause("Send it?")
 
     with app:
         handle = chat.start()
@@ -266,15 +219,14 @@ def test_a_step_runs_again_if_there_was_no_room_for_its_events(name):
 
 
 def test_a_client_sees_the_repeat_of_a_tool_that_was_declared_after_it_connected(name):
-    app = make_app()
+    app = new_app()
     app.read(name=name + "_price")(lambda: 5)
     app.irreversible(name=name + "_send", never_refuses=True, dedupe="key", resources=[])(lambda: None)
 
     def twice(tool, repeat=False):
-        calls = lambda tx: [tx.start(name + tool), tx.start(name + tool, repeat=repeat)]  # noqa: E731
-        return early.run(lambda tx: len([call.result() for call in calls(tx)]), id=uuid.uuid4().hex).value
+        return early.run(lambda tx: len([tx.call(name + tool), tx.call(name + tool, repeat=repeat)])).value
 
-    with connect() as early, app:
+    with new_app() as early, app:
         until(lambda: is_declared(early, name + "_price"))
         assert (twice("_price"), twice("_send", repeat=True)) == (2, 2)
         with pytest.raises(sluice.AbortedError, match="called twice"):
@@ -288,35 +240,16 @@ def is_declared(client, tool):
         return False
 
 
-def test_after_commit_does_not_outlive_the_writes_of_a_function_that_raised(name):
-    app, confirmed = make_app(), []
-    orders = app.records("counts", int)
-
-    @app.transactional
-    def place() -> None:
-        orders[name] = 1
-        sluice.after_commit(confirmed.append, name)
-        raise sluice.Refused("sold out")
-
-    def carry_on():
-        with contextlib.suppress(sluice.Refused):
-            place()
-
-    with app, pytest.raises(sluice.Refused):
-        app.run(carry_on)
-    assert confirmed == []
-
-
 def test_a_submitted_workflow_has_the_context_of_no_request(name):
-    app, user = make_app(), contextvars.ContextVar("user", default="nobody")
+    app, user = new_app(), contextvars.ContextVar("user", default="nobody")
 
     @app.workflow(name=name)
-    async def author() -> str:
+    async def author(tx) -> str:
         return user.get()
 
     async def as_ada():
         user.set("ada")
-        await app.run_async(lambda: asyncio.sleep(0))  # from now on this loop reads the stream
+        await app.run_async(lambda tx: asyncio.sleep(0))  # from now on this loop reads the stream
 
     async def main():
         async with app:
@@ -326,181 +259,8 @@ def test_a_submitted_workflow_has_the_context_of_no_request(name):
     assert asyncio.run(main()) == "nobody"
 
 
-@pytest.mark.parametrize(
-    "made",
-    [
-        pydantic.Field(default_factory=uuid.uuid4),
-        pydantic.Field(default_factory=uuid.uuid4, exclude=True),
-        pydantic.Field(default_factory=lambda: pydantic.SecretStr(uuid.uuid4().hex)),
-        pydantic.Field(default_factory=datetime.datetime.now),
-        pydantic.Field(default_factory=lambda: time.time_ns() // 1_000_000),
-        pydantic.PrivateAttr(default_factory=uuid.uuid4),
-    ],
-)
-def test_an_input_is_refused_if_its_type_makes_a_part_of_it_anew(name, made):
-    app, member = make_app(), "id" if isinstance(made, pydantic.fields.FieldInfo) else "_id"
-    Made = type("Made", (pydantic.BaseModel,), {"__annotations__": {member: str}, member: made})
-
-    @app.workflow(name=name)
-    def place(order: Made) -> None:
-        pass
-
-    with app:
-        for _ in range(20):
-            with pytest.raises(sluice.SluiceError, match=f"makes order.{member} anew: pass that field"):
-                place.start({})
-        status = place.handle(app.client.submit(name, {"order": {}})).status(wait=MAX_WAIT_SECONDS)
-    assert f"makes order.{member} anew" in status.reason
-
-
-class Calendar:
-    def __init__(self, day):
-        self.day, self.lock, self.itself = day, threading.Lock(), self
-
-
-@pytest.mark.parametrize("later", ["Monday", "Tuesday"])
-@pytest.mark.parametrize(
-    "make, read, comparable",
-    [
-        (str, str, True),
-        (lambda day: {"days": {day}}, lambda made: min(made["days"]), True),
-        (Calendar, lambda made: made.day, True),
-        (lambda day: lambda: day, lambda made: made(), True),
-        (lambda day: (each for each in [day]), next, False),
-    ],
-)
-def test_a_step_is_reused_only_if_the_input_has_been_loaded_as_the_same_value(name, later, make, read, comparable):
-    app, today, drafts, pool = make_app(), "Monday", [], Calendar(0)
-
-    class Order(pydantic.BaseModel):
-        _day: object = pydantic.PrivateAttr(default_factory=lambda: make(today))
-
-    @app.workflow(name=name)
-    def book(order: Order, shared=pool) -> list[str]:
-        nonlocal today
-        day = read(order._day)
-        drafted = current_tx().step("draft", None, lambda: drafts.append(day) or day)
-        shared.day += 1
-        if comparable:
-            sluice.pause("go on?")
-        elif shared.day == 1:  # such a workflow may not pause
-            today = later
-            raise sluice.SluiceError("the model is busy", sluice.Code.UNAVAILABLE, retryable=True)
-        return [drafted, day]
-
-    with app:
-        handle = book.start({})
-        if comparable:
-            status = handle.status(wait=MAX_WAIT_SECONDS)
-            today = later
-            app.answer(status, True)
-        assert handle.result(MAX_WAIT_SECONDS) == [later, later]
-    assert len(drafts) == (1 if comparable and later == "Monday" else 2)
-
-
-@pytest.mark.parametrize("pure", [False, True])
-@pytest.mark.parametrize("part", ["to", "job._started", "usage.tokens"])
-def test_nobody_is_asked_about_a_step_that_the_input_would_repeat_after_each_answer(name, part, pure):
-    app, usage = make_app(), make_dataclass("Usage", ["tokens"])(0)
-
-    @dataclass
-    class Job:
-        def __post_init__(self):
-            self._started = time.perf_counter_ns()
-
-    def draft():
-        usage.tokens += 1
-        return uuid.uuid4().hex
-
-    def ask() -> bool:
-        return sluice.pause(current_tx().step("draft", None, draft, pure=pure))
-
-    def iterable(to: Iterable[str]) -> bool:
-        return ask()
-
-    def timed(job: Job) -> bool:
-        return ask()
-
-    def counted(usage=usage) -> bool:
-        return ask()
-
-    function, *args = {"to": [iterable, ["ann"]], "job._started": [timed, {}], "usage.tokens": [counted]}[part]
-    workflow = app.workflow(name=name)(function)
-    with app:
-        handle = workflow.start(*args)
-        status = handle.status(wait=MAX_WAIT_SECONDS)
-        if pure:
-            app.answer(status, True)
-            assert handle.result(MAX_WAIT_SECONDS)
-        else:
-            assert f"step draft again, since in the workflow's input {part} " in status.reason
-            assert status.question is None
-
-
-@pytest.mark.parametrize("filled", ["a None", "a cached property"])
-def test_a_workflow_commits_though_it_is_the_first_to_fill_in_a_shared_part_of_its_input(name, filled):
-    app = make_app()
-
-    class Settings(pydantic.BaseModel):
-        rates: dict[str, int] | None = None
-
-        @functools.cached_property
-        def region(self) -> str:
-            return "north"
-
-    shared = Settings()
-
-    @app.workflow(name=name)
-    def send(settings=shared) -> bool:
-        if filled == "a None":
-            settings.rates = settings.rates or {"north": 3}
-        else:
-            assert settings.region
-        return sluice.pause(current_tx().step("draft", None, lambda: uuid.uuid4().hex))
-
-    with app:
-        handle = send.start()
-        for _ in range(2):
-            status = handle.status(wait=MAX_WAIT_SECONDS)
-            assert status.question, status.reason
-            app.answer(status, True)
-        assert handle.result(MAX_WAIT_SECONDS)
-
-
-def test_every_process_gives_an_input_the_same_fingerprint():
-    program = """
-import collections, dataclasses, datetime, decimal, enum, ipaddress, pathlib, re, typing, uuid, zoneinfo, pydantic
-from sluice._fingerprint import Fingerprint
-from sluice._signature import Signature
-
-class Mode(enum.Enum):
-    DRY = "dry"
-
-@dataclasses.dataclass(slots=True, frozen=True)
-class Stop:
-    at: datetime.datetime
-
-class Order(pydantic.BaseModel, extra="allow", validate_default=True):
-    tags: set[str] = ["a", "b", "c", "d"]
-    stops: frozenset[Stop] = [{"at": "2027-01-01T10:00:00+02:00"}, {"at": "2027-01-02T10:00:00Z"}]
-    money: tuple[decimal.Decimal, uuid.UUID, Mode, datetime.timedelta] = ["1.50", "1" * 32, "dry", 5]
-    places: tuple[pydantic.HttpUrl, pathlib.Path, ipaddress.IPv4Network] = ["https://example.com", "/a", "10.0.0.0/8"]
-    others: tuple[pydantic.SecretStr, re.Pattern, zoneinfo.ZoneInfo, collections.deque[int]] = ["s", "a+", "UTC", [1]]
-    counts: tuple[collections.Counter[str], collections.defaultdict[str, int]] = [{"a": 1}, {"b": 2}]
-
-def place(order: Order, mode=Mode.DRY, day=datetime.date(2027, 1, 1), missing=object()): ...
-
-loads = [Signature(place).load('{"order": {"x": 1, "y": 2, "z": 3}}').arguments for _ in range(2)]
-fingerprint = Fingerprint("place", *loads)
-assert not fingerprint.why_unsteady()
-print(fingerprint.digest)
-"""
-    environments = [{**os.environ, "PYTHONHASHSEED": seed} for seed in "123"]
-    assert len({subprocess.check_output([sys.executable, "-c", program], env=each) for each in environments}) == 1
-
-
 def test_the_other_defaults_of_an_input_are_left_as_they_are(name):
-    app, Mode, ticks = make_app(), enum.StrEnum("Mode", "DRY"), iter([1])
+    app, Mode, ticks = new_app(), enum.StrEnum("Mode", "DRY"), iter([1])
 
     class Order(pydantic.BaseModel):
         id: uuid.UUID = pydantic.Field(default_factory=uuid.uuid4)
@@ -513,7 +273,7 @@ def test_the_other_defaults_of_an_input_are_left_as_they_are(name):
             return time.time()
 
     @app.workflow(name=name)
-    def pay(order: Order, mode: str = Mode.DRY) -> bool:
+    def pay(tx, order: Order, mode: str = Mode.DRY) -> bool:
         return mode is Mode.DRY and order.note is None
 
     with app:
@@ -521,7 +281,7 @@ def test_the_other_defaults_of_an_input_are_left_as_they_are(name):
 
 
 def test_an_input_may_have_a_model_with_its_own_iter_or_getattr(name):
-    app = make_app()
+    app = new_app()
 
     class Settings:
         def __getattr__(self, key):
@@ -535,7 +295,7 @@ def test_an_input_may_have_a_model_with_its_own_iter_or_getattr(name):
             return iter(self.root)
 
     @app.workflow(name=name)
-    def label(tags: Tags, printer: Printer) -> str:
+    def label(tx, tags: Tags, printer: Printer) -> str:
         return " ".join(tags)
 
     with app:
@@ -544,7 +304,7 @@ def test_an_input_may_have_a_model_with_its_own_iter_or_getattr(name):
 
 
 def test_an_inputs_objects_are_not_walked_once_for_each_path_to_them(name):
-    app, walks = make_app(), []
+    app, walks = new_app(), []
 
     class Counted(dict):
         def items(self):
@@ -561,7 +321,7 @@ def test_an_inputs_objects_are_not_walked_once_for_each_path_to_them(name):
                 self.needs = [self.needs, self.needs]
 
     @app.workflow(name=name)
-    def count(plan: Plan) -> int:
+    def count(tx, plan: Plan) -> int:
         return plan.stages
 
     with app:
@@ -569,28 +329,11 @@ def test_an_inputs_objects_are_not_walked_once_for_each_path_to_them(name):
     assert len(walks) < 100
 
 
-def test_dates_as_keys_do_not_hide_the_time_that_an_input_adds(name):
-    app = make_app()
-
-    class Stay(pydantic.BaseModel):
-        nights: dict[datetime.date, int]
-        id: str = pydantic.Field(default_factory=lambda: f"ORD-{time.time_ns() // 1_000_000}")
-
-    @app.workflow(name=name)
-    def book(stay: Stay) -> None:
-        pass
-
-    with app:
-        for _ in range(20):
-            with pytest.raises(sluice.SluiceError, match=r"makes stay\.id anew"):
-                book.start({"nights": {"2030-01-01": 1}})
-
-
 def test_later_options_keep_the_earlier_ones(name):
-    app = make_app()
+    app = new_app()
 
     @app.workflow(name=name)
-    def refund() -> None:
+    def refund(tx) -> None:
         pass
 
     with app:
@@ -598,3 +341,135 @@ def test_later_options_keep_the_earlier_ones(name):
         assert handle.id == name
         with pytest.raises(TimeoutError, match="WAITING"):
             handle.result(0.05)
+
+
+def test_a_stub_is_never_run():
+    name, front, worker = "w" + uuid.uuid4().hex, new_app(), new_app()
+
+    @front.workflow(name=name)
+    def sell(tx) -> int:
+        """Runs elsewhere."""
+        ...
+
+    worker.workflow(name=name)(lambda tx: 7)
+    with front, worker:
+        assert [handle.result(MAX_WAIT_SECONDS) for handle in [sell.start() for _ in range(20)]] == [7] * 20
+
+
+def test_an_answer_that_comes_after_the_end_is_refused(name):
+    with new_app() as app:
+        handle = app.workflow(name=name)(lambda tx: tx.pause("how many?")).start()
+        status = paused(handle)
+        app.answer(status, 7)
+        assert handle.result(MAX_WAIT_SECONDS) == 7
+        with pytest.raises(sluice.SluiceError, match="too late"):
+            app.answer(status, 8)
+        app.answer(status, 7)  # a repeat of the answer that counted
+
+
+def test_a_workflow_whose_question_is_new_each_time_is_parked():
+    name, worker = "w" + uuid.uuid4().hex, new_app()
+
+    @worker.reversible(name=name + "charge", undo_leaves_trace=False, undo=lambda _: None, dedupe="key", resources=[])
+    def charge() -> None:
+        raise sluice.Refused("the card is frozen")
+
+    @worker.workflow(name=name)
+    def ask(tx) -> None:
+        with contextlib.suppress(sluice.RefusedError):
+            charge(tx)
+        for question in [*range(10), uuid.uuid4().hex]:
+            tx.pause(question)
+
+    with worker:
+        handle = ask.start()
+        for _ in range(10 + 8):
+            worker.answer(paused(handle), True)
+        assert "changed after each of 8 answers" in handle.status(MAX_WAIT_SECONDS).reason
+
+
+def test_a_workflow_does_not_charge_on_each_pass_of_an_outage():
+    name, worker, charges, refunds, tries = "w" + uuid.uuid4().hex, new_app(), [], [], []
+
+    @worker.reversible(
+        name=name + "charge", undo_leaves_trace=False, undo=lambda _: refunds.append(1), dedupe="key", resources=[]
+    )
+    def charge() -> None:
+        charges.append(1)
+
+    @worker.read(name=name + "track")
+    def track() -> None:
+        if len(tries) < 7:
+            raise ConnectionError("the tracker is down")
+
+    @worker.workflow(name=name)
+    def ship(tx) -> None:
+        tries.append(1)
+        charge(tx)
+        track(tx)
+
+    with worker:
+        ship.start().result(MAX_WAIT_SECONDS)
+    assert (len(charges), len(refunds)) == (3, 2)
+
+
+def test_errors_say_what_to_do(app):
+    async def sell(tx):
+        pass
+
+    with pytest.raises(TypeError, match=r"sell\.start"):
+        new_app().workflow(sell)()
+    with pytest.raises(TypeError, match="run_async"):
+        app.run(sell)
+    with pytest.raises(TypeError, match=r"app\.status"):
+        app.answer("sale/17", True)
+    with pytest.raises(ValueError, match="no scheme"):
+        sluice.App("http://127.0.0.1:7420").start()
+    with pytest.raises(sluice.SluiceError, match="127.0.0.1:1: start a cluster with `sluice dev`"):
+        sluice.App("127.0.0.1:1", connect_timeout=0.1).start()
+
+
+def test_each_run_has_its_own_copy_of_a_default():
+    app, missing = new_app(), object()
+
+    def pack(tx, parcel: dict[str, list[str]] = {"items": []}, note=missing) -> int:  # noqa: B006
+        assert note is missing
+        parcel["items"].append("gift")
+        return len(parcel["items"])
+
+    workflow = app.workflow(name="w" + uuid.uuid4().hex)(pack)
+    with app:
+        assert [workflow.start().result() for _ in range(2)] == [1, 1]
+
+
+def test_a_service_that_is_given_as_a_default_is_not_copied():
+    @dataclass
+    class Mailer:
+        sent: list[str]
+
+    app, mailer = new_app(), Mailer([])
+
+    @app.read(name="f" + uuid.uuid4().hex)
+    def tool(service=mailer, outbox=mailer.sent) -> bool:
+        return service is mailer and outbox is mailer.sent
+
+    @app.workflow(name="w" + uuid.uuid4().hex)
+    def workflow(tx, service=mailer, services=[mailer]) -> bool:  # noqa: B006
+        return service is mailer and services[0] is mailer
+
+    with app:
+        assert app.run(tool).value
+        assert workflow.start().result()
+
+
+@pytest.mark.parametrize("value", [2.5, Decimal("9" * 5000)], ids=["of another type", "too long for an int"])
+def test_a_result_that_cannot_be_read_is_still_a_commit(name, value):
+    def count(tx) -> int:
+        return value
+
+    with new_app() as app:
+        handle = app.workflow(name=name)(count).start()
+        with contextlib.suppress(sluice.CommittedError):
+            assert handle.result(MAX_WAIT_SECONDS) == value
+        app.run(count, id=name)
+        assert app.result(handle.id) == app.run(lambda tx: 0, id=name).value == value

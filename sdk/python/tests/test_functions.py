@@ -5,7 +5,6 @@ import dataclasses
 import datetime
 import enum
 import inspect
-import os
 import threading
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -14,12 +13,9 @@ from decimal import Decimal
 import pydantic
 import pytest
 from conftest import MAX_WAIT_SECONDS
+from support import new_app, unique
 
 import sluice
-
-
-def new_app(**options):
-    return sluice.App(os.environ["FUNCTIONS_GATEWAYS"], connect_timeout=MAX_WAIT_SECONDS, **options)
 
 
 class Size(enum.Enum):
@@ -51,12 +47,12 @@ def test_typed_values_come_back_as_they_were():
 
     due, price = datetime.datetime.now(datetime.UTC), Decimal("0.1234567890123456789012")
     parcel = Parcel(uuid.uuid4(), Size.SMALL, due, price, Address(postCode="N1"), {"a", "b"}, {1: (2, "c")})
-    assert list(inspect.signature(echo).parameters) == ["parcel", "times", "note"]
+    assert list(inspect.signature(echo).parameters) == ["tx", "parcel", "times", "note"]
     with app:
-        assert app.run(lambda: echo(parcel, note="n")).value == [parcel, parcel]
+        assert app.run(lambda tx: echo(tx, parcel, note="n")).value == [parcel, parcel]
         assert [tool.description for tool in app.client.tools if tool.name == "echo"] == ["Repeats a parcel."]
         with pytest.raises(sluice.CallError, match="times"):
-            app.run(lambda: echo(parcel, "two"))
+            app.run(lambda tx: echo(tx, parcel, "two"))
 
 
 def test_mistakes_are_found_at_the_decorator():
@@ -71,7 +67,11 @@ def test_mistakes_are_found_at_the_decorator():
         with pytest.raises(TypeError, match=function.__name__):
             app.read(function)
     with pytest.raises(TypeError, match=r"must take \(result, customer, cents\)"):
-        app.reversible(undo=lambda receipt: None, dedupe="key", resources=[])(charge)
+        app.reversible(undo_leaves_trace=False, undo=lambda receipt: None, dedupe="key", resources=[])(charge)
+    with pytest.raises(TypeError, match="generator, whose code would never run"):
+        app.reversible(undo=lambda _: (yield), undo_leaves_trace=False)(lambda: None)
+    with pytest.raises(TypeError, match="gets no tx"):
+        app.read(lambda tx, item: 5)
     with pytest.raises(TypeError, match="dedup: the options here are .*dedupe"):
         app.irreversible(dedup="key")
     app.irreversible(charge)
@@ -86,15 +86,6 @@ def test_a_function_declared_after_the_start_is_offered_or_refused_at_once():
         assert app.run(app.read(name="late")(lambda: 7)).value == 7
 
 
-def test_a_thread_that_has_left_its_workflow_gets_an_error():
-    app = new_app()
-    one = app.read(name="one")(lambda: 1)
-    with app, ThreadPoolExecutor() as pool:
-        assert asyncio.run(app.run_async(lambda: asyncio.to_thread(one))).value == 1
-        with pytest.raises(sluice.SluiceError, match="one was called outside a workflow"):
-            app.run(lambda: pool.submit(one).result())
-
-
 def test_a_function_may_call_a_read_but_no_change():
     app = new_app()
     two = app.read(name="two")(lambda: 2)
@@ -105,17 +96,20 @@ def test_a_function_may_call_a_read_but_no_change():
             app.run(app.read(name="sneaks")(lambda: send()))
 
 
-def test_a_plain_function_does_not_need_the_loop_that_its_caller_blocks():
+def test_an_async_undo_of_a_plain_function_runs_on_the_apps_loop():
     app, undone = new_app(), asyncio.Event()
 
     async def release(result):
         assert sluice.idempotency_key() and asyncio.get_running_loop() is loops[0]
         undone.set()
 
-    take, loops = app.reversible(name="take", undo=release, dedupe="key", resources=[])(lambda: 1), []
+    take, loops = (
+        app.reversible(name="take", undo_leaves_trace=False, undo=release, dedupe="key", resources=[])(lambda: 1),
+        [],
+    )
 
-    async def workflow():
-        raise KeyError(take())
+    async def workflow(tx):
+        raise KeyError(await take(tx))
 
     async def main():
         loops.append(asyncio.get_running_loop())
@@ -125,3 +119,28 @@ def test_a_plain_function_does_not_need_the_loop_that_its_caller_blocks():
             await asyncio.wait_for(undone.wait(), MAX_WAIT_SECONDS)
 
     asyncio.run(main())
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+def test_a_deciding_function_needs_no_thread_that_workflows_hold(is_async):
+    app, confirmed = new_app(slots=2), []
+
+    def confirm(order: int) -> None:
+        confirmed.append(order)
+
+    async def confirm_async(order: int) -> None:
+        confirm(order)
+
+    options = dict(name=unique(), decides=True, dedupe="key", remembers_refusals=True, resources=[])
+    decide = app.irreversible(**options)(confirm_async if is_async else confirm)
+
+    def order(n):
+        app.run(lambda tx: decide(tx, n), timeout=MAX_WAIT_SECONDS)
+
+    async def main():
+        asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(4))
+        async with app:
+            await asyncio.gather(*(asyncio.to_thread(order, n) for n in range(12)))
+
+    asyncio.run(main())
+    assert sorted(set(confirmed)) == list(range(12))

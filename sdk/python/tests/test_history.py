@@ -1,6 +1,6 @@
 """The cluster can hide a step's secrets only if it is given the step, or is told that it was not."""
 
-from sluice._history import LEFT_OUT, MAX_SEARCHED_BYTES, MAX_STEPS, NotedStep, describe_steps
+from sluice._runs.history import LEFT_OUT, MAX_SEARCHED_BYTES, MAX_STEPS, NotedStep, describe_steps
 
 
 def results(*texts: str) -> list[str]:

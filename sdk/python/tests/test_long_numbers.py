@@ -7,8 +7,8 @@ from typing import Annotated, Any
 import pydantic
 import pytest
 
-from sluice._json import decode, encode
-from sluice._signature import Codec
+from sluice._values.codec import Codec
+from sluice._values.json import decode, encode
 
 THIRD = "0.33333333333333333333"
 ROW = '{"rates":[' + THIRD + ',0.5],"text":"' + THIRD + '"}'

@@ -14,8 +14,8 @@ from websockets.sync.server import serve
 
 import sluice
 from sluice import sluice_pb2 as pb
-from sluice._request import Request
-from sluice._stream import Stream
+from sluice._wire.request import Request
+from sluice._wire.stream import Stream
 
 
 class Gateway:

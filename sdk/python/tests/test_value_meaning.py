@@ -1,10 +1,8 @@
-"""What JSON does not say of a value is kept too: its unset fields, its order, its zone, and the objects it shares."""
+"""What JSON does not say of a value is kept too: its unset fields, its order and its zone."""
 
-import contextvars
 import dataclasses
 import datetime
 import itertools
-import threading
 import uuid
 from collections import OrderedDict, deque
 from decimal import Decimal
@@ -15,16 +13,14 @@ import pytest
 import typing_extensions
 from conftest import MAX_WAIT_SECONDS, until
 from pydantic.alias_generators import to_camel
-from test_agent_functions import app  # noqa: F401
-from test_functions import new_app
-from test_values import unique, write_and_read
+from support import app, new_app, unique  # noqa: F401
+from test_values import write_and_read
 
 import sluice
-from sluice._assignment import Assignment, _key
-from sluice._json import decode, encode
-from sluice._signature import Codec, Signature
-from sluice._surroundings import Surroundings
-from sluice._unset import split_unset, with_own_unset
+from sluice._values.codec import Codec
+from sluice._values.json import decode, encode
+from sluice._values.signature import Sent, Signature, signature_of
+from sluice._values.unset import list_unset
 
 # ruff: noqa: F811
 
@@ -36,8 +32,16 @@ def call(app, tool, **arguments):
     return app.client.run(lambda tx: tx.call(tool, arguments), id=unique()).value
 
 
-def in_function(app, body):
-    return app.run(app.transactional(body)).value
+def typed(function, *needed):
+    return Signature(function.__name__, signature_of(function), needed=needed)
+
+
+def received(signature, sent):
+    return signature.load(encode(sent.members), sent.unset).args[0]
+
+
+def value_of(app, workflow):
+    return app.run(workflow).value
 
 
 def resumed(app, workflow):
@@ -70,14 +74,20 @@ def test_an_argument_has_only_the_fields_that_were_set(members):
         seen.append(given(patches[0]))
 
     held = app.irreversible(name=unique(), **HELD)(apply)
-    now = app.reversible(name=name, undo=lambda _, patches: apply(patches), dedupe="key", resources=[])(apply)
-    submitted = app.workflow(name=unique())(apply)
+    now = app.reversible(
+        name=name, undo_leaves_trace=False, undo=lambda _, patches: apply(patches), dedupe="key", resources=[]
+    )(apply)
+
+    @app.workflow(name=unique())
+    def submitted(tx, patches: list[Patch]) -> None:
+        apply(patches)
+
     with app:
-        app.run(lambda: held([Patch(**members)]))
+        app.run(lambda tx: held(tx, [Patch(**members)]))
         submitted.start([Patch(**members)]).result(MAX_WAIT_SECONDS)
         call(app, name, patches=[members])
         with pytest.raises(ZeroDivisionError):
-            app.run(lambda: (now([Patch(**members)]), 1 / 0))
+            app.run(lambda tx: (now(tx, [Patch(**members)]), 1 / 0))
         until(lambda: len(seen) == 5)
     assert seen == [members] * 5
 
@@ -99,13 +109,20 @@ def test_an_unset_field_arrives_unset_and_with_the_senders_value(members):
 
     read = app.read(name=unique())(apply)
     held = app.irreversible(name=unique(), **HELD)(apply)
-    now = app.reversible(name=unique(), undo=lambda _, changes: apply(changes), dedupe="key", resources=[])(apply)
-    submitted = app.workflow(name=unique())(apply)
+    now = app.reversible(
+        name=unique(), undo_leaves_trace=False, undo=lambda _, changes: apply(changes), dedupe="key", resources=[]
+    )(apply)
+    step = app.recorded(apply)
+
+    @app.workflow(name=unique())
+    def submitted(tx, changes: dict[int, Change]) -> None:
+        step(tx, changes)
+
     with app:
-        app.run(lambda: (read({7: change}), held({7: change}), submitted.submit({7: change}).id))
+        app.run(lambda tx: (read(tx, {7: change}), held(tx, {7: change}), submitted.submit(tx, {7: change}).id))
         submitted.start({7: change}).result(MAX_WAIT_SECONDS)
         with pytest.raises(ZeroDivisionError):
-            app.run(lambda: (now({7: change}), 1 / 0))
+            app.run(lambda tx: (now(tx, {7: change}), 1 / 0))
         until(lambda: len(seen) == 6)
     assert seen == [(change, members)] * 6
 
@@ -119,7 +136,7 @@ def test_unset_fields_stay_unset_beside_a_placeholder():
         return "3"
 
     with app:
-        app.run(lambda: apply(Change(phone=apply(Change(phone="2")))))
+        app.run(lambda tx: apply(tx, Change(phone=apply(tx, Change(phone="2")))))
         until(lambda: len(seen) == 2)
     assert seen == [{"phone": "2"}, {"phone": "3"}]
 
@@ -128,10 +145,10 @@ def test_the_defaults_that_are_filled_in_for_an_undo_are_not_set():
     def apply(line: Line) -> None:
         pass
 
-    signature = Signature(apply)
+    signature = typed(apply)
     filled = signature.with_defaults(signature.dump([{}], {})[0])
-    (line,) = signature.load(encode(filled)).args
-    assert (line.id, given(line)) == (filled["line"]["id"], {})
+    line = received(signature, filled)
+    assert (line.id, given(line)) == (filled.members["line"]["id"], {})
 
 
 @pytest.mark.parametrize("holder", [list, frozenset])
@@ -143,14 +160,17 @@ def test_an_empty_default_is_the_senders_too(holder):
         def pay(payouts: holder[kind]) -> None:
             pass
 
-        return kind, Signature(pay)
+        return kind, typed(pay)
 
     (payout, sender), (_, worker), (_, stricter) = map(signature, [str | None, str | None, str], [None, "EUR", "EUR"])
-    text = encode(sender.dump([holder([payout(share=1), payout(share=2, currency="USD")])], {})[0])
-    for arguments in text, encode(worker.with_defaults(decode(text), whole=True)):
-        first, second = sorted(worker.load(arguments).args[0], key=lambda each: each.share)
+    sent = sender.dump([holder([payout(share=1), payout(share=2, currency="USD")])], {})[0]
+    for arguments in sent, worker.with_defaults(sent, whole=True):
+        first, second = sorted(received(worker, arguments), key=lambda each: each.share)
         assert (first.currency, given(first), second.currency) == (None, {"share": 1}, "USD")
-    assert stricter.misfit(text) and not worker.misfit(text)
+    assert [bool(each.parameters.misfit(encode(sent.members), sent.unset)) for each in (stricter, worker)] == [
+        True,
+        False,
+    ]
 
 
 class Account(pydantic.BaseModel, frozen=True):
@@ -167,43 +187,7 @@ def taking(hint):
     def apply(accounts: hint) -> None:
         pass
 
-    return Signature(apply)
-
-
-ACCOUNTS = [Account(id=2, email="new"), Account(id=3, active=True), Account(id=1, active=False)]
-
-
-@pytest.mark.parametrize("arrange", [by_id, lambda accounts: accounts[1:], lambda accounts: accounts[::-1], frozenset])
-def test_unset_fields_follow_their_item_if_a_type_moves_it(arrange):
-    signature = taking(Annotated[list[Account], pydantic.AfterValidator(arrange)])
-    arguments = signature.dump([ACCOUNTS], {})[0]
-    for sent in arguments, signature.with_defaults(arguments), signature.with_defaults(arguments, whole=True):
-        (loaded,) = signature.load(encode(sent)).args
-        assert loaded == arrange(ACCOUNTS)
-        assert list(map(given, by_id(loaded))) == list(map(given, by_id(arrange(ACCOUNTS))))
-
-
-def closing_in_a_worker_that_sorts():
-    sent = taking(list[Account]).dump([ACCOUNTS], {})[0]
-    return taking(Annotated[list[Account], pydantic.AfterValidator(by_id)]).load(encode(sent)).args[0]
-
-
-def test_a_validator_that_only_the_worker_has_unsets_no_value():
-    assert given(closing_in_a_worker_that_sorts()[0]) == {"id": 1, "active": False}
-
-
-def test_a_validator_that_only_the_worker_has_sets_no_default():
-    assert list(map(given, closing_in_a_worker_that_sorts())) == list(map(given, by_id(ACCOUNTS)))
-
-
-def test_a_made_default_stays_unset_in_a_list_that_its_type_reverses():
-    class Patch(pydantic.BaseModel):
-        id: int
-        token: str = pydantic.Field(default_factory=unique)
-
-    signature = taking(Annotated[list[Patch], pydantic.AfterValidator(lambda patches: patches[::-1])])
-    (loaded,) = signature.load(encode(signature.dump([[Patch(id=2), Patch(id=1)]], {})[0])).args
-    assert list(map(given, loaded)) == [{"id": 1}, {"id": 2}]
+    return typed(apply)
 
 
 def test_an_item_of_a_set_keeps_its_unset_fields_if_json_changes_its_repr():
@@ -216,7 +200,7 @@ def test_an_item_of_a_set_keeps_its_unset_fields_if_json_changes_its_repr():
     signature = taking(frozenset[Visit])
     sent = signature.dump([frozenset(visits)], {})[0]
     for arguments in sent, signature.with_defaults(sent, whole=True):
-        (loaded,) = signature.load(encode(arguments)).args
+        loaded = received(signature, arguments)
         assert list(map(given, sorted(loaded, key=lambda visit: visit.at))) == list(map(given, visits))
 
 
@@ -226,7 +210,7 @@ def by_token(patches):
 
 @pytest.mark.parametrize("sender", ["has the validator", "has the plain type", "has no type"])
 @pytest.mark.parametrize("arrange", [list, by_id, by_token, lambda items: items[1:], lambda items: items[::-1]])
-def test_each_item_has_its_own_unset_fields_whoever_rearranges_the_list(sender, arrange):
+def test_each_item_has_its_own_unset_fields_or_the_rearranged_list_is_refused(sender, arrange):
     class Address(pydantic.BaseModel):
         country: str = "US"
 
@@ -239,18 +223,21 @@ def test_each_item_has_its_own_unset_fields_whoever_rearranges_the_list(sender, 
 
     choices = [{}, {"token": "t"}, {"active": True}, {"note": None}, {"note": "n"}, {"address": {"country": "US"}}]
     worker = taking(Annotated[list[Patch], pydantic.AfterValidator(arrange)])
-    typed = worker if sender == "has the validator" else taking(list[Patch])
+    caller = worker if sender == "has the validator" else taking(list[Patch])
     for chosen in itertools.product(choices + [{"address": {}}], repeat=2):
         patches = [Patch(id=2, **chosen[0]), Patch(id=3), Patch(id=1, **chosen[1])]
-        untyped = sender == "has no type"
-        sent = decode(encode(with_own_unset({"accounts": patches}, True) if untyped else typed.dump([patches], {})[0]))
+        named = {"accounts": patches}
+        sent = Sent(decode(encode(named)), list_unset(named)) if sender == "has no type" else caller.dump([], named)[0]
         for arguments in sent, worker.with_defaults(sent), worker.with_defaults(sent, whole=True):
-            (loaded,) = worker.load(encode(arguments)).args
-            assert (loaded, list(map(given, loaded))) == (arrange(patches), list(map(given, arrange(patches))))
+            if arrange(patches) != patches:
+                with pytest.raises(ValueError, match="rearranges accounts"):
+                    received(worker, arguments)
+            else:
+                loaded = received(worker, arguments)
+                assert (loaded, list(map(given, loaded))) == (patches, list(map(given, patches)))
 
 
-@pytest.mark.parametrize("in_a_list", [True, False])
-def test_a_field_that_only_the_worker_derives_sets_no_other(in_a_list):
+def test_a_field_that_only_the_worker_derives_sets_no_other():
     class Patch(pydantic.BaseModel):
         token: str = pydantic.Field(default_factory=unique)
         active: bool = True
@@ -262,11 +249,8 @@ def test_a_field_that_only_the_worker_derives_sets_no_other(in_a_list):
             self.link = self.link or f"/u/{self.token}"
             return self
 
-    patches = [Patch(), Patch(active=True), Patch(link="/")] if in_a_list else [Patch()]
-    caller, worker = (taking(list[kind] if in_a_list else kind) for kind in (Patch, WorkersPatch))
-    (loaded,) = worker.load(encode(caller.dump([patches if in_a_list else patches[0]], {})[0])).args
-    for sent, arrived in zip(patches, loaded if in_a_list else [loaded], strict=True):
-        assert given(arrived) == {"link": f"/u/{sent.token}"} | given(sent)
+    arrived = received(taking(WorkersPatch), taking(Patch).dump([sent := Patch()], {})[0])
+    assert given(arrived) == {"link": f"/u/{sent.token}"}
 
 
 def test_a_model_that_is_given_to_the_clients_own_methods_keeps_its_unset_fields():
@@ -277,7 +261,7 @@ def test_a_model_that_is_given_to_the_clients_own_methods_keeps_its_unset_fields
         return sorted(given(account))
 
     @app.workflow(name=workflow)
-    def apply(account: Account) -> list[str]:
+    def apply(tx, account: Account) -> list[str]:
         return sorted(given(account))
 
     class Input(pydantic.BaseModel):
@@ -293,9 +277,11 @@ def test_a_model_that_is_given_to_the_clients_own_methods_keeps_its_unset_fields
         client.run(lambda tx: tx.call(f"{records.name}.put", {"key": "1", "value": Account(id=1)}), id=unique())
 
 
-def test_the_list_of_an_earlier_build_is_read():
-    logged = '{"$unset":[[["accounts",0],["email"]]],"accounts":[{"id":1,"email":null,"active":true}]}'
-    assert given(taking(list[Account]).load(logged).args[0][0]) == {"id": 1, "active": True}
+def test_a_list_that_the_last_release_has_made_for_a_rearranged_argument_is_read():
+    text = '{"accounts":[{"id":2,"email":"new","active":true},{"id":1,"email":"old","active":false}]}'
+    signature = taking(Annotated[list[Account], pydantic.AfterValidator(by_id)])
+    (loaded,) = signature.load(text, '[[[["accounts",1]],["active"]],[[[]],[]]]').args
+    assert list(map(given, loaded)) == [{"id": 1, "email": "old", "active": False}, {"id": 2, "email": "new"}]
 
 
 def test_a_repeat_is_seen_whichever_defaults_were_set():
@@ -306,14 +292,14 @@ def test_a_repeat_is_seen_whichever_defaults_were_set():
         pass
 
     with app, pytest.raises(sluice.AbortedError, match="twice"):
-        app.run(lambda: (reopen(Account(id=1)), reopen(Account(id=1, active=True))))
+        app.run(lambda tx: (reopen(tx, Account(id=1)), reopen(tx, Account(id=1, active=True))))
 
 
 def test_a_workflow_without_types_is_not_given_the_list_of_unset_fields():
     app, name = new_app(), unique()
 
     @app.workflow(name=name)
-    def apply(change: Change) -> Any: ...
+    def apply(tx, change: Change) -> Any: ...
 
     with app, app.client.serve({name: lambda tx, input: list(input)}):
         assert apply.start(Change(phone="2")).result(MAX_WAIT_SECONDS) == ["change"]
@@ -333,8 +319,8 @@ def test_the_tag_of_a_union_and_the_name_of_a_resource_are_sent_though_unset():
     def send(load: Parcel | Pallet) -> None:
         pass
 
-    arguments, misfit = Signature(send, ["site"]).dump([Pallet()], {})
-    assert (split_unset(arguments)[0], misfit) == ({"load": {"kind": "pallet", "site": None}}, None)
+    arguments, misfit = typed(send, "site").dump([Pallet()], {})
+    assert (arguments.members, misfit) == ({"load": {"kind": "pallet", "site": None}}, None)
 
 
 def test_a_default_that_says_something_is_the_senders():
@@ -344,10 +330,10 @@ def test_a_default_that_says_something_is_the_senders():
         def pay(payout: kind) -> None:
             pass
 
-        return kind, Signature(pay)
+        return kind, typed(pay)
 
     (payout, sender), (_, worker) = signature("USD"), signature("EUR")
-    assert worker.load(encode(sender.dump([payout(cents=500)], {})[0])).args[0].currency == "USD"
+    assert received(worker, sender.dump([payout(cents=500)], {})[0]).currency == "USD"
 
 
 class Booked(pydantic.BaseModel):
@@ -362,8 +348,8 @@ def test_unset_fields_are_sent_if_only_they_tell_a_union_apart():
     def book(wish: Booked | Waitlisted) -> Booked | Waitlisted:
         return wish
 
-    signature = Signature(book)
-    assert signature.dump([Waitlisted()], {}) == ({"wish": {"place": None}, "$unset": [[[["wish"]], ["place"]]]}, None)
+    signature = typed(book)
+    assert signature.dump([Waitlisted()], {}) == (Sent({"wish": {"place": None}}, '[[[["wish"]],["place"]]]'), None)
     assert signature.result.round_trip(Waitlisted())[1] == Waitlisted()
     assert signature.result.dump_for_an_undo(Waitlisted()) == '{"place":null}'
 
@@ -376,240 +362,48 @@ def locate() -> Address:
     return Address()
 
 
+def test_made_default_arrives_set_in_a_record_and_in_a_tools_result(app):
+    @app.read(name=unique())
+    def propose() -> Account:
+        return Account(id=1)
+
+    assert given(value_of(app, propose)) == {"id": 1, "active": True}
+    assert given(write_and_read(app, Account, Account(id=1))) == {"id": 1, "email": None, "active": True}
+
+
 def test_a_result_has_only_the_fields_that_were_set():
     app = new_app()
-    read = app.read(name=unique())(locate)
+    read, step = app.read(name=unique())(locate), app.recorded(propose)
 
     @app.workflow(name=unique())
-    def workflow() -> list[Any]:
-        patch = sluice.step(propose)
-        sluice.pause("go on?")
+    def workflow(tx) -> list[Any]:
+        patch = step(tx)
+        tx.pause("go on?")
         return [given(patch), given(read())]
 
     assert resumed(app, workflow) == [{"phone": "2"}, {}]
 
 
-def test_a_step_tells_an_unset_field_from_none():
-    assert encode(Patch(), class_names=True) != encode(Patch(email=None), class_names=True)
-
-
-@dataclasses.dataclass
-class Driver:
-    name: str
-    busy: bool = False
-
-
-class Choice:
-    def __init__(self, driver):
-        self.driver = driver
-
-
-picks = []
-
-
-def pick(free: list[Driver]) -> Driver:
-    picks.append(free[0].name)
-    return free[0]
-
-
-def pick_in_a_class(free):
-    return Choice(free[0])
-
-
-@pytest.mark.parametrize("way", ["argument", "closure", "plain class"])
-def test_a_repair_changes_the_record_that_a_step_picked(app, way):
-    drivers, counts, runs = app.records(unique(), Driver), app.records(unique(), int), []
-    picks.clear()
-
-    @app.transactional
-    def assign(tx):
-        free = list(drivers.values())
-        if way == "closure":
-            tx.step("pick", None, lambda: pick(free)).busy = True
-        else:
-            (sluice.step(pick, free) if way == "argument" else sluice.step(pick_in_a_class, free).driver).busy = True
-
-    @app.transactional
-    def count():
-        counts["trips"] = counts.get("trips", 0) + 1
-
-    def trip():
-        assign(sluice._current.current_tx())
-        count()
-        runs.append(1)
-        if len(runs) == 1:
-            other = threading.Thread(target=app.run, args=[count])
-            other.start()
-            other.join()
-
-    app.run(lambda: drivers.update(ann=Driver("ann")))
-    assert app.run(trip).repairs == 1
-    assert in_function(app, lambda: drivers["ann"].busy)
-    assert way == "plain class" or picks == ["ann"]
-
-
 @dataclasses.dataclass
 class Plan:
-    ranking: dict[str, int]
+    ranking: dict[uuid.UUID, int]
 
 
-def rank() -> Plan:
-    return Plan({"zeta": 90, "acme": 10})
+def test_a_recorded_step_keeps_its_order_and_its_keys():
+    app, ids, calls = new_app(), [uuid.UUID(int=2), uuid.UUID(int=1)], []
 
-
-def test_a_recorded_step_keeps_its_order_and_what_it_shares():
-    app = new_app()
-    picks.clear()
-
-    @app.workflow(name=unique())
-    def workflow() -> list[Any]:
-        free = [Driver("ann")]
-        plan, driver = sluice.step(rank), sluice.step(pick, free)
-        sluice.pause("go on?")
-        return [*plan.ranking, driver is free[0]]
-
-    assert resumed(app, workflow) == ["zeta", "acme", True]
-    assert picks == ["ann"]
-
-
-def extend(messages):
-    return [*messages, {"role": "assistant"}]
-
-
-def test_the_record_of_a_step_is_its_bare_result_as_an_older_worker_expects(monkeypatch):
-    app, recorded, prepare = new_app(), {}, Assignment.prepare
-
-    def watched(self, step, *rest):
-        records = prepare(self, step, *rest)
-        recorded.update((step[0], decode(each.result_json)) for each in records if each.key == _key(step))
-        return records
-
-    monkeypatch.setattr(Assignment, "prepare", watched)
+    @app.recorded
+    def rank(scores: dict[uuid.UUID, int]) -> Plan:
+        calls.append(scores)
+        return Plan(scores)
 
     @app.workflow(name=unique())
-    def workflow() -> list[Any]:
-        messages = [{"role": "user"}]
-        patch, longer = sluice.step(sluice.pure(propose)), sluice.step(sluice.pure(extend), messages)
-        sluice.pause("go on?")
-        return [given(patch), longer[0] is messages[0]]
+    def workflow(tx) -> list[uuid.UUID]:
+        plan = rank(tx, dict.fromkeys(ids, 5))
+        tx.pause("go on?")
+        return list(plan.ranking)
 
-    assert resumed(app, workflow) == [{"phone": "2"}, True]
-    assert recorded[f"{__name__}.propose"] == Patch(phone="2").model_dump()
-    assert recorded[f"{__name__}.extend"] == [{"role": "user"}, {"role": "assistant"}]
-
-
-def price(ids: list[uuid.UUID]) -> dict[uuid.UUID, int]:
-    picks.append("price")
-    return dict.fromkeys(ids, 5)
-
-
-def test_a_step_whose_result_is_keyed_by_its_arguments_is_recorded():
-    app = new_app()
-    picks.clear()
-
-    @app.workflow(name=unique())
-    def workflow() -> int:
-        prices = sluice.step(price, [uuid.UUID(int=1)])
-        sluice.pause("go on?")
-        return sum(prices.values())
-
-    assert resumed(app, workflow) == 5
-    assert picks == ["price"]
-
-
-def test_a_reused_step_gives_the_object_that_it_picked_from_its_closure():
-    app = new_app()
-    drivers = app.records(unique(), Driver)
-    picks.clear()
-
-    @app.workflow(name=unique())
-    def workflow() -> list[Any]:
-        tx, team, notes = sluice._current.current_tx(), [{"name": "ann"}], []
-
-        def note():
-            picks.append(drivers.name)  # a collection in a closure must not be read
-            notes.append("noted")
-            return notes
-
-        picked, noted = tx.step("pick", None, lambda: team[0]), tx.step("note", None, note)
-        sluice.pause("go on?")
-        return [picked is team[0], noted]
-
-    assert resumed(app, workflow) == [True, ["noted"]]
-    assert len(picks) == 1
-
-
-class Fleet:
-    __slots__ = ("team",)
-
-    def __init__(self, team):
-        self.team = team
-
-    def first(self):
-        return self.team[0]
-
-
-depot = threading.local()
-fleets: contextvars.ContextVar[Fleet] = contextvars.ContextVar("fleets")
-
-
-def first_of_the_fleet():
-    return fleets.get().first()
-
-
-@pytest.mark.parametrize("make", [lambda: {"name": "ann"}, lambda: Choice("ann")])
-def test_a_reused_step_gives_the_object_that_it_reached_through_other_code(app, make):
-    counts, runs = app.records(unique(), int), []
-
-    @app.transactional
-    def count():
-        counts["trips"] = counts.get("trips", 0) + 1
-
-    def trip():
-        tx, fleet = sluice._current.current_tx(), Fleet([make()])
-        fleets.set(fleet)
-        depot.team = fleet.team
-        ways = [fleet.first, lambda: depot.team[0], lambda: first_of_the_fleet(), lambda: Choice(fleet.team[0])]
-        picked = [
-            tx.step("pick", index, lambda way=way: (picks.append(way), way())[1]) for index, way in enumerate(ways)
-        ]
-        count()
-        runs.append(1)
-        if len(runs) == 1:
-            other = threading.Thread(target=app.run, args=[count])
-            other.start()
-            other.join()
-        return [each is fleet.team[0] for each in [*picked[:3], picked[3].driver]]
-
-    picks.clear()
-    result = app.run(trip)
-    assert (result.value, result.repairs, len(picks)) == ([True] * 4, 1, 4)
-
-
-def test_a_step_does_not_survey_a_table():
-    table, team = {f"sku{i}": {"tags": []} for i in range(5000)}, [{"name": "ann"}]
-    surveyed = Surroundings(lambda: (table, team)).survey()
-    assert id(team[0]) in surveyed and len(surveyed) < 10
-    grid = [[[] for _ in range(100)] for _ in range(100)]
-    assert len(Surroundings(lambda: grid).survey()) <= 500
-
-
-def test_a_reused_step_is_not_given_what_another_workflow_has_left_in_its_place():
-    app, model = new_app(), Choice(None)
-
-    def ask():
-        model.driver = {"items": []}
-        return model.driver
-
-    @app.workflow(name=unique())
-    def workflow() -> bool:
-        answer = sluice._current.current_tx().step("ask", None, ask)
-        is_shared = answer is model.driver
-        ask()  # as another workflow would
-        sluice.pause("go on?")
-        return is_shared
-
-    assert not resumed(app, workflow)
+    assert (resumed(app, workflow), len(calls)) == (ids, 1)
 
 
 class Stop(typing_extensions.TypedDict, total=False):
@@ -632,30 +426,22 @@ class Shipment(pydantic.BaseModel, alias_generator=to_camel):
     rates: frozenset[Rate] = frozenset()
 
 
-def test_a_field_that_is_given_by_its_alias_does_not_get_its_default():
-    app, name, seen = new_app(), unique(), []
-    aliased = {"isInsured": True, "lastStop": {"zipCode": "7"}, "trucks": {"1": {"axles": 5}}}
-    aliased["rates"] = [{"ccy": "EUR"}, {"in": ["NOK"]}]
-
-    def ship(shipment: Shipment) -> None:
-        seen.append(shipment)
-
-    book = app.reversible(name=name, undo=lambda _, shipment: ship(shipment), dedupe="key", resources=[])(ship)
-    with app:
-        call(app, name, shipment=aliased)
-        with pytest.raises(ZeroDivisionError):
-            app.run(lambda: (book(aliased), 1 / 0))
-        until(lambda: len(seen) == 3)
-    assert seen == [Shipment(**aliased)] * 3
-
-
-def test_an_alias_counts_in_any_class_of_a_union_and_in_an_item_that_is_moved():
-    insured, plain = {"isInsured": True}, {"is_insured": False}
-    assert Codec(Address | Shipment).load(encode(insured)) == Shipment(**insured)
-    codec = Codec(Annotated[list[Shipment], pydantic.AfterValidator(lambda shipments: shipments[1:])])
-    assert codec.load(encode([plain, insured])) == [Shipment(**insured)]
-    with pytest.raises(ValueError, match="give each field by its name"):
-        codec.load(encode([plain | insured, insured]))
+@pytest.mark.parametrize(
+    "aliased",
+    [
+        {"isInsured": True},
+        {"is_insured": False, "isInsured": True},
+        {"last_stop": {"zipCode": "7"}},
+        {"trucks": {"1": {"axles": 5}}},
+        {"rates": [{"ccy": "EUR"}]},
+        {"rates": [{"in": ["NOK"]}]},
+    ],
+)
+def test_an_argument_that_is_given_by_an_alias_is_refused_and_does_not_get_its_default(aliased):
+    moved = Annotated[list[Shipment], pydantic.AfterValidator(lambda shipments: shipments[1:])]
+    for kind, document in (Shipment, aliased), (Address | Shipment, aliased), (moved, [{}, aliased]):
+        with pytest.raises(ValueError, match="whose name in JSON is"):
+            taking(kind).load(encode({"accounts": document}))
 
 
 def test_a_key_of_a_free_form_dict_is_no_alias():
@@ -666,7 +452,10 @@ def test_a_key_of_a_free_form_dict_is_no_alias():
 
     document, insured = Document(_id="abc", id=7, raw={"_id": "abc"}), {"isInsured": True}
     assert Codec(Document).round_trip(document)[1] == document
-    assert Codec(tuple[dict, Address | Shipment]).load(encode([insured, insured])) == (insured, Shipment(**insured))
+    assert Codec(tuple[dict, Address | Shipment]).load(encode([insured, {"is_insured": True}])) == (
+        insured,
+        Shipment(**insured),
+    )
 
 
 def test_a_kept_payload_hides_no_alias():
@@ -687,13 +476,10 @@ def test_a_kept_payload_hides_no_alias():
         name: str = pydantic.Field("", alias="bankName")
 
     codec = Codec(Card | Bank)
-    bank = codec.load('{"bankAccount":"NO93"}')
-    assert (bank.bank_account, bank.raw) == ("NO93", {"bankAccount": "NO93"})
+    with pytest.raises(ValueError, match="whose name in JSON is bank_account"):
+        codec.load('{"bankAccount":"NO93"}')
+    bank = Bank(bankAccount="NO93")
     assert codec.round_trip(bank)[1] == bank
-    last = Codec(Annotated[list[Bank], pydantic.AfterValidator(lambda banks: banks[-1:])])
-    assert last.load('[{},{"bankAccount":"NO93"}]')[0].bank_account == "NO93"
-    with pytest.raises(ValueError, match="give each field by its name"):
-        last.load('[{},{"bankAccount":"NO93","name":"ada"}]')
 
 
 def test_the_name_of_a_field_counts_before_any_alias():
@@ -701,11 +487,10 @@ def test_the_name_of_a_field_counts_before_any_alias():
         origin: str | None = pydantic.Field(None, alias="to")
         to: str | None = pydantic.Field(None, alias="origin")
 
-    assert not Codec(Shipment).load('{"is_insured":false,"isInsured":true}').is_insured
     assert given(Codec(Swapped).load('{"to":"Oslo"}')) == {"to": "Oslo"}
 
 
-class Item(pydantic.BaseModel):
+class Item(pydantic.BaseModel, frozen=True):
     count: int
 
     @pydantic.model_validator(mode="before")
@@ -717,39 +502,36 @@ class Item(pydantic.BaseModel):
 def test_the_old_name_of_a_field_does_not_undo_a_write(app):
     items = app.records(unique(), Item)
     call(app, f"{items.name}.put", key="k", value={"qty": 10, "note": "kept"})
-    in_function(app, lambda: setattr(items["k"], "count", 7))
-    assert call(app, f"{items.name}.get", key="k") == {"count": 7, "note": "kept"}
+    with pytest.raises(TypeError, match="an old name of the field"):
+        app.run(lambda tx: items.update(tx, "k", count=7))
 
 
 def test_the_key_error_of_a_validator_is_not_an_absent_record(app):
     items = app.records(unique(), Item)
     call(app, f"{items.name}.put", key="k", value={})
     with pytest.raises(ValueError, match="does not fit its collection's type: KeyError"):
-        in_function(app, lambda: items.get("k"))
+        value_of(app, lambda tx: items.get(tx, "k"))
 
 
-class Line(pydantic.BaseModel):
+class Line(pydantic.BaseModel, frozen=True):
     id: str = pydantic.Field(default_factory=unique)
 
 
-class Basket(pydantic.BaseModel):
+class Basket(pydantic.BaseModel, frozen=True):
     email: Annotated[str, pydantic.StringConstraints(to_lower=True)]
     lines: list[Line]
 
 
 def test_a_record_is_stored_as_it_reads(app):
     baskets = app.records(unique(), Basket, index=["email"])
-    app.run(lambda: baskets.update(k={"email": "Ada@X.com", "lines": [{}]}))
-    assert in_function(app, lambda: baskets["k"]) == in_function(app, lambda: baskets["k"])
-    assert in_function(app, lambda: list(baskets.find(email="ada@x.com"))) == ["k"]
+    app.run(lambda tx: baskets.set(tx, "k", {"email": "Ada@X.com", "lines": [{}]}))
+    assert value_of(app, lambda tx: baskets.get(tx, "k")) == value_of(app, lambda tx: baskets.get(tx, "k"))
+    assert value_of(app, lambda tx: list(baskets.find(tx, email="ada@x.com"))) == ["k"]
 
 
 def test_a_record_keeps_its_order(app):
     assert list(write_and_read(app, dict[str, int], {"zoe": 1, "ada": 2})) == ["zoe", "ada"]
-    recent = app.records(unique(), OrderedDict[str, int])
-    app.run(lambda: recent.update(k=OrderedDict(a=1, b=2)))
-    in_function(app, lambda: recent["k"].move_to_end("a"))
-    assert in_function(app, lambda: list(recent["k"])) == ["b", "a"]
+    assert list(write_and_read(app, OrderedDict[str, int], OrderedDict(b=1, a=2))) == ["b", "a"]
 
 
 @pytest.mark.parametrize("number", ["1.123456789012345678", str(2**53 + 1)])
@@ -780,7 +562,7 @@ def test_a_time_that_would_lose_its_zone_is_refused(app):
     assert Codec(datetime.datetime).dump_for_an_undo(noon)
 
 
-class Invoice(pydantic.BaseModel):
+class Invoice(pydantic.BaseModel, frozen=True):
     total: Decimal = Decimal(5)
     due: datetime.datetime = datetime.datetime(2030, 1, 2, tzinfo=datetime.UTC)
     number: Annotated[int, pydantic.PlainSerializer(str)] = 7
@@ -790,16 +572,16 @@ class Invoice(pydantic.BaseModel):
 def test_a_search_is_spelled_as_the_record_is_or_is_refused(app):
     invoices = app.records(unique(), Invoice, index=["total", "due", "number", "size"])
 
-    def find(**where):
-        invoices["k"] = Invoice()
-        return list(invoices.find(**where))
+    def find(tx, **where):
+        invoices.set(tx, "k", Invoice())
+        return list(invoices.find(tx, **where))
 
     decimals = [{"number": Decimal("7.00")}, {"size": Decimal(10**30)}]
     for where in [{"number": 7}, {"size": 10**30}, {"total": "5"}, *decimals]:
-        assert in_function(app, lambda where=where: find(**where)) == ["k"]
+        assert value_of(app, lambda tx, where=where: app.transactional(find)(tx, **where)) == ["k"]
     for where in [{"total": Decimal(5)}, {"total": 5}, {"due": Invoice().due}]:
         with pytest.raises(TypeError, match="may be stored with another spelling"):
-            in_function(app, lambda where=where: find(**where))
+            value_of(app, lambda tx, where=where: app.transactional(find)(tx, **where))
 
 
 class Tagged(pydantic.BaseModel):
@@ -864,15 +646,15 @@ def test_an_argument_that_names_a_resource_has_one_spelling():
             with pytest.raises((sluice.RefusedError, sluice.CallError), match=f'must be spelled "{id}"'):
                 call(app, name, id=str(id).upper())
             call(app, name, id=str(id))
-        app.run(lambda: read(str(id).upper()))
+        app.run(lambda tx: read(tx, str(id).upper()))
 
 
 def test_a_deque_keeps_its_maxlen_or_is_refused(app):
-    @dataclasses.dataclass
+    @dataclasses.dataclass(frozen=True)
     class Recent:
         seen: deque[int] = dataclasses.field(default_factory=lambda: deque(maxlen=2))
 
-    class Bounded(pydantic.BaseModel):
+    class Bounded(pydantic.BaseModel, frozen=True):
         seen: Annotated[deque[int], pydantic.AfterValidator(lambda seen: deque(seen, maxlen=2))]
 
     with pytest.raises(TypeError, match="maxlen"):

@@ -8,7 +8,6 @@ import dataclasses
 import datetime
 import enum
 import itertools
-import uuid
 from collections.abc import Sequence
 from decimal import Decimal
 from typing import Annotated, Any, Literal
@@ -17,34 +16,29 @@ import pydantic
 import pytest
 from conftest import MAX_WAIT_SECONDS, until
 from pydantic.alias_generators import to_camel
-from test_agent_functions import app  # noqa: F401
-from test_functions import new_app
+from support import REVERSIBLE, app, new_app, unique  # noqa: F401
 
 import sluice
 from sluice import sluice_pb2 as pb
-from sluice._functions import HostedTool
-from sluice._signature import Codec
+from sluice._app.functions import HostedTool
+from sluice._values.codec import Codec
 
 # ruff: noqa: F811
 
 DAY = datetime.date(2030, 1, 2)
 
 
-def unique():
-    return "v" + uuid.uuid4().hex
-
-
-@dataclasses.dataclass
+@dataclasses.dataclass(frozen=True)
 class Deposit:
     amount: int
 
 
-@dataclasses.dataclass
+@dataclasses.dataclass(frozen=True)
 class Withdrawal:
     amount: int
 
 
-@dataclasses.dataclass
+@dataclasses.dataclass(frozen=True)
 class Fee(Deposit):
     kind: Literal["fee"] = "fee"
 
@@ -57,12 +51,12 @@ class Large(enum.IntEnum):
     ONE = 1
 
 
-class Parcel(pydantic.BaseModel):
+class Parcel(pydantic.BaseModel, frozen=True):
     model_config = pydantic.ConfigDict(alias_generator=to_camel, serialize_by_alias=True, validate_by_name=True)
     tracking_number: str | None = None
 
 
-@dataclasses.dataclass
+@dataclasses.dataclass(frozen=True)
 class Post:
     tags: Sequence[str] = ()
 
@@ -78,6 +72,7 @@ CHANGED = [
     (Any, {"a"}),
     (Any, Decimal("0.1")),
     (Any, Deposit(1)),
+    (Any, b"label"),
 ]
 KEPT = [
     (Parcel, Parcel(tracking_number="TRK-1"), None),
@@ -94,14 +89,31 @@ KEPT = [
 
 def write_and_read(app, kind, value):
     records = app.records(unique(), kind)
-    app.run(lambda: records.update(one=value))
-    return app.run(app.transactional(lambda: records["one"])).value
+    app.run(lambda tx: records.set(tx, "one", value))
+    return app.run(lambda tx: records.get(tx, "one")).value
 
 
 @pytest.mark.parametrize(("kind", "value"), [*CHANGED, (Annotated[int, pydantic.AfterValidator(lambda n: n + 1)], 1)])
 def test_a_record_that_would_change_is_refused(app, kind, value):
     with pytest.raises(TypeError, match="would come back from JSON as"):
         write_and_read(app, kind, value)
+
+
+@pytest.mark.parametrize(("kind", "value"), [*CHANGED, (Annotated[int, pydantic.AfterValidator(lambda n: n + 1)], 1)])
+def test_a_member_that_would_change_is_refused(app, kind, value):
+    records = app.records(unique(), dict[str, kind])
+    with pytest.raises(TypeError, match="would come back from JSON as"):
+        app.run(lambda tx: (records.set(tx, "one", {}), records.update(tx, "one", member=value)))
+
+
+def test_a_record_with_a_field_that_its_constructor_lacks_is_refused(app):
+    @dataclasses.dataclass(frozen=True)
+    class Account:
+        balance: int = dataclasses.field(default=0, init=False)
+
+    object.__setattr__(account := Account(), "balance", 50)
+    with pytest.raises(TypeError, match="would come back from JSON as"):
+        write_and_read(app, Account, account)
 
 
 @pytest.mark.parametrize(("kind", "value", "converted"), KEPT)
@@ -119,10 +131,22 @@ def test_an_argument_or_a_result_that_would_change_is_refused(kind, value):
     def give() -> kind:
         return value
 
+    def takes(tx, entry: kind) -> None:
+        pass
+
+    def gives(tx) -> kind:
+        return value
+
     taking, giving = app.read(name=unique())(take), app.read(name=unique())(give)
-    takes, gives = app.workflow(name=unique())(take), app.workflow(name=unique())(give)
+    takes, gives = app.workflow(name=unique())(takes), app.workflow(name=unique(), tries=1)(gives)
+    taking_step, giving_step = app.recorded(take), app.recorded(give)
     with app:
-        for call in [lambda: app.run(lambda: taking(value)), lambda: takes.start(value)]:
+        for call in [
+            lambda: app.run(lambda tx: taking(tx, value)),
+            lambda: takes.start(value),
+            lambda: app.run(lambda tx: taking_step(tx, value)),
+            lambda: app.run(giving_step),
+        ]:
             with pytest.raises(TypeError, match="would come back from JSON as"):
                 call()
         for call in [lambda: app.run(giving), lambda: gives.start().result(MAX_WAIT_SECONDS)]:
@@ -141,7 +165,7 @@ def test_an_irreversible_call_that_its_function_could_not_load_fails_before_the_
     app = new_app()
     call = app.irreversible(name=unique(), dedupe="key", resources=[], never_refuses=True)(send)
     with app, pytest.raises(sluice.CallError, match="does not fit its type hint"):
-        app.run(lambda: call(1))
+        app.run(lambda tx: call(tx, 1))
 
 
 class Seat(pydantic.BaseModel):
@@ -151,13 +175,19 @@ class Seat(pydantic.BaseModel):
 def test_an_undo_gets_the_defaults_of_its_call():
     app, held, released, name = new_app(), [], [], unique()
 
-    @app.reversible(name=name, undo=lambda _, seat: released.append(seat.reference), dedupe="key", resources=[])
+    @app.reversible(
+        name=name,
+        undo_leaves_trace=False,
+        undo=lambda _, seat: released.append(seat.reference),
+        dedupe="key",
+        resources=[],
+    )
     def hold(seat: Seat) -> None:
         held.append(seat.reference)
 
     with app:
         with pytest.raises(ZeroDivisionError):
-            app.run(lambda: (hold({}), 1 / 0))
+            app.run(lambda tx: (hold(tx, {}), 1 / 0))
         until(lambda: released)
         with pytest.raises(ZeroDivisionError):
             app.client.run(lambda tx: (tx.call(name, {"seat": {}}), 1 / 0), id=name)
@@ -168,7 +198,7 @@ def test_an_undo_gets_the_defaults_of_its_call():
 today = [DAY]
 
 
-@dataclasses.dataclass
+@dataclasses.dataclass(frozen=True)
 class Stay:
     day: datetime.date = dataclasses.field(default_factory=lambda: today[0])
     guests: list[str] = dataclasses.field(default_factory=list)
@@ -190,7 +220,9 @@ def test_each_run_of_a_call_and_its_undo_get_the_same_defaults_from_a_caller_wit
     def release(_, stays, nights):
         seen.append((stays, nights))
 
-    app.reversible(name=name, undo=release, dedupe="key", resources=[])(hold_async if is_async else hold)
+    app.reversible(name=name, undo_leaves_trace=False, undo=release, dedupe="key", resources=[])(
+        hold_async if is_async else hold
+    )
     with app:
         with pytest.raises(ZeroDivisionError):
             app.client.run(lambda tx: (tx.call(name, {"stays": [{}]}), 1 / 0), id=unique())
@@ -205,7 +237,9 @@ class Visit(pydantic.BaseModel):
 def test_an_undo_gets_the_value_that_took_the_place_of_its_calls_null():
     app, name, seen, today[0] = new_app(), unique(), [], DAY
 
-    @app.reversible(name=name, undo=lambda _, visit: seen.append(visit.day), dedupe="key", resources=[])
+    @app.reversible(
+        name=name, undo_leaves_trace=False, undo=lambda _, visit: seen.append(visit.day), dedupe="key", resources=[]
+    )
     def hold(visit: Visit) -> None:
         seen.append(visit.day)
         today[0] += datetime.timedelta(days=1)
@@ -221,7 +255,7 @@ def test_a_null_is_refused_if_no_argument_can_stand_for_what_takes_its_place():
     app, name = new_app(), unique()
     Weekday = Annotated[datetime.date | None, pydantic.AfterValidator(lambda day: (day or today[0]).strftime("%A"))]
 
-    @app.reversible(name=name, undo=lambda _, day: None, dedupe="key", resources=[])
+    @app.reversible(name=name, undo_leaves_trace=False, undo=lambda _, day: None, dedupe="key", resources=[])
     def hold(day: Weekday) -> None:
         pass
 
@@ -231,7 +265,7 @@ def test_a_null_is_refused_if_no_argument_can_stand_for_what_takes_its_place():
 
 def test_the_undo_of_a_later_release_gets_the_default_of_its_call():
     old, new, name, released = new_app(), new_app(), unique(), []
-    declare = {"name": name, "undo": lambda _, nights: released.append(nights), "dedupe": "key", "resources": []}
+    declare = {"name": name, "undo": lambda _, nights: released.append(nights), **REVERSIBLE}
     old.reversible(**declare)(lambda nights=1: None)
     new.reversible(**declare)(lambda nights=2: None)
 
@@ -257,12 +291,12 @@ def test_an_undo_is_given_plain_json_but_never_another_value():
     assert Codec(Deposit | Withdrawal).dump_for_an_undo(Withdrawal(50)) == ""
 
 
-@dataclasses.dataclass
+@dataclasses.dataclass(frozen=True)
 class Place:
     city: str
 
 
-@dataclasses.dataclass
+@dataclasses.dataclass(frozen=True)
 class Order:
     to: Place
     stops: list[Place]
@@ -277,30 +311,27 @@ def change(app):
     """Changes STORED through a type that lacks some of its members, and returns what is stored then."""
     name = unique()
     orders = app.records(name, Order)
-    read = app.transactional(lambda: orders["1"])
 
-    def workflow(edit):
-        order = read()
-        edit(order)
-        orders["1"] = order  # in another function than the one that read it
-
-    def change(edit):
-        app.client.run(lambda tx: tx.call(f"{name}.put", {"key": "1", "value": STORED}), id=unique())
-        app.run(lambda: workflow(edit))
-        return app.client.run(lambda tx: tx.call(f"{name}.get", {"key": "1"}), id=unique()).value
+    def change(**members):
+        app.run(lambda tx: tx.call(f"{name}.put", {"key": "1", "value": STORED}))
+        app.run(lambda tx: orders.update(tx, "1", **members))
+        return app.run(lambda tx: tx.call(f"{name}.get", {"key": "1"})).value
 
     return change
 
 
 def test_unknown_members_are_kept_at_any_depth(change):
-    assert change(lambda order: setattr(order, "shipped", True)) == STORED | {"shipped": True}
-    assert change(lambda order: order.stops.append(Place("Son")))["stops"] == [*STORED["stops"], {"city": "Son"}]
+    assert change(shipped=True) == STORED | {"shipped": True}
 
 
 def test_a_change_beside_a_nested_unknown_member_is_refused(change):
-    for edit in [lambda order: setattr(order.to, "city", "Bergen"), lambda order: order.stops.insert(0, Place("Son"))]:
+    for members in [
+        {"to": Place("Bergen")},
+        {"stops": [Place("Son"), Place("Moss")]},
+        {"stops": [Place("Moss"), Place("Son")]},
+    ]:
         with pytest.raises(ValueError, match="this change would lose them"):
-            change(edit)
+            change(**members)
 
 
 @contextlib.contextmanager
@@ -340,7 +371,7 @@ def test_a_function_that_returns_its_work_undone_is_not_done(work):
 
 def test_an_undo_that_returns_a_zip_of_finished_work_is_done():
     tool = HostedTool(new_app(), lambda: None, "reversible", lambda _: zip("a", enumerate([True]), strict=True), {})
-    assert tool.serve(pb.Invocation(undo=True, arguments_json="{}", result_json="null")) == "null"
+    assert tool.serve(pb.Invocation(undo=True, arguments_json="{}", result_json="null")).value_json == "null"
 
 
 def test_an_object_can_be_an_async_undo():

@@ -23,7 +23,7 @@ async def restock_beside_the_call(tx):
 
     @app.transactional
     async def restock_slowly(tx):
-        stocks.set(tx, "crate", 40)
+        await stocks.set(tx, "crate", 40)
         has_set.set()
         if tx.run == 1:  # once the worker knows what the statement does, that waits for this function
             await has_called.wait()

@@ -5,6 +5,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any, Generic, Literal, TypedDict, TypeVar
 
+from pydantic_core import core_schema
+
 from . import sluice_pb2 as pb
 from ._errors import SluiceError, from_wire
 from ._values.json import decode
@@ -93,6 +95,10 @@ class Placeholder(str):
     def ref(self, path: str) -> str:
         """Stands for one part of the result, such as "reference" or "price.amount"."""
         return f"{self.removesuffix('}}')}.{path}}}}}"
+
+    @classmethod
+    def __get_pydantic_core_schema__(cls, *_: Any) -> core_schema.CoreSchema:
+        return core_schema.no_info_after_validator_function(cls, core_schema.str_schema())
 
 
 class Observer:

@@ -7,9 +7,10 @@ from collections.abc import Callable, Collection, Coroutine, Sequence
 from dataclasses import dataclass
 from typing import Any, Literal, ParamSpec, Protocol, TypeVar, overload
 
-from .._errors import MissingTx
+from .._errors import Code, MissingTx, SluiceError
 from .._tx.handle import AsyncTx, BaseTx, Tx, missing_tx
 from .._values.signature import signature_of
+from .._worker.host import current_invocation
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -72,7 +73,6 @@ def declared(function: Any) -> Declared | None:
 def taking_tx(
     declaration: Declared,
     call: Callable[[BaseTx, Sequence[Any], dict[str, Any]], Any],
-    call_without_tx: Callable[[Sequence[Any], dict[str, Any]], Any] | None = None,
 ) -> Any:
     """Returns the `Function` for a declaration."""
     original = declaration.function
@@ -83,9 +83,7 @@ def taking_tx(
             return call(args[0], args[1:], kwargs)
         if not args and isinstance(kwargs.get("tx"), BaseTx):
             return call(kwargs.pop("tx"), args, kwargs)
-        if call_without_tx:
-            return call_without_tx(args, kwargs)
-        raise missing_tx(name_of(original), is_tool=True)
+        return _call_without_tx(declaration, args, kwargs)
 
     signature = inspect.signature(original)
     given = [each for each in signature.parameters.values() if each.name not in declaration.own_parameters]
@@ -97,6 +95,17 @@ def taking_tx(
     signature = signature.replace(parameters=[tx.replace(annotation=BaseTx), *given])
     function.__dict__.update(_sluice_declared=declaration, __signature__=signature)
     return function
+
+
+def _call_without_tx(declaration: Declared, args: Sequence[Any], kwargs: dict[str, Any]) -> Any:
+    """A hosted function has no `tx`. To that, another that only reads is plain code."""
+    name, outer = name_of(declaration.function), current_invocation.get(None)
+    if outer is None:
+        raise missing_tx(name, f". To give it to an agent, use tools({name}) from the agent's adapter")
+    if declaration.kind != "read":
+        message = f"{outer.name} calls {declaration.name}, which would be no part of the workflow"
+        raise SluiceError(f"{message}: call both from the workflow, or call its __wrapped__", Code.INVALID)
+    return declaration.function(*args, **kwargs)
 
 
 def require_tx_parameter(function: Callable[..., Any], *, by_name: bool = True) -> str:

@@ -18,7 +18,7 @@ import pydantic
 from .. import sluice_pb2 as pb
 from .._errors import CallError, Code, Refused, SluiceError
 from .._tx.calls import Asked
-from .._tx.handle import BaseTx, missing_tx
+from .._tx.handle import BaseTx
 from .._values.codec import plain
 from .._values.difference import difference, has_made_default, replaces_null
 from .._values.json import decode, encode
@@ -155,7 +155,7 @@ class Functions(BaseApp):
         self._declare(pb.Declaration(tool=tool.declaration), tool.name, handler)
         if undo and options.get("dedupe") != "key":
             log.warning('%s has no dedupe="key", so each unanswered call or undo will need an operator', tool.name)
-        return taking_tx(tool.declared, tool.call, tool.call_without_tx)
+        return taking_tx(tool.declared, tool.call)
 
 
 class HostedTool:
@@ -202,16 +202,6 @@ class HostedTool:
         arguments, unset = self._arguments(args, kwargs)
         asked = Asked(self.name, encode(arguments), unset, self.declared.repeat, "declare it with repeat=True")
         return tx._call(asked, self._signature.result.load)
-
-    def call_without_tx(self, args: Sequence[Any], kwargs: dict[str, Any]) -> Any:
-        """Another tool's function has no `tx`. To that, a read is plain code."""
-        outer = current_invocation.get(None)
-        if outer is None:
-            raise missing_tx(self._function.__name__, is_tool=True)
-        if self.declaration.tier != "read":
-            message = f"{outer.name} calls {self.name}, which would commit alone each time that {outer.name} is run"
-            raise SluiceError(f"{message}: call both from the workflow, or call its __wrapped__", Code.INVALID)
-        return self._function(*args, **kwargs)
 
     def _arguments(self, args: Sequence[Any], kwargs: dict[str, Any]) -> Sent:
         sent, misfit = self._signature.dump(args, kwargs)

@@ -1,5 +1,6 @@
 """Collections of records: JSON documents, of which code gets frozen copies."""
 
+import contextlib
 import copy
 import functools
 import re
@@ -209,8 +210,11 @@ class Records(Generic[T]):
             raise TypeError(
                 f"{resource} has no members, since it is not an object: use {self.name}.set(tx, key, value)"
             )
+        known = stored  # unless it loads, which it may do only with its new members
+        with contextlib.suppress(ValueError):
+            known = codec.whole(self._load(key, stored))
         try:
-            value = codec.load(encode(stored, ordered=True), replacing=copy.deepcopy(given))
+            value = codec.load(encode(known, ordered=True), replacing=copy.deepcopy(given))
             spelled = decode(codec.dump(value))
             if unknown := given.keys() - spelled.keys():
                 raise TypeError(f"a record of {self.name} has no field {min(unknown)}")
@@ -219,21 +223,17 @@ class Records(Generic[T]):
         except (ValueError, KeyError) as error:
             raise ValueError(f"the new value of {resource} does not fit its collection's type: {error}") from error
         meant, read = members_of(value), members_of(back)
-        for field in (self._fields.get(name, name) for name in given):
+        for name in given:
+            field = self._fields.get(name, name)
             if changed := difference(meant.get(field), read.get(field), f"{resource}.{field}", plain):
-                raise TypeError(f"{changed}: {HOW_TO_KEEP}")
-        self._require_known(key, stored, [name for name in given if isinstance(stored.get(name), dict | list)])
-        return members
-
-    def _require_known(self, key: str, stored: dict[str, Any], names: list[str]) -> None:
-        """A worker with a newer type may have written a street, which would be lost with the old city."""
-        known = self._codec.whole(self._load(key, stored)) if names else {}
-        for name in names:
-            if has_unknown(stored[name], known.get(name)):
+                old_name = ". If an old name of the field is stored, discard the record and set it"
+                raise TypeError(f"{changed}: {HOW_TO_KEEP}{old_name if has_unknown(stored, known) else ''}")
+            if has_unknown(stored.get(name), known.get(name)):  # a newer worker's street may not be in the new city
                 raise ValueError(
-                    f"{self.name}/{key}.{name} has members that its type here does not know, and this change would lose "
-                    "them: add them to the type, or discard the record and set it"
+                    f"{resource}.{name} has members that its type here does not know, and this change would lose them: "
+                    "add them to the type, or discard the record and set it"
                 )
+        return members
 
 
 class Collections(BaseApp):

@@ -7,6 +7,7 @@ from typing import Any, ParamSpec, TypeVar, overload
 
 from .._tx.handle import BaseTx
 from .._tx.steps import Step
+from .._values.codec import contents_of
 from .._values.json import decode, encode
 from .._values.signature import Members, Signature, with_own_defaults
 from .._wire.style import AWAITING, on_own_thread
@@ -101,13 +102,24 @@ class _RecordedFunction:
             with step.lock:
                 show(step.emit(event))
 
+        defaults = {name: parameter.default for name, parameter in bound.signature.parameters.items()}
+        given = {name: value for name, value in bound.arguments.items() if value is not defaults[name]}
+        before = {name: contents_of(value) for name, value in given.items() if not isinstance(value, str | int | float)}
         bound = with_own_defaults(bound)
         if self._streams:
             bound = inspect.BoundArguments(inspect.signature(self._function), bound.arguments | {"emit": emit})  # type: ignore[arg-type, unused-ignore]
         call = functools.partial(self._function, *bound.args, **bound.kwargs)
-        if tx._style is not AWAITING:
-            return call()
-        return await (call() if self._is_async else on_own_thread(call))
+        if tx._style is AWAITING:
+            value = await (call() if self._is_async else on_own_thread(call))
+        else:
+            value = call()
+        for name, contents in before.items():
+            if contents_of(bound.arguments[name]) != contents:  # as when a chat loop appends its reply
+                raise TypeError(
+                    f"step {self._name} changed its argument {name}, which is a copy, unseen by its caller: "
+                    "return the new value, and make it without changing the argument"
+                )
+        return value
 
     def _dump(self, value: Any) -> str:
         sent, misfit = self._result.dump({"result": value})

@@ -6,8 +6,7 @@ from collections.abc import Callable, Coroutine, Iterator, Sequence
 from typing import Any, Concatenate, ParamSpec, Protocol, TypeVar, overload
 
 from .._tx.handle import BaseTx
-from .._values.codec import plain
-from .._values.json import encode
+from .._values.codec import contents_of
 from .base import BaseApp
 from .declared import Declared, Function, name_of, refuse_generator, require_tx_parameter, taking_tx
 
@@ -67,17 +66,10 @@ def _unspent(tx: BaseTx, name: str, arguments: list[Any]) -> Iterator[None]:
     if any(id(argument) in spent and spent[id(argument)][1] is not tx._run for argument in arguments):
         message = f"{name} changed or used up an argument in an earlier run of its workflow, and is given it again"
         tx._frame.refuse(f"{message}: make or copy that argument inside the workflow")
-    before = list(map(_contents, arguments))
+    before = list(map(contents_of, arguments))
     try:
         yield
     finally:
         for argument, contents in zip(arguments, before, strict=True):
-            if isinstance(argument, Iterator) or _contents(argument) != contents:
+            if isinstance(argument, Iterator) or contents_of(argument) != contents:
                 spent[id(argument)] = argument, tx._run
-
-
-def _contents(value: Any) -> str | None:
-    try:
-        return encode(plain(value))
-    except (TypeError, ValueError, RecursionError):
-        return None

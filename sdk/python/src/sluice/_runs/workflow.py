@@ -85,7 +85,7 @@ class Workflow:
         self._branches = dict.fromkeys(range(options.get("branches") or 1), 0)
 
     def assign(self, assignment: Assignment) -> None:
-        """Makes this a submitted workflow, with one attempt for each branch. The cluster decides whether there is another."""
+        """Makes this a submitted workflow, with one attempt for each branch. The cluster decides on more."""
         given, self._assignment = assignment.given, assignment
         self._begin.input_json, self._begin.grant = given.input_json, given.grant
         self._begin.name, self._begin.adopts = given.name, given.attempt != 0

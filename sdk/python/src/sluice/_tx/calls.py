@@ -1,6 +1,6 @@
 """A call of a tool, from its place in the run to its answer, and the record writes that go ahead of it."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from .. import sluice_pb2 as pb
@@ -124,14 +124,22 @@ def in_order(document: Any) -> Verbatim:
     return Verbatim(encode(document, ordered=True))
 
 
-async def confirm_writes(frame: Frame, writes: Iterable[Entry], style: Style) -> None:
-    """A write that fails ends the workflow, even if that catches the error: its function has gone on without it."""
-    for entry in writes:
-        try:
-            value_of(entry.made.tool, await answer_to(frame, entry, style))
-        except (CallError, RefusedError) as error:
-            frame.run.declined = frame.run.declined or error
-            raise
+async def confirm_writes(frame: Frame, writes: list[Entry], style: Style, *, alone: bool = False) -> None:
+    """Raises if a write has failed. That ends the workflow too, unless nothing of the writer's work stands.
+
+    `alone` says that these writes are all of that work.
+    """
+    answers = [await answer_to(frame, entry, style) for entry in writes]
+    try:
+        for entry, answer in zip(writes, answers, strict=True):
+            value_of(entry.made.tool, answer)
+    except (CallError, RefusedError) as error:
+        run, indexes = frame.run, {entry.made.index for entry in writes}
+        with frame.lock:
+            run.documents = {record: seen for record, seen in run.documents.items() if seen.index not in indexes}
+            if not alone or any(entry.may_stand() for entry in writes):
+                run.declined = run.declined or error
+        raise
 
 
 async def answer_to(frame: Frame, entry: Entry, style: Style) -> pb.Answer:

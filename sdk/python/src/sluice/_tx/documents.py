@@ -97,8 +97,8 @@ async def replace(frame: Frame, style: Style, record: RecordId, document: Any) -
             )
         if readings:
             _require_unchanged(record, "it", readings, await _present(frame, style, record))
-        _note_write(frame, record, document, lambda _: document)
         await _keep(frame, style, record, document)
+        _note_write(frame, record, document, lambda _: document)
     finally:
         turn.set()
 
@@ -123,8 +123,8 @@ async def update(
         if not await _update_unless_changed(frame, style, record, changes_to):
             present = await _present(frame, style, record)
             changes = changes_to(present)
-            _note_write(frame, record, present | changes, lambda reading: _with(reading, changes))
             await _keep(frame, style, record, present | changes)
+            _note_write(frame, record, present | changes, lambda reading: _with(reading, changes))
     finally:
         turn.set()
 
@@ -208,7 +208,7 @@ async def _keep(frame: Frame, style: Style, record: RecordId, document: Any) -> 
     with frame.lock:
         frame.layer.kept[record] = document
     if frame.layer.parent is None:
-        await confirm_writes(frame, send_writes(frame), style)
+        await confirm_writes(frame, send_writes(frame), style, alone=True)
 
 
 def _require_unchanged(record: RecordId, what: str, readings: list[Any], present: Any) -> None:

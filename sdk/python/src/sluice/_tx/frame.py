@@ -43,6 +43,10 @@ class Layer:
             yield layer
             layer = layer.parent
 
+    def has_acted(self) -> bool:
+        """Reports whether it has made a change that cannot be dropped."""
+        return self.has_sent or self.has_called()
+
     def has_called(self) -> bool:
         """Reports whether it has made a change, other than a write of a record, that stands or still may."""
         return self.has_deferred or any(entry.may_change(listed) for entry, listed in self.calls)

@@ -340,7 +340,7 @@ class Scope:
         return self
 
     async def __aexit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
-        tx, caller = self._tx, self._tx._frame
+        tx, caller, layer = self._tx, self._tx._frame, self.frame.layer
         try:
             with caller.lock:
                 for label, branch in self._ended:
@@ -351,7 +351,10 @@ class Scope:
                     return self._drop(error)
                 self._join()
             if caller.layer.parent is None:
-                await confirm_writes(caller, send_writes(caller), tx._style)
+                await confirm_writes(caller, send_writes(caller), tx._style, alone=not layer.has_acted())
+            with caller.lock:
+                caller.layer.written |= layer.written
+                caller.learn(self.frame.last_read)
         finally:
             self._turn.set()
             tx._take_back(self._name)
@@ -404,14 +407,12 @@ class Scope:
             self._drop(error)
             raise
         caller.layer.kept |= layer.kept
-        caller.layer.written |= layer.written
-        caller.learn(self.frame.last_read)
 
     def _drop(self, error: BaseException) -> None:
         """Ends the workflow if that cannot take back all of it. Its mail would go out, and its order be dropped."""
         run, layer = self.frame.run, self.frame.layer
         layer.kept.clear()
-        if not (self._running or layer.has_sent or layer.has_called()):
+        if not (self._running or layer.has_acted()):
             return
         if isinstance(error, Exception) and run.abandoned is None:
             run.declined = run.declined or error
@@ -569,16 +570,13 @@ class AsyncTx(BaseTx):
 
 def require_tx(tx: Any, name: str, advice: str = "") -> BaseTx:
     if not isinstance(tx, BaseTx):
-        raise MissingTx(f"{missing_tx(name)}{advice}")
+        raise missing_tx(name, advice)
     return tx
 
 
-def missing_tx(name: str, *, is_tool: bool = False) -> MissingTx:
-    message = (
-        f"{name} takes a tx first: call {name}(tx, ...), or to commit it alone, app.run(lambda tx: {name}(tx, ...))"
-    )
-    advice = f". To give it to an agent, use tools({name}) from the agent's adapter" if is_tool else ""
-    return MissingTx(message + advice)
+def missing_tx(name: str, advice: str) -> MissingTx:
+    call = f"{name}(tx, ...)"
+    return MissingTx(f"{name} takes a tx first: call {call}, or to commit it alone, app.run(lambda tx: {call}){advice}")
 
 
 def _here() -> object:

@@ -207,6 +207,14 @@ def plain(value: Any, *, models: bool = False, omit: Omit | None = None, aliases
         return value
 
 
+def contents_of(value: Any) -> str | None:
+    """Returns something that changes when a value is changed in place, if it has JSON."""
+    try:
+        return encode(plain(value), ordered=True)
+    except (TypeError, ValueError, RecursionError):
+        return None
+
+
 def _key(key: Any) -> Any:
     key = plain(key)
     return str(key) if type(key) is int else key

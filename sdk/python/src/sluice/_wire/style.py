@@ -89,9 +89,10 @@ class Awaiting:
         over.on(interrupt)
         await _join([task], lambda _: task.cancel())
         over.off(interrupt)
-        if task.cancelled():
-            raise RuntimeError("the workflow's function was cancelled")
-        return task.result()
+        try:
+            return task.result()
+        except asyncio.CancelledError as where:
+            raise RuntimeError("the workflow's function was cancelled").with_traceback(where.__traceback__) from None
 
     async def gather(self, jobs: Sequence[Job[T]], stop: Callable[[BaseException], None]) -> list[T]:
         tasks = [asyncio.create_task(job) for job in jobs]

@@ -1,0 +1,92 @@
+"""A program for 0.2.0 fails at its first run with the line that it needs. Its data and gateways still work."""
+
+import hashlib
+import json
+import re
+
+import pytest
+from support import app, unique  # noqa: F401
+
+import sluice
+from sluice import sluice_pb2 as pb
+from sluice._runs.assignment import digest
+from sluice._wire import level3
+
+# ruff: noqa: F811
+
+
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [
+        ("app.run(lambda: None)", "lambda tx: ..."),
+        ("app.run(lambda n=1: None)", "lambda tx, n: ..."),
+        ("@app.transactional\ndef ship(id): pass", "def ship(tx, id)"),
+        ("@app.workflow\ndef sell(): pass", "def sell(tx)"),
+        ("take('crate')", "take(tx, ...)"),
+        ("price('crate')", "price(tx, ...)"),
+        ("sell.submit('crate')", "sell.submit(tx, ...)"),
+        ("sell.submit_async('crate')", ".submit(tx, ...)"),
+        ("stock['crate']", ".get(tx, key)"),
+        ("stock['crate'] = 1", "set(tx, key, value)"),
+        ("'crate' in stock", ".get(tx, key)"),
+        ("stock.items()", "find(tx)"),
+        ("stock.get_async('crate')", ".get(tx, key)"),
+        ("stock.get('crate', 0)", ".get(tx, ...)"),
+        ("stock.find(prefix='c')", ".find(tx, ...)"),
+        ("stock.update(crate=1)", ".update(tx, ...)"),
+        ("stock.discard('crate')", ".discard(tx, ...)"),
+        ("app.run(lambda tx: tx.step('plan', 1, int))", "@app.recorded"),
+        ("app.reversible(undo=print, dedupe='key', resources=[])", "undo_leaves_trace=True"),
+        ("from sluice import step", "@app.recorded"),
+        ("sluice.recorded", "@app.recorded"),
+        ("sluice.pure", "@app.recorded(pure=True)"),
+        ("sluice.pause", "tx.pause(question)"),
+        ("sluice.provisional", "tx.provisional(send)"),
+        ("sluice.after_commit", "tx.after_commit("),
+        ("sluice.bind", "tx.all("),
+        ("sluice.to_thread", "await function(tx, ...)"),
+    ],
+)
+def test_an_old_line_is_told_the_new_one(program, old, new):
+    with pytest.raises((TypeError, ImportError, AttributeError), match=re.escape(new)):
+        exec(old, dict(program))
+
+
+@pytest.fixture(scope="module")
+def program(app):
+    @app.read(name=unique())
+    def price(item): ...
+
+    @app.transactional
+    def take(tx, item): ...
+
+    @app.workflow(name=unique())
+    def sell(tx, item): ...
+
+    return dict(sluice=sluice, app=app, stock=app.records(unique(), int), price=price, take=take, sell=sell)
+
+
+def test_the_key_of_an_answer_is_as_it_was():
+    parts = "question", '"Très bien? \\"\U0001f600"', "1"
+    assert digest(*parts) == hashlib.sha256(json.dumps(parts).encode()).digest()[:16]
+
+
+def test_a_gateway_of_the_last_release_has_the_unset_fields_in_the_json():
+    bare, unset = '{"patch":{"n":0.33333333333333333333}}', '[[[["patch"]],["n"]]]'
+    both = '{"$unset":' + unset + "," + bare[1:]
+
+    def requests(text, unset):
+        call, input = dict(arguments_json=text, unset_json=unset), dict(input_json=text, unset_json=unset)
+        bodies = {"call": dict(call, made=[call]), "note": dict(made=[call]), "submit": input}
+        bodies |= {"commit": dict(made=[call], submissions=[input]), "return": dict(value_json=text, unset_json=unset)}
+        return [pb.Request(**{kind: body}) for kind, body in bodies.items()]
+
+    def responses(text, unset):
+        assignments = dict(assignments=[dict(input_json=text, unset_json=unset), dict(input_json='{"$unset":7}')])
+        return [pb.Response(invoke=dict(arguments_json=text, unset_json=unset)), pb.Response(assignments=assignments)]
+
+    sent, received = requests(bare, unset), responses(both, "")
+    assert list(map(level3.embed_unset, sent)) == requests(both, "") and sent == requests(bare, unset)
+    for response in received:
+        level3.extract_unset(response)
+    assert received == responses(bare, unset)
