@@ -237,10 +237,30 @@ class Records(Generic[T]):
 
 
 class Collections(BaseApp):
+    @overload
     def records(
         self,
         name: str,
-        kind: type[T] | Any = Any,
+        kind: type[T],
+        *,
+        index: Sequence[str] = (),
+        approval: float | timedelta = 0,
+        queue_reads: bool | None = None,
+    ) -> Records[T]: ...
+    @overload
+    def records(
+        self,
+        name: str,
+        kind: object = ...,
+        *,
+        index: Sequence[str] = (),
+        approval: float | timedelta = 0,
+        queue_reads: bool | None = None,
+    ) -> Records[Any]: ...
+    def records(
+        self,
+        name: str,
+        kind: Any = Any,
         *,
         index: Sequence[str] = (),
         approval: float | timedelta = 0,
@@ -248,7 +268,7 @@ class Collections(BaseApp):
         # because it tripled the time where most only read, and gateways then learn it. Turn it on for records that a
         # model reads and then changes. See journal/queued-reads.md.
         queue_reads: bool | None = None,
-    ) -> Records[T]:
+    ) -> Records[Any]:
         """Declares a collection of records of a type, which the cluster keeps.
 
         `index` lists the fields that `find` can search by. With `approval`, a workflow that writes a record commits
@@ -257,7 +277,7 @@ class Collections(BaseApp):
         """
         if isinstance(index, str):
             raise TypeError("index must be a list of fields, not one string")
-        records: Records[T] = Records(name, kind, index)
+        records: Records[Any] = Records(name, kind, index)
         schema, index = records._codec.schema, records._index
         if "properties" in schema and (unknown := [field for field in index if field not in schema["properties"]]):
             raise ValueError(f"{name} cannot have an index on {unknown[0]}, which is no field of its type")
