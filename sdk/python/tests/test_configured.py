@@ -57,7 +57,9 @@ def test_a_submitted_workflow_calls_them(order):
 def test_a_model_goes_by_its_aliases_and_an_answer_gets_its_type(order):
     async def workflow(tx):
         await put(tx, order.id, Shelf(crateCount=3))
-        return await asyncio.gather(get(tx, order.id), tx.call("get", order.key()))
+        answers = await asyncio.gather(get(tx, order.id), tx.call("get", order.key()))
+        await tx.call("put", order.key(value=10))  # since the shop stores only numbers
+        return answers
 
     assert asyncio.run(app.run_async(workflow)).value == [Shelf(crateCount=3), {"crateCount": 3}]
 

@@ -30,7 +30,9 @@ class Gateway:
             for request in pb.WorkRequest.FromString(message).requests:
                 self.heartbeats += 1
                 self.pongs.append(connection.ping())
-                answer = pb.WorkResponse(responses=[pb.Response(id=request.id, lease=pb.Lease(id=7, clock_us=1))])
+                answer = pb.WorkResponse(
+                    responses=[pb.Response(id=request.id, lease=pb.Lease(id=7, clock_us=1, carries_unset=True))]
+                )
                 connection.send([bytes([byte]) for byte in answer.SerializeToString()])
 
 

@@ -379,7 +379,7 @@ def test_a_result_has_only_the_fields_that_were_set():
     def workflow(tx) -> list[Any]:
         patch = step(tx)
         tx.pause("go on?")
-        return [given(patch), given(read())]
+        return [given(patch), given(read(tx))]
 
     assert resumed(app, workflow) == [{"phone": "2"}, {}]
 

@@ -65,6 +65,8 @@ class Places:
             seen.add(identity)
             if len({_is_bytes(schema) for schema in schemas if schema.get("type", "string") == "string"}) > 1:
                 raise TypeError(f"{what} has bytes where it may have a string, and JSON cannot tell them apart")
+            if any(_is_bytes(schema.get("propertyNames", {})) for schema in schemas):
+                raise TypeError(f"{what} has bytes as the keys of a dict: use strings")
             steps: set[str | int] = {"", *range(1 + max((len(s.get("prefixItems", ())) for s in schemas), default=0))}
             steps.update(name for schema in schemas for name in schema.get("properties", ()))
             pending += [self._at(schemas, step) for step in steps]

@@ -54,7 +54,7 @@ def _subclasses(kind: Any) -> tuple[type, type]:
     methods: dict[str, Any] = {name: _refuse for name in _CHANGES if hasattr(kind, name)}
     methods |= {"_thawed": thawed, "copy": thawed, "__copy__": thawed, "__reduce_ex__": reduced}
     if issubclass(kind, defaultdict):
-        methods["__missing__"] = lambda self, key: self.default_factory()
+        methods["__missing__"] = lambda self, key: freeze(self.default_factory())
     filling = type(kind.__name__, (kind,), {})
     return filling, type(kind.__name__, (filling,), {**methods, "__new__": lambda _, *args: kind(*args)})
 

@@ -14,7 +14,7 @@ from .codec import Codec, DoesNotFit, plain
 from .difference import difference, has_empty_default, is_none, with_defaults
 from .json import decode, encode
 from .parts import mark_unset, parts, unset_fields
-from .unset import list_unset, parse_unset, put_back, require_same_places
+from .unset import list_unset, parse_unset, put_back, still_unset
 
 _PLACEHOLDER = "{{sluice:"  # a parameter that holds one cannot be checked, since its value is not known yet
 
@@ -89,12 +89,11 @@ class Members:
         loaded = load(text)
         if unset_json:
             (unset, omitted), sent, whole = parse_unset(unset_json), decode(text), _whole(loaded)
-            require_same_places(unset, sent, whole)
             were_unset = unset_fields(loaded)
             if put_back(sent, omitted, whole):  # this process has another default
                 loaded = load(encode(sent, ordered=True))
-                require_same_places(unset, sent, _whole(loaded))
-            mark_unset(loaded, unset + were_unset)
+                whole = _whole(loaded)
+            mark_unset(loaded, still_unset(unset, sent, whole) + were_unset)
         return loaded
 
 

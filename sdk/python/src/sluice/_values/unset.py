@@ -42,15 +42,15 @@ def is_unset_list(entries: Any) -> bool:
     return isinstance(entries, list) and bool(entries) and all(map(_is_entry, entries))
 
 
-def require_same_places(unset: Unset, sent: Any, whole: Any) -> None:
-    """Refuses a list of models that a validator has rearranged, since an item would get another's unset fields.
+def still_unset(unset: Unset, sent: Any, whole: Any) -> Unset:
+    """Leaves out each field to which a validator has given another value. `whole` is the JSON of what `sent` loads as.
 
-    `whole` is the JSON of what was loaded from `sent`.
+    It refuses a list of models that a validator has rearranged, since an item would get another's unset fields.
     """
     if ([], []) in unset:  # 0.2.0 has listed them by their places in what is loaded, and may have stored that
-        return
-    for path, _ in unset:
-        for depth in (depth for depth, step in enumerate(path) if isinstance(step, int)):
+        return unset
+    for path, names in unset:
+        for depth in (depth for depth, step in enumerate(path) if names and isinstance(step, int)):
             ours, theirs = _at(sent, path[:depth]), _at(whole, path[:depth])
             if not isinstance(ours, list) or not isinstance(theirs, list):
                 continue
@@ -59,6 +59,9 @@ def require_same_places(unset: Unset, sent: Any, whole: Any) -> None:
                     f"a validator changes or rearranges {'.'.join(map(str, path[:depth]))}, whose items have unset "
                     "fields: do that before the call or inside the function, or give every field"
                 )
+    return [
+        (path, [n for n in names if _agrees(_at(sent, [*path, n]), _at(whole, [*path, n]))]) for path, names in unset
+    ]
 
 
 def put_back(sent: Any, omitted: Omitted, whole: Any) -> bool:
