@@ -234,7 +234,7 @@ class Link:
             return  # about a lease that is already given up, or a stream that is retiring
         if lost:
             log.warning("the lease of worker %s expired", self._name)
-            self._relink(stream, 0)
+            self._relink(stream if stream is self.stream else None, 0)  # a new gateway has yet to show its level
             self._heartbeat(stream)
             return
         if not response.lease.carries_unset:
