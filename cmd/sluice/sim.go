@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -57,10 +56,7 @@ func simCommand() *cobra.Command {
 }
 
 func sweep(ctx context.Context, out io.Writer, failures string, first uint64, seeds, parallel int) error {
-	// A seed keeps little and discards much. But a share of what it discards outlives
-	// one collection, so without a limit each would leave more room than the last.
-	debug.SetGCPercent(800)
-	debug.SetMemoryLimit(int64(6+parallel) * 256 << 20)
+	sim.SpareTheCollector(parallel)
 	fmt.Fprintf(out, "seeds %d to %d\n", first, first+uint64(seeds)-1)
 	var unsaved error
 	summary := sim.Sweep(ctx, first, seeds, parallel, func(r sim.Result) {

@@ -101,6 +101,7 @@ func TestRenewalsDoNotMakeABacklogOfPurchasesOutlastItsHolds(t *testing.T) {
 
 // The venue cannot make so many holds in a lifetime.
 func TestRenewalsDoNotKeepOutWhatTheirPurchasesMustFollow(t *testing.T) {
+	t.Parallel()
 	v := newSlowVenue(t, 70)
 	v.commitNotes("b", 45)
 	v.commitPurchases("seat/note")

@@ -47,8 +47,10 @@ func TestASeatIsNeverFreeWhileAnIntentAwaitsItsVerdict(t *testing.T) {
 
 // Whatever state the renewal is in at the verdict, a yes buys the seat once, and a no leaves no hold and undoes none twice.
 func TestAHoldThatOutlivesItsIntentIsUsedOrUndone(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(48) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			r := rand.New(rand.NewPCG(seed, 2))
 			v := intendToBuy(newWorld(t), seed%2 == 0, seed%3 == 0)
 			undone := map[string]string{}

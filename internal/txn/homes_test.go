@@ -20,11 +20,13 @@ import (
 
 // Where an effect is kept must not change what a workflow or a service sees.
 func TestScriptsTellTheSameStoryWithAnAddedHome(t *testing.T) {
+	t.Parallel()
 	effectNames := regexp.MustCompile(`\be\d+\b`)
 	sorted := func(text string) string {
 		return strings.Join(slices.Sorted(strings.Lines(effectNames.ReplaceAllString(text, "e#"))), "")
 	}
 	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
+		t.Parallel()
 		if strings.Contains(path, "/home_") || strings.HasSuffix(path, "/outcome_expiry") { // see home_outcome_expiry
 			return
 		}

@@ -145,6 +145,7 @@ func TestARenewalDoesNotTakeTheSeatThatANeighbourHasJustReleased(t *testing.T) {
 
 // The same, where it is enough that both buy in the end.
 func TestAPurchaseGetsBackTheSeatThatANeighboursRenewalTook(t *testing.T) {
+	t.Parallel()
 	for _, homes := range []int{0, 1, 7} {
 		t.Run(fmt.Sprint(homes, " homes"), func(t *testing.T) {
 			h := fillHall(newWorld(t), homes, 2, 20*time.Second)
@@ -227,8 +228,10 @@ func TestOneRefusedRenewalLeavesNoNeighbourWithoutAHold(t *testing.T) {
 }
 
 func TestEveryBuyerInAFullHallGetsAPlace(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(16) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			r := rand.New(rand.NewPCG(seed, 2))
 			buyers := 2 + r.IntN(8)
 			h := fillHall(newWorld(t), 0, buyers, 27*time.Second/time.Duration(buyers))

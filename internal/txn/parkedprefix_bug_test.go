@@ -31,6 +31,7 @@ func TestAParkedEffectHoldsUpOnlyTheReadersOfItsOwnResources(t *testing.T) {
 }
 
 func TestAnEffectBehindAParkedOneHoldsUpOnlyTheReadersOfItsOwnResources(t *testing.T) {
+	t.Parallel()
 	chain := []string{"a: hold carrier/1 is=chained", "a: hold mail/1 is=chained", "a: seal"}
 	// Each follows the one before it under an ordering key, and there is one more home for each.
 	across := []string{"a: hold carrier/1 key=k", "a: seal"}

@@ -11,6 +11,7 @@ import (
 
 // The holds from before the recovery must run out, since the lost replicas may have had the purchase sent with one of them.
 func TestHoldsThatAreMadeAfterAHomesRecoveryAreUndone(t *testing.T) {
+	t.Parallel()
 	for _, before := range []time.Duration{time.Second, 45 * time.Second, 70 * time.Second} {
 		t.Run(fmt.Sprint(before), func(t *testing.T) {
 			w := newWorld(t)

@@ -54,12 +54,14 @@ func chargeAndMeetAnOutage(w *world, attempt string) {
 
 // It has fewer starts than the others, since the hours of its pauses are played tick by tick.
 func TestASubmissionThatKeepsBeingCompensatedIsSlowedAndNeverParked(t *testing.T) {
+	t.Parallel()
 	if attempts, took := runUntilParkedOrStarted(t, 34, chargeAndMeetAnOutage); attempts < 33 || took < time.Hour {
 		t.Errorf("it made %d attempts in %v", attempts, took)
 	}
 }
 
 func TestASubmissionThatAHotRecordHasRefusedDoesNotSleepForMinutes(t *testing.T) {
+	t.Parallel()
 	const starts = 22
 	_, took := runUntilParkedOrStarted(t, starts, func(w *world, attempt string) {
 		w.playSeam(attempt+": call charge pay/1", "drain")

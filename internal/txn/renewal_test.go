@@ -13,6 +13,7 @@ import (
 // Purchases wait behind mails and each other while relays fail in every way. Whatever becomes of their holds, the restarted twin
 // agrees and nothing is left. If no service refuses anything, nothing is parked.
 func TestHoldsAreRenewedUnderRandomFailures(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(150) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { playRenewals(newWorld(t), rand.New(rand.NewPCG(seed, 0)), seed%2 == 0) })
 	}

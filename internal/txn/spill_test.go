@@ -119,6 +119,7 @@ func (b *backlog) deliver() (effects int) {
 const mailsPerWorkflow = 200
 
 func TestABacklogThatSpillsIsDeliveredLikeOneInMemory(t *testing.T) {
+	t.Parallel()
 	const first, later = 370, 20 // workflows: the first owe more than the outbox keeps in memory
 	store := &watchedStore{Memory: table.Memory{}}
 	b := &backlog{t: t, whole: Load(table.Memory{}), spilling: &spiller{Machine: Load(store), store: store}}

@@ -294,8 +294,10 @@ func TestTwoRestoresOfOneBackupAskForHoldsUnderDifferentKeys(t *testing.T) {
 
 // Nobody else wants the seat, so whatever is lost for however long, it is bought once.
 func TestASeatIsBoughtOnceWhateverIsLost(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(32) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			r := rand.New(rand.NewPCG(seed, 1))
 			v := sellSeat(newWorld(t), seed%2 == 0, seed%3 == 0)
 			for range 6 {

@@ -14,11 +14,13 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"sluice/internal/lab/seeds"
 )
 
 var (
 	firstSeed = flag.Uint64("seed", 0, "the first seed of TestFreshSeeds; by default a random one")
-	seeds     = flag.Uint64("seeds", 4, "how many consecutive seeds TestFreshSeeds runs")
+	count     = flag.Uint64("seeds", 0, "run TestFreshSeeds, with this many consecutive seeds")
 	submitted = flag.Bool("submitted", false, "have TestFreshSeeds submit its workflows by name")
 	childDir  = flag.String("child", "", "run -seed in this process, with its history in this directory")
 )
@@ -39,12 +41,19 @@ func TestFixedSeedsWithSubmittedWorkflows(t *testing.T) {
 	runSeeds(t, firstSeedWithHomes, 3, "-submitted")
 }
 
+func TestAnySeeds(t *testing.T) {
+	seeds.Run(t, firstSeedWithHomes+5e11, 4, func(t *testing.T, seed uint64) { runInChild(t, seed) })
+}
+
 func TestFreshSeeds(t *testing.T) {
+	if *count == 0 {
+		t.Skip("this is a search, which -seeds starts")
+	}
 	first := *firstSeed
 	if first == 0 {
 		first = firstSeedWithHomes + rand.Uint64N(1e12)
 	}
-	runSeeds(t, first, *seeds, fmt.Sprint("-submitted=", *submitted))
+	runSeeds(t, first, *count, fmt.Sprint("-submitted=", *submitted))
 }
 
 func runSeeds(t *testing.T, first, count uint64, flags ...string) {
@@ -76,8 +85,7 @@ func runInChild(t *testing.T, seed uint64, flags ...string) (log []byte) {
 			break
 		}
 	}
-	test, _, _ := strings.Cut(strings.Replace(t.Name(), "Fixed", "Fresh", 1), "/")
-	test = strings.Replace(test, "WithSubmittedWorkflows", "", 1)
+	test, _, _ := strings.Cut(strings.NewReplacer("Fixed", "Fresh", "Any", "Fresh", "WithSubmittedWorkflows", "").Replace(t.Name()), "/")
 	t.Errorf("%v: %.2000s\nThe log and the history are in %s. To run the seed again, though not exactly:\n"+
 		"go test ./internal/lab/faulttest -run %s -seed %d -seeds 1 -count 20 %s", err, output, dir, test, seed, strings.Join(flags, " "))
 	return log

@@ -1,6 +1,7 @@
 package faulttest
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -49,7 +50,7 @@ func runTraffic(t *testing.T, source string) {
 	if first == 0 {
 		first = rand.Uint64N(1e12)
 	}
-	for seed := first; seed < first+*seeds; seed++ {
+	for seed := first; seed < first+cmp.Or(*count, 4); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			logFigures(t, runInChild(t, seed, source))

@@ -13,10 +13,11 @@ import (
 
 	"sluice/client"
 	"sluice/client/clienttest"
+	"sluice/internal/lab/seeds"
 	"sluice/internal/lab/workload"
 )
 
-var seed = flag.Uint64("seed", rand.Uint64N(1e9), "decides the conversations")
+var seed = flag.Uint64("seed", rand.Uint64N(1e9), "decides the benchmark's conversations")
 
 // traffic describes the conversations of one run.
 type traffic struct {
@@ -179,17 +180,18 @@ var settings = map[string]string{"repair": "queue_reads = false", "declared": "q
 
 // Every conversation here overwrites its customer, so no two are ever let in together.
 func TestNoModelStepIsRepeatedWhenReadsQueue(t *testing.T) {
-	all := traffic{conversations: 40, customers: 3, pause: [2]time.Duration{time.Millisecond, 5 * time.Millisecond}}.draw(*seed)
-	if _, repeated := onSluice(t, all, settings["declared"]); repeated != 0 {
-		t.Errorf("with -seed %d, %.1f%% of the steps were repeats", *seed, 100*repeated)
-	}
+	seeds.Run(t, 1, 1, func(t *testing.T, seed uint64) {
+		all := traffic{conversations: 40, customers: 3, pause: [2]time.Duration{time.Millisecond, 5 * time.Millisecond}}.draw(seed)
+		if _, repeated := onSluice(t, all, settings["declared"]); repeated != 0 {
+			t.Errorf("%.1f%% of the steps were repeats", 100*repeated)
+		}
+	})
 }
 
 func TestNoUpdateIsLostWhenReadsQueueInEitherOrder(t *testing.T) {
 	w := traffic{conversations: 40, customers: 3, pause: [2]time.Duration{time.Millisecond, 5 * time.Millisecond}}
 	w.orderFirst, w.twoCustomers, w.readOnly, w.popular = 0.3, 0.3, 0.1, true
-	t.Log("-seed", *seed)
-	onSluice(t, w.draw(*seed), settings["declared"])
+	seeds.Run(t, 1, 1, func(t *testing.T, seed uint64) { onSluice(t, w.draw(seed), settings["declared"]) })
 }
 
 func BenchmarkRetail(b *testing.B) {

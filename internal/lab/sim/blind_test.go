@@ -1,9 +1,6 @@
 package sim
 
-import (
-	"maps"
-	"testing"
-)
+import "testing"
 
 // withBlindWrites keeps a seed's faults and homes, and has most of its calls write records that have been forgotten.
 func withBlindWrites(p *plan) {
@@ -16,20 +13,9 @@ func withBlindWrites(p *plan) {
 
 // Few seeds write a record blind while the orderer does not know it, so these are made to.
 func TestSeedsWithBlindWrites(t *testing.T) {
-	reached := map[string]int{}
-	for i := range uint64(30) {
-		result := runScenario(FirstSeedWithHomes+i, withBlindWrites, nil)
-		if result.Failure != "" {
-			t.Errorf("seed %d with blind writes: %s", result.Seed, result.Failure)
-		}
-		maps.Insert(reached, maps.All(result.Paths))
-	}
-	for _, path := range []string{
-		"a load for deferred writes, in an added home: false", "a load for deferred writes, in an added home: true",
-		"a reader met deferred writes",
-	} {
-		if reached["log: "+path] == 0 {
-			t.Errorf("no seed reached %q", path)
-		}
-	}
+	t.Parallel()
+	play(t, seedsFrom(FirstSeedWithHomes, 30), withBlindWrites).mustReach(t,
+		"log: a load for deferred writes, in an added home: false", "log: a load for deferred writes, in an added home: true",
+		"log: a reader met deferred writes",
+	)
 }

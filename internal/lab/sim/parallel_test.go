@@ -3,12 +3,8 @@ package sim
 import "testing"
 
 func TestSeedsWithParallelCalls(t *testing.T) {
-	summary := Sweep(t.Context(), FirstSeedWithParallelCalls, 80, 2, failure(t))
-	for _, path := range []string{
+	t.Parallel()
+	play(t, seedsFrom(FirstSeedWithParallelCalls, 80), nil).mustReach(t,
 		"worker: made calls side by side", "gateway: a call waited for another of its attempt", "workflow: repaired", "workflow: declined",
-	} {
-		if summary.Paths[path].Times == 0 {
-			t.Errorf("no seed reached %q", path)
-		}
-	}
+	)
 }

@@ -4,6 +4,7 @@ import "testing"
 
 // In this seed's plan there is no fault, but changes of configuration come about as fast as the log can take them.
 func TestChangesOfConfigurationCostNoWorkerItsLease(t *testing.T) {
+	t.Parallel()
 	var drawn plan
 	failure(t)(runScenario(4551643131188, func(p *plan) { drawn = *p }, nil))
 	drawn.ReconfigureEvery /= 2

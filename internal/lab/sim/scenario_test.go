@@ -29,13 +29,7 @@ func calmPlan(serviceLatency time.Duration) plan {
 
 func playScenario(t *testing.T, fixed plan) {
 	t.Parallel()
-	for seed := range uint64(5) {
-		r := runScenario(seed, func(p *plan) { *p = fixed }, nil)
-		t.Logf("dice %d: %v", seed, r.Simulated)
-		if r.Failure != "" {
-			t.Errorf("dice %d: %.300s", seed, r.Failure)
-		}
-	}
+	play(t, seedsFrom(0, 5), func(p *plan) { *p = fixed })
 }
 
 // Somebody always waits for the one key, so every request for approval costs a run and its undoing.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -39,6 +40,14 @@ func (r Result) AppendTo(path string) error {
 
 // Reach says how often a path was taken, and in how many seeds.
 type Reach struct{ Times, Seeds int }
+
+// SpareTheCollector sets up a process that does nothing but play seeds, so many at once.
+func SpareTheCollector(parallel int) {
+	// A seed keeps little and discards much. But a share of what it discards outlives
+	// one collection, so without a limit each would leave more room than the last.
+	debug.SetGCPercent(800)
+	debug.SetMemoryLimit(int64(6+parallel) * 256 << 20)
+}
 
 // Sweep runs consecutive seeds side by side, until they are done or ctx ends. It
 // calls failed for each that breaks a promise, one call at a time.
