@@ -1,37 +1,56 @@
 # `make test` is all that CI runs.
-.PHONY: build test test-stalls test-repro test-full-load outside prerequisites postgres chromium spin lint generate peers mutants fuzz generated vulnerabilities
+.PHONY: build test quick same-traces soak test-full-load outside prerequisites postgres chromium spin shellcheck
+.PHONY: lint lint-go lint-shell generate generated vulnerabilities peers mutants fuzz fuzz-fixed
 
 install = GOBIN=$(CURDIR)/bin go install
+debian = sudo=$$([ "$$(id -u)" = 0 ] || echo sudo); $$sudo apt-get update -qq && \
+	$$sudo env DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends
 
 build:
 	go build -o bin/sluice ./cmd/sluice
 
-# Tests with the tag `integration` need what `make prerequisites` installs. Plain `go test ./...` leaves them out.
-test: lint generated vulnerabilities prerequisites
-	go test -race -tags integration -timeout 30m ./...
-	go -C peers test ./...
-	$(MAKE) --no-print-directory fuzz FUZZTIME=300x
+# Installs what it needs, and runs the stages of internal/lab/ci/stages.go side by side.
+test:
+	@go run ./internal/lab/ci $(ARGS)
 
-# The tests of bugs that need real processes: see internal/lab/repro.
-test: test-repro
-test-repro: postgres sdk/python/.venv/installed typescript
-	go vet -tags repro ./internal/lab/repro
-	go test -count 1 -timeout 30m -tags repro -parallel $$(( $$(getconf _NPROCESSORS_ONLN) / 4 + 1 )) ./internal/lab/repro -skip PostgresBacklog $(ARGS)
+# One stage. For example, make test-repro ARGS="-v -run ClockStep"
+test-%:
+	@go run ./internal/lab/ci $* $(ARGS)
+
+# Judges a change to the protocol within a minute, and needs only Go.
+quick:
+	@$(MAKE) --silent --keep-going -j3 quick-scripts quick-seeds quick-parts
+quick-scripts:
+	go test -vet=off ./internal/txn -run '^TestScripts'
+quick-seeds:
+	go test -vet=off ./internal/lab/sim -run '^TestFixedSeeds$$'
+quick-parts:
+	go test -vet=off ./internal/replica/... ./internal/gateway ./internal/gateway/relay ./internal/catalog
+
+# Shows that a refactoring has changed no decision of the simulator. For example, make same-traces BASE=main
+same-traces:
+	@internal/lab/sim/same-traces.sh "$(BASE)" $(SEEDS)
+
+# Plays the random tests with fresh seeds, where `make test` has fixed ones. A failure says how to pin it.
+ROUNDS = 10
+soak:
+	SLUICE_SOAK=1 go test -count $(ROUNDS) -timeout 0 $(call packages_with,-F seeds.Run) -run '^($(seeded_tests))$$'
+	go test -count $(ROUNDS) -timeout 0 $(call packages_with,pgregory.net/rapid)
+	@$(MAKE) --no-print-directory fuzz
+
+seeded_tests = $(shell git grep -hpF seeds.Run -- '*_test.go' | grep -oE 'Test[A-Z][A-Za-z0-9]*' | paste -sd '|' -)
+packages_with = $(addprefix ./,$(sort $(dir $(shell git grep -l $(1) -- '*.go'))))
 
 # Tidewater's full load on PostgreSQL. It measures a wait, so it needs an idle machine of 32 cores, and is not part of `make test`.
-test-full-load: postgres sdk/python/.venv/installed typescript
-	go test -count 1 -timeout 30m -tags repro ./internal/lab/repro -run PostgresBacklog
-
-# The tests that bound how long large work holds others up. They are left out under the race detector, and run one at a time.
-test: test-stalls
-test-stalls:
-	go test -count 1 -parallel 1 ./internal/node -run "^($$(sed -n 's/^func \(Test[A-Za-z0-9]*\).*/\1/p' $$(grep -l '^//go:build !race' internal/node/*_test.go) | paste -sd '|' -))$$" $(ARGS)
+test-full-load: postgres
+	go test -count 1 -timeout 30m -tags repro,large ./internal/lab/repro -run PostgresBacklog
 
 # Checks the promises from outside, while real nodes fail under load: see internal/lab/outside/README.md. For example,
 # make outside ARGS="--trials chaos expiry --minutes 1"
 outside: build postgres sdk/python/.venv/installed typescript
 	python3 internal/lab/outside/run.py $(ARGS)
 
+# Tests with the tag `integration` need these. Plain `go test ./...` leaves those tests out.
 prerequisites: postgres chromium spin examples/memory/node_modules
 
 examples/memory/node_modules: examples/memory/package-lock.json
@@ -43,15 +62,15 @@ postgres:
 
 # The console's tests take Chromium or Chrome from the PATH, or Chrome from /Applications.
 chromium:
-	@command -v chromium || command -v chromium-browser || command -v google-chrome || test -d '/Applications/Google Chrome.app' || { \
-		sudo=$$([ "$$(id -u)" = 0 ] || echo sudo); $$sudo apt-get update -qq && \
-		$$sudo env DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends chromium fonts-dejavu-core; }
+	@command -v chromium || command -v chromium-browser || command -v google-chrome || test -d '/Applications/Google Chrome.app' || \
+		{ $(debian) chromium fonts-dejavu-core; }
 
 # The models of the protocol need Spin, which generates C: see models/README.md.
 spin:
-	@command -v spin && command -v gcc || { \
-		sudo=$$([ "$$(id -u)" = 0 ] || echo sudo); $$sudo apt-get update -qq && \
-		$$sudo env DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends spin gcc libc6-dev; }
+	@command -v spin && command -v gcc || { $(debian) spin gcc libc6-dev; }
+
+shellcheck:
+	@command -v shellcheck || { $(debian) shellcheck; }
 
 # Breaks the system on purpose, and fails unless a test notices: see journal/mutants.md. For example,
 # make mutants ARGS="-only no-fsync,gate-skipped", or ARGS=-quick
@@ -66,15 +85,34 @@ fuzz:
 		go test "./$${file%/*}" -run '^$$' -fuzz "^$$target\$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 1s $(ARGS) || failed=1; \
 	done; test -z "$$failed"; }
 
-lint: bin/staticcheck
-	@unformatted=$$(git ls-files '*.go' | xargs gofmt -l); test -z "$$unformatted" || { echo "not formatted: $$unformatted"; exit 1; }
-	go vet -tags integration ./...
-	bin/staticcheck -tags integration ./...
+# The same 300 inputs for each target every time: one worker, one seed, and no corpus of earlier runs.
+fuzz-fixed:
+	@corpus=$$(mktemp -d); trap 'rm -rf "$$corpus"' EXIT; \
+	GODEBUG=fuzzseed=1 $(MAKE) --no-print-directory fuzz FUZZTIME=300x ARGS="-vet=off -parallel 1 -test.fuzzcachedir=$$corpus/\$$\$$file"
 
-# Fails if a .proto file was changed, and what is generated from it was not.
+lint: lint-go lint-shell
+
+all_tags = -tags integration,python,repro,large
+
+# The last lines check the files that are built only for other systems and processors.
+lint-go: bin/staticcheck
+	@unformatted=$$(git ls-files '*.go' | xargs gofmt -l); test -z "$$unformatted" || { echo "not formatted: $$unformatted"; exit 1; }
+	for module in $(dir $(shell git ls-files '*go.mod')); do \
+		(cd $$module && go vet $(all_tags) ./... && $(CURDIR)/bin/staticcheck $(all_tags) ./...) || exit 1; \
+	done
+	for platform in darwin/arm64 windows/amd64 linux/riscv64; do export GOOS=$${platform%/*} GOARCH=$${platform#*/}; \
+		go vet $(platform_packages) && bin/staticcheck $(platform_packages) || exit 1; \
+	done
+
+platform_packages = $(call packages_with,-E '^//go:build.*(linux|unix|amd64|cgo)')
+
+lint-shell: shellcheck
+	shellcheck $$(git grep -lE '^#!.*[/ ](ba)?sh$$' -- ':!*.md')
+
+# Fails if a .proto file was changed, and what is generated from it was not. It changes no file, since others are compiling them.
 generated:
-	@sum() { git ls-files '*.pb.go' '*sluice_pb*' | xargs shasum; }; before=$$(sum); \
-	$(MAKE) --no-print-directory --silent generate && { test "$$before" = "$$(sum)" || { echo "make generate has changed files"; exit 1; }; }
+	@fresh=$$(mktemp -d); trap 'rm -rf "$$fresh"' EXIT; $(MAKE) --no-print-directory --silent generate GENERATED=$$fresh && \
+	for file in $$(cd $$fresh && find . -type f); do cmp $$file $$fresh/$$file || { echo "run make generate"; exit 1; }; done
 
 # The database is a pinned Go module, so that this needs no other host and gives the same answer tomorrow. For today's:
 # make vulnerabilities VULNDB=https://vuln.go.dev
@@ -89,8 +127,10 @@ vulnerabilities: bin/govulncheck
 bin/govulncheck:
 	$(install) golang.org/x/vuln/cmd/govulncheck@v1.10.0
 
+GENERATED = .
+
 generate: bin/buf
-	bin/buf generate
+	bin/buf generate --output $(GENERATED)
 
 bin/staticcheck:
 	$(install) honnef.co/go/tools/cmd/staticcheck@v0.8.2

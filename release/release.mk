@@ -1,5 +1,5 @@
 # The release's part of the Makefile at the root: see docs/install.md.
-.PHONY: release test-deploy
+.PHONY: release
 
 version = $(shell sed -n 's/^const version = "\(.*\)"/\1/p' cmd/sluice/version.go)
 
@@ -12,12 +12,6 @@ release: bin/goreleaser bin/helm typescript vulnerabilities
 
 bin/goreleaser:
 	$(install) github.com/goreleaser/goreleaser/v2@v2.17.0
-
-# Runs the command lines of the Compose file and of the chart as local processes: see docs/deploy.md.
-test: test-deploy
-test-deploy: bin/helm
-	go -C release vet ./...
-	go -C release test -count 1 ./...
 
 bin/helm:
 	$(install) helm.sh/helm/v4/cmd/helm@v4.3.2

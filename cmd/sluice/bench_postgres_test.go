@@ -8,18 +8,15 @@ import (
 	"testing"
 
 	"sluice/internal/lab/figures"
+	"sluice/internal/lab/testbuild"
 )
 
 func TestBenchKeepsEveryPromiseOnADatabaseThatRefusesAndIsKilled(t *testing.T) {
 	dir := t.TempDir()
-	binary, out := filepath.Join(dir, "sluice"), filepath.Join(dir, "run")
-	for _, command := range [][]string{
-		{"go", "build", "-o", binary, "."},
-		{binary, "bench", "testdata/postgres-kill.toml", "--inventory", "postgres", "--seed", "1", "--out", out},
-	} {
-		if output, err := exec.CommandContext(t.Context(), command[0], command[1:]...).CombinedOutput(); err != nil {
-			t.Fatalf("%v: %v\n%s", command, err, output)
-		}
+	binary, out := testbuild.Sluice(t), filepath.Join(dir, "run")
+	bench := exec.CommandContext(t.Context(), binary, "bench", "testdata/postgres-kill.toml", "--inventory", "postgres", "--seed", "1", "--out", out)
+	if output, err := bench.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %v\n%s", bench, err, output)
 	}
 	report, err := figures.Read(out)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"sluice/internal/lab/figures"
 	"sluice/internal/lab/history"
+	"sluice/internal/lab/testbuild"
 	"sluice/internal/lab/workload"
 )
 
@@ -28,8 +29,7 @@ func TestBenchKeepsEveryPromiseThroughALeaderKill(t *testing.T) {
 		}
 	}
 	dir := t.TempDir()
-	binary, out, reportPath := filepath.Join(dir, "sluice"), filepath.Join(dir, "run"), filepath.Join(dir, "report.json")
-	run("go", "build", "-o", binary, ".")
+	binary, out, reportPath := testbuild.Sluice(t), filepath.Join(dir, "run"), filepath.Join(dir, "report.json")
 	run(binary, "bench", file, "--seed", "1", "--out", out, "--report", reportPath, "--html", reportPath+".html")
 
 	var report figures.Report
@@ -59,14 +59,10 @@ func TestBenchKeepsEveryPromiseThroughALeaderKill(t *testing.T) {
 
 func TestDurableBenchLosesNothingWithAWorker(t *testing.T) {
 	dir := t.TempDir()
-	binary, reportPath := filepath.Join(dir, "sluice"), filepath.Join(dir, "report.json")
-	for _, command := range [][]string{
-		{"go", "build", "-o", binary, "."},
-		{binary, "bench", "testdata/worker-kill.toml", "--durable", "--seed", "1", "--report", reportPath},
-	} {
-		if output, err := exec.CommandContext(t.Context(), command[0], command[1:]...).CombinedOutput(); err != nil {
-			t.Fatalf("%v: %v\n%s", command, err, output)
-		}
+	binary, reportPath := testbuild.Sluice(t), filepath.Join(dir, "report.json")
+	bench := exec.CommandContext(t.Context(), binary, "bench", "testdata/worker-kill.toml", "--durable", "--seed", "1", "--report", reportPath)
+	if output, err := bench.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %v\n%s", bench, err, output)
 	}
 	var report figures.Report
 	data, _ := os.ReadFile(reportPath)

@@ -13,6 +13,7 @@ import (
 
 	"sluice/internal/lab/cluster"
 	"sluice/internal/lab/figures"
+	"sluice/internal/lab/testbuild"
 	"sluice/internal/lab/workload"
 )
 
@@ -26,8 +27,7 @@ func TestARunInPartsIsCollectedAndChecked(t *testing.T) {
 		}
 	}
 	dir := t.TempDir()
-	binary, config, reportPath := filepath.Join(dir, "sluice"), filepath.Join(dir, "sluice.toml"), filepath.Join(dir, "report.json")
-	must(exec.Command("go", "build", "-o", binary, ".").Run())
+	binary, config, reportPath := testbuild.Sluice(t), filepath.Join(dir, "sluice.toml"), filepath.Join(dir, "report.json")
 	ports, _, err := cluster.NewGroup(t.Context(), binary, dir)
 	must(err)
 	free := func() string {

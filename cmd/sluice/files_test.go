@@ -6,19 +6,18 @@ import (
 	"net"
 	"net/http"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"sluice/internal/lab/cluster"
+	"sluice/internal/lab/testbuild"
 )
 
 func TestClientsCannotTakeTheFilesOfTheReplicaBesideTheirGateway(t *testing.T) {
 	d := &deployment{t: t, dir: t.TempDir()}
 	t.Setenv("DESK", "http://127.0.0.1:1")
-	binary := filepath.Join(d.dir, "sluice")
-	d.must(exec.Command("go", "build", "-o", binary, ".").Run())
+	binary := testbuild.Sluice(t)
 	group, _, err := cluster.NewGroup(t.Context(), binary, d.dir)
 	d.must(err)
 	defer group.Close()

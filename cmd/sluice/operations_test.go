@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -19,6 +18,7 @@ import (
 
 	"sluice/client"
 	"sluice/internal/lab/cluster"
+	"sluice/internal/lab/testbuild"
 	"sluice/internal/transport/auth"
 )
 
@@ -120,8 +120,7 @@ func (d *deployment) await(what string, done func() bool) {
 func (d *deployment) data(i int) string { return filepath.Join(d.dir, fmt.Sprint("data-", i+1)) }
 
 func (d *deployment) found() {
-	binary := filepath.Join(d.dir, "sluice")
-	d.must(exec.Command("go", "build", "-o", binary, ".").Run())
+	binary := testbuild.Sluice(d.t)
 	group, _, err := cluster.NewGroup(context.Background(), binary, filepath.Join(d.dir, "logs"))
 	d.must(err)
 	d.t.Cleanup(group.Close)

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"sluice/internal/gateway/driver/pgdriver/pgtest"
+	"sluice/internal/lab/testbuild"
 )
 
 func TestConnectYourOwnService(t *testing.T) {
@@ -44,7 +45,7 @@ func TestConnectYourOwnService(t *testing.T) {
 	examples, err := filepath.Abs("../../examples")
 	must(err)
 	must(os.Symlink(examples, filepath.Join(dir, "examples")))
-	must(exec.Command("go", "build", "-o", filepath.Join(dir, "sluice"), ".").Run())
+	must(os.Symlink(testbuild.Sluice(t), filepath.Join(dir, "sluice")))
 
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()

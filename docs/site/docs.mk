@@ -1,8 +1,6 @@
 # The documentation's part of the Makefile at the root.
 .PHONY: docs serve-docs
 
-test: docs
-
 mkdocs = NO_MKDOCS_2_WARNING=1 bin/mkdocs/bin/mkdocs
 
 # Builds the site into out/site. A broken link fails it.

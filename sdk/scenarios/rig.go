@@ -6,7 +6,6 @@ import (
 	"context"
 	_ "embed"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -15,6 +14,7 @@ import (
 
 	"sluice/api"
 	"sluice/internal/lab/cluster"
+	"sluice/internal/lab/testbuild"
 )
 
 // maxWait bounds every wait, generously enough for a busy machine.
@@ -38,11 +38,7 @@ type Rig struct {
 // Build compiles a command of this module, and returns its path.
 func Build(t testing.TB, pkg string) string {
 	t.Helper()
-	binary := filepath.Join(t.TempDir(), filepath.Base(pkg))
-	if out, err := exec.Command("go", "build", "-o", binary, pkg).CombinedOutput(); err != nil {
-		t.Fatalf("go build %s: %v\n%s", pkg, err, out)
-	}
-	return binary
+	return testbuild.Command(t, pkg)
 }
 
 // Start starts a cluster of the sluice binary, with config as the text of its sluice.toml.

@@ -1,7 +1,8 @@
 # The TypeScript SDK. Included by the Makefile.
-.PHONY: typescript generate-typescript
+.PHONY: typescript lint-typescript generate-typescript
 
 prerequisites: typescript
+lint: lint-typescript
 generate: generate-typescript
 
 typescript: sdk/typescript/node_modules/.package-lock.json
@@ -10,5 +11,8 @@ typescript: sdk/typescript/node_modules/.package-lock.json
 sdk/typescript/node_modules/.package-lock.json: sdk/typescript/package-lock.json
 	cd sdk/typescript && npm ci --ignore-scripts --loglevel error
 
+lint-typescript: sdk/typescript/node_modules/.package-lock.json
+	cd sdk/typescript && npm run --silent --if-present lint
+
 generate-typescript: bin/buf sdk/typescript/node_modules/.package-lock.json
-	bin/buf generate --template sdk/typescript/buf.gen.yaml
+	bin/buf generate --template sdk/typescript/buf.gen.yaml --output $(GENERATED)

@@ -1,4 +1,4 @@
-//go:build repro
+//go:build repro && large
 
 package repro
 

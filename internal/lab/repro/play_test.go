@@ -3,6 +3,7 @@
 package repro
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -11,12 +12,15 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"sluice/internal/lab/testbuild"
 )
 
 const checkout = "../../.."
 
 // TestMain builds the binary that the scripts find in $SLUICE, unless one is given there.
 func TestMain(m *testing.M) {
+	check(os.Setenv("SLUICE", cmp.Or(os.Getenv("SLUICE"), os.Getenv(testbuild.Variable))))
 	if os.Getenv("SLUICE") == "" {
 		dir, err := os.MkdirTemp("", "repro")
 		check(err)
