@@ -14,8 +14,6 @@ import (
 	"os/exec"
 	"testing"
 	"time"
-
-	"sluice/internal/lab/knownbug"
 )
 
 // `make test-python` installs it.
@@ -35,6 +33,14 @@ func TestPythonRecordsSync(t *testing.T) {
 
 func TestPythonRecordsAsyncio(t *testing.T) {
 	testRecords(t, true, python, "../python/tests/records_runner.py", "asyncio")
+}
+
+func TestPythonContractSync(t *testing.T) {
+	testContract(t, python, "../python/tests/contract_runner.py", "sync")
+}
+
+func TestPythonContractAsyncio(t *testing.T) {
+	testContract(t, python, "../python/tests/contract_runner.py", "asyncio")
 }
 
 func TestPythonFunctionsGuide(t *testing.T) {
@@ -105,9 +111,7 @@ func TestPythonStatementThatSparesRecords(t *testing.T) {
 }
 
 func TestPythonUnrelatedStatement(t *testing.T) {
-	if startDatabase != nil && knownbug.Open(t, "unrelated-statement-sends-records-ahead") {
-		return
-	}
+	t.Parallel()
 	auditEachRecord(t, "")
 }
 

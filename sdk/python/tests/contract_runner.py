@@ -123,7 +123,7 @@ async def obey(tx, answers, verb, *arguments):
             jobs = [start(obey(tx, answers, *operation)) for operation in operations]
             return await asyncio.gather(*jobs) if ASYNC else [job.result() for job in jobs]
         case "start", [operation]:
-            variables[word()] = start(obey(tx, answers, "try", operation))
+            variables[word()] = start(swallow(tx, operation))
         case "wait", []:
             write(event="waiting")
             await done(asyncio.wrap_future(threads.submit(permits.get)) if ASYNC else permits.get())
@@ -153,6 +153,13 @@ async def obey(tx, answers, verb, *arguments):
             write(event="shown", value=answers)
         case _:
             raise NotImplementedError(verb)
+
+
+async def swallow(tx, operation):
+    try:
+        await obey(tx, [], *operation)
+    except Exception:
+        write(event="swallowed", value=operation)
 
 
 async def interpret(tx, script: Any):

@@ -198,7 +198,7 @@ class Workflow:
             if self._link.stream:
                 self._style.watch(self._link.stream)
             if self._stopped.is_set:
-                state.abandon(SluiceError("the workflow was stopped"))
+                state.abandon(SluiceError("the workflow was stopped", Code.REQUESTED))
             state.advance()
             if not self._options.get("begin_first") and state.may_run_ahead():
                 state.on_acknowledged = partial(self._observe_begun, state)

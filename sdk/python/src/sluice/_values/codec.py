@@ -135,6 +135,8 @@ class Codec:
     def round_trip(self, value: Any, what: str = "") -> tuple[str, Any]:
         """Returns a value's JSON, and what that loads as. Raises a `TypeError` if that is another value."""
         text, what = self.dump(value), what or self.what
+        if type(value) is self.kind and self.kind in (str, int, bool):
+            return text, value
         try:
             back = self.load(text)
         except ValueError as error:
