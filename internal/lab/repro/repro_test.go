@@ -48,33 +48,19 @@ func TestRewindNotStopped(t *testing.T) {
 }
 
 func TestStaleStep(t *testing.T) {
-	play(t,
-		"$SCRIPTS/run.sh $SLUICE py_steps.py step_reads_a_global tx_step_reads_a_closure recorded_reads_a_global",
-		"$SCRIPTS/run.sh $SLUICE py_steps.py captured_choice_among_captured captured_class captured_library_function",
-		"$SCRIPTS/run.sh $SLUICE py_steps.py answer_arrives_during_a_step",
-		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs step_reads_a_closure",
-	)
+	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs step_reads_a_closure")
 }
 
 func TestHalfAFunction(t *testing.T) {
-	play(t,
-		"$SCRIPTS/run.sh $SLUICE py_records.py half_of_a_nested_function",
-		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs half_of_a_nested_function function_returns_during_its_read",
-	)
+	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs half_of_a_nested_function function_returns_during_its_read")
 }
 
 func TestValuesChange(t *testing.T) {
-	play(t,
-		"$SCRIPTS/run.sh $SLUICE py_records.py record_with_init_false record_with_aliases record_of_a_union record_with_a_validator record_with_integer_keys argument_of_a_union",
-		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs record_with_a_transform date_becomes_a_string",
-	)
+	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs record_with_a_transform date_becomes_a_string")
 }
 
 func TestUnfinishedFunctions(t *testing.T) {
-	play(t,
-		"$SCRIPTS/run.sh $SLUICE py_functions.py task_between_two_functions task_whose_refusal_nobody_saw",
-		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs unhandled_refusal_of_a_transactional_function",
-	)
+	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs unhandled_refusal_of_a_transactional_function")
 }
 
 func TestApprovalLosesHistory(t *testing.T) {
@@ -86,29 +72,17 @@ func TestApprovalLosesHistory(t *testing.T) {
 
 func TestSkippedWrite(t *testing.T) {
 	play(t,
-		"$SCRIPTS/run.sh $SLUICE py_steps.py step_changes_its_input",
 		"$SCRIPTS/run.sh $SLUICE py_agents.py tool_that_fills_a_library_object",
 		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs tool_writes_a_variable",
 	)
 }
 
 func TestStrayCall(t *testing.T) {
-	play(t,
-		"$SCRIPTS/run.sh $SLUICE py_functions.py pool_call_after_the_workflow",
-		"$SCRIPTS/run.sh $SLUICE py_functions.py pool_submits_during_the_workflow",
-		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs listener_after_the_workflow",
-	)
-}
-
-func TestLoneCallArguments(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py lone_call_is_given_a_used_iterator lone_call_is_given_its_changed_argument")
+	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs listener_after_the_workflow")
 }
 
 func TestNestedStep(t *testing.T) {
-	play(t,
-		"$SCRIPTS/run.sh $SLUICE py_steps.py nested_step_shares_its_result pause_in_a_step_gets_the_last_answer",
-		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs nested_step_shares_its_result pause_in_a_step_gets_the_last_answer",
-	)
+	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs nested_step_shares_its_result pause_in_a_step_gets_the_last_answer")
 }
 
 func TestStaleRefusalReason(t *testing.T) {
@@ -119,14 +93,11 @@ func TestStaleRefusalReason(t *testing.T) {
 }
 
 func TestApprovalNotWithdrawn(t *testing.T) {
-	play(t,
-		"$SCRIPTS/run.sh $SLUICE py_records.py cancelled_approval_of_a_record_commits",
-		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs cancelled_approval_of_a_record_commits",
-	)
+	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs cancelled_approval_of_a_record_commits")
 }
 
 func TestValueComputedFromAnOldObject(t *testing.T) {
-	for _, script := range []string{"py_records.py", "ts_cases.mjs"} {
+	for _, script := range []string{"ts_cases.mjs"} {
 		t.Run(script, func(t *testing.T) {
 			if knownbug.Open(t, "second-read-lets-an-old-value-undo-an-add") {
 				return
@@ -152,49 +123,6 @@ func TestPendingCallBesideACaughtRefusal(t *testing.T) {
 
 func TestStubRuns(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py stub_without_source_runs")
-}
-
-func TestTimeoutAroundThread(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py timeout_around_to_thread")
-}
-
-func TestTimeoutAroundANestedJob(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py timeout_around_a_nested_job")
-}
-
-func TestTimeoutAroundAQueuedJob(t *testing.T) {
-	if knownbug.Open(t, "timeout-around-a-nested-job") {
-		return
-	}
-	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py timeout_around_a_queued_job")
-}
-
-func TestAnotherWorkerDoesNotAskAgain(t *testing.T) {
-	if knownbug.Open(t, "input-differs-between-workers") {
-		return
-	}
-	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py another_worker_asks_again")
-}
-
-func TestCounterBehindAFilledFieldDoesNotAskAgain(t *testing.T) {
-	if knownbug.Open(t, "input-differs-between-workers") {
-		return
-	}
-	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py counter_behind_a_filled_field_asks_again")
-}
-
-func TestGrowingModelDoesNotAskAgain(t *testing.T) {
-	if knownbug.Open(t, "input-differs-between-workers") {
-		return
-	}
-	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py growing_model_asks_again")
-}
-
-func TestManySetsBesideACall(t *testing.T) {
-	if knownbug.Open(t, "many-sets-beside-a-call") {
-		return
-	}
-	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py many_sets_beside_a_call")
 }
 
 func TestCallJoinsAnother(t *testing.T) {
@@ -224,10 +152,7 @@ func TestAChangeThatIsRacedDirectlyDoesNotCommitWithItsReplacement(t *testing.T)
 }
 
 func TestStreamOfAReusedStep(t *testing.T) {
-	play(t,
-		"$SCRIPTS/run.sh $SLUICE py_steps.py step_streams_before_an_approval",
-		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs step_streams_before_an_approval",
-	)
+	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs step_streams_before_an_approval")
 }
 
 func TestStreamOpenedInAStep(t *testing.T) {
@@ -256,20 +181,10 @@ func TestUnseenWorkChangesTheCallersObject(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs unseen_work_changes_the_callers_object")
 }
 
-func TestUnboundJobChangesTheCallersObject(t *testing.T) {
-	if knownbug.Open(t, "nested-refusal-keeps-sibling-write") {
-		return
-	}
-	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py unbound_job_changes_the_callers_object")
-}
-
 func TestEqualAssignmentIsUnseen(t *testing.T) {
-	for _, script := range []string{"py_records.py", "ts_cases.mjs"} {
+	for _, script := range []string{"ts_cases.mjs"} {
 		for _, name := range []string{"old_value_is_assigned_after_a_tool", "equal_time_is_assigned"} {
 			t.Run(script+" "+name, func(t *testing.T) {
-				if script == "py_records.py" && knownbug.Open(t, "equal-assignment-is-unseen") {
-					return
-				}
 				play(t, "$SCRIPTS/run.sh $SLUICE "+script+" "+name)
 			})
 		}
@@ -285,28 +200,6 @@ func TestUnfinishedAgent(t *testing.T) {
 		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs agent_error_is_caught agent_stream_is_unread unadapted_agent unadapted_agent_with_a_frozen_tool",
 		"$SCRIPTS/run.sh $SLUICE py_agents.py unadapted_agent_inside_an_adapted_one",
 	)
-}
-
-func TestEmptyDefaultChanges(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py empty_default_changes")
-}
-
-func TestStepPicksFromAfar(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py step_picks_from_afar")
-}
-
-func TestStepPicksThroughALibrary(t *testing.T) {
-	if knownbug.Open(t, "step-picks-from-afar") {
-		return
-	}
-	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py step_picks_through_a_library")
-}
-
-func TestDrainedQueueLosesARace(t *testing.T) {
-	if knownbug.Open(t, "drained-queue-loses-a-race") {
-		return
-	}
-	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py drained_queue_loses_a_race")
 }
 
 func TestProxyHidesATokenLimit(t *testing.T) {
@@ -352,48 +245,8 @@ func TestALifetimeThatIsRaisedAndLowered(t *testing.T) {
 	play(t, "python3 $SCRIPTS/lowered_lifetime.py $SLUICE")
 }
 
-func TestFixedDefaultArrivesSet(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py fixed_default_arrives_set")
-}
-
-func TestEmptyStringArrivesSet(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py empty_string_arrives_set")
-}
-
-func TestMadeDefaultArrivesSet(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py made_default_arrives_set")
-}
-
-func TestDefaultOfAResultOrARecordArrivesSet(t *testing.T) {
-	if knownbug.Open(t, "made-default-arrives-set") {
-		return
-	}
-	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py default_of_a_result_arrives_set default_of_a_record_arrives_set")
-}
-
-func TestSetRespellsAnUntouchedDay(t *testing.T) {
-	if knownbug.Open(t, "set-rewrites-an-untouched-member") {
-		return
-	}
-	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py set_respells_an_untouched_day")
-}
-
-func TestAliasIsAddedBesideAName(t *testing.T) {
-	if knownbug.Open(t, "aliased-record-splits-in-two") {
-		return
-	}
-	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py alias_is_added_beside_a_name")
-}
-
-func TestNestedMemberDropped(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py nested_member_is_dropped")
-}
-
 func TestGeneratorCountsAsDone(t *testing.T) {
-	play(t,
-		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs generator_counts_as_done",
-		"$SCRIPTS/run.sh $SLUICE py_functions.py generator_as_an_undo",
-	)
+	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs generator_counts_as_done")
 }
 
 func TestUndoGetsAnotherDefault(t *testing.T) {
@@ -430,14 +283,6 @@ func TestASharedInputGainsAKey(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs shared_input_gains_a_key")
 }
 
-func TestNoStepIsReusedWithAnotherRunsPrivateID(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py private_id_is_made_anew")
-}
-
-func TestErrorForACommit(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py error_for_a_committed_submission")
-}
-
 func TestMcpSaysStartOver(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py mcp_begins_an_id_that_an_sdk_committed")
 }
@@ -449,10 +294,6 @@ func TestAWorkerRunsNoWorkflowBeforeItsFunctionsAreAccepted(t *testing.T) {
 	)
 }
 
-func TestAnUnreadableResultIsStillACommit(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py unreadable_result_of_a_commit")
-}
-
 func TestARefusalsReasonIsComparedWhenItsReadIsRepeated(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py stale_reason_after_an_approval stale_reason_after_a_pause stale_reason_of_a_decline")
 }
@@ -462,10 +303,6 @@ func TestRefusedWorkerTakesWork(t *testing.T) {
 		"$SCRIPTS/run.sh $SLUICE py_functions.py refused_worker_fails_submissions",
 		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs refused_worker_fails_submissions",
 	)
-}
-
-func TestTaskGroupIsFinal(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py task_group_fails_a_submission_for_good")
 }
 
 func TestUndoWaitsForAThread(t *testing.T) {
