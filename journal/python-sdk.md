@@ -1,0 +1,90 @@
+# The Python SDK stops guessing
+
+[sdk-contract](sdk-contract.md) has the rules and why they were chosen. This is what building them in Python showed.
+
+## The problem
+
+The SDK inferred four things that Python does not reveal.
+
+| it guessed | with | and was wrong in |
+| --- | --- | --- |
+| whose code is running | a context variable, a task factory, and a wrapper on `ThreadPoolExecutor.submit` | [unbound-job](bugs/unbound-job.md), [lost-race](bugs/lost-race.md), [timeout-around-a-nested-job](bugs/timeout-around-a-nested-job.md) |
+| which object became which write | snapshots of every record, and `__setattr__` patched into the user's classes | [equal-assignment-is-unseen](bugs/equal-assignment-is-unseen.md), [set-rewrites-an-untouched-member](bugs/set-rewrites-an-untouched-member.md) |
+| what a step depends on | a walk of its closures and globals, of up to 500 objects | [step-picks-from-afar](bugs/step-picks-from-afar.md) |
+| whether an input is the same | a pickle-like fingerprint of two parses | [input-differs-between-workers](bugs/input-differs-between-workers.md) |
+
+Each fix widened a guess, and the next program went round it. The walk also took 70% of a worker's profile on Tidewater.
+
+## What was built
+
+A `tx` wraps a **frame**: one call of one function, with what that has been told and has read. A **layer** has the effects of something that
+happens whole. A transactional function, `tx.all` and an agent are one mechanism, a **scope**: it borrows the caller's `tx`, takes a turn, and
+gives out new frames over one new layer. A step's key has one running sum of digests in place of groups, marks and followers.
+
+Seventeen modules went, with 2,815 lines. The SDK without its adapters fell from 9,335 lines to about 8,000. The design had estimated 4,100 out and 900 in.
+Its prototype had no history, paging, typed overloads, bytes, configured stubs, tries, branches or level 3, and left the checks of values to Pydantic.
+
+## CPU
+
+Milliseconds of a worker's CPU for each workflow, old and new in turn. Everything shared three cores, against the gateway of 0.2.0.
+
+| load | before | after |
+| --- | --- | --- |
+| `sluice bench workloads/tidewater.toml --sdk python --scale 0.02 --for 20s`, seeds 1 to 3, no violations | 19.9, 17.6, 18.6 | 8.7, 8.3, 6.9 |
+| three functions over records, a call and four declared steps, 20 workflows at once | 3.97, 3.19, 3.45 | 2.29, 2.79, 2.41 |
+
+So Tidewater lost 58%, and **the aim of two thirds was missed.** At 60 workflows a second little is batched, and the runtime itself took 14 to 20 ms
+for each, against 3.7 at a quarter of full scale. The prototype had measured 21.4 and 7.7 ms with only the walk removed, so the walk is nearly all of the gain.
+On the second load the prototype took 1.5 to 1.8 ms. The difference is mostly that this SDK loads each value back before it trusts its JSON, which is a seventh of the profile, and notes steps for the history.
+
+## Where the prototype was wrong
+
+- **Two branches of `tx.all` could lose an update.** It kept the last reading of a record in the layer, which branches share. A read 10 through a getter, and so did B. A's setter wrote 9,
+  which became the last reading, so B's 9 passed. Readings now belong to frames, and a branch's join its caller's only when all have ended, the latest winning.
+- **A write that was sent ahead could outlive its caller's error.** A nested function wrote, made a read of that collection, and returned. Its caller was not marked, raised, and was caught.
+- **A function that raised left its pending read to fail the commit, or not, by timing.** The commit now waits for such an answer.
+- **A pure step was keyed by its place,** so one more item at the front of a `tx.all` paid for all the others again. Only the place of a step that is not pure counts now.
+  So does that of a question: two branches that ask the same words in another order would get each other's answers.
+- **`update` could write the old value.** If a validator reads a field's old name first, `stored | members` loads as the old value. The members are now laid over what the type has made of the record, and must read back.
+
+## Choices
+
+| question | chosen | rejected |
+| --- | --- | --- |
+| a change beside a pending read | refused | the prototype allowed it, and a step's key then depends on when the answer came |
+| `pause` and `submit` with an `AsyncTx` | awaited | as before. But `await tx.pause(q)` would then fail only after the answer, days later. A forgotten `await` fails at once |
+| a step that changes its argument | a `TypeError` | allowing it, since it is a copy. A chat loop that appends its reply would silently lose that after the upgrade |
+| a step that fails | is not counted or heard | hearing it. A retry's result would not be found after a pause, and the person would be asked about a new draft |
+| unset fields of a step's result | kept, as for arguments | whole values. A patch that a model has made would erase every field that it left out |
+| a field's one name in arguments | its own, as the published schema has it. An alias is refused, by a second parse with `extra="forbid"` | the alias. That changes each such function's contract, and logged calls could not be undone. This replaced 211 lines |
+| a list of models that a validator rearranges | refused, if its items have unset fields | matching items by content, which took three fixes and still guessed |
+| `expect` on `put` | only after the function's own change, when it cannot be dropped anyway. The put is then sent at once | keeping it back too. A later read in the function would see a document that nobody had checked |
+| `app.run` or `start` inside a workflow | commits on its own | a context variable only to refuse it. That is the same guess, and refuses a long-lived task that a workflow happened to start |
+
+**Bytes.** Pydantic spells bytes as UTF-8, and an outer `TypeAdapter` cannot overrule a model. Its own `"base64"` is the URL-safe alphabet, which Go does not read. Decoding
+after validation would show base64 to validators and `max_length`. So the type's JSON Schema says where bytes are, and they are converted there on the way in and out.
+A place that may hold bytes or a string is refused at the declaration. So are secrets, iterators and excluded required fields in a result.
+A result that is too large, or holds a NaN, is still found only after the effect.
+
+**Fit.** `extra="forbid"` also rejects what a model with `extra="allow"` keeps, and a union reports the members of every class that did not match. So a reported name counts only if the loaded value has it less often than the JSON.
+
+## Wrong guesses
+
+- That any failed write may end its workflow. A shared scenario catches a single write that is too large, and rightly, since nothing of that function stands.
+- That the list of unset fields needs no look at values. A field that only the worker's validator derives then stayed unset, and `exclude_unset` dropped it.
+- That a set is rearranged only by a validator. Its JSON is sorted, so another default reorders it. Only entries that name fields are checked.
+
+## Tests that were replaced
+
+Each pinned a promise that the contract withdraws. The new cases are named for their bugs.
+
+| old | now |
+| --- | --- |
+| `test_tasks.py`, `test_races.py`, two tests of `gather` in `test_mistakes.py`, and `py_functions.py`'s tasks, pools and time-outs | `test_tx.py`. What committed through `bind`, `to_thread` or an awaited task is now refused |
+| `test_records.py`, `test_shared_records.py`, `record_tools.py` and `py_records.py`: changes in place, and writing back by aliases | `test_records.py`, `record_tools.py` and `test_values.py`. An append to a list with unknown members, and a write beside a field's old name, are now refused |
+| `test_steps.py`, `py_steps.py`, and the shared objects and fingerprints of `test_value_meaning.py` and `test_durable.py` | `test_steps.py`. An input whose type makes a part anew is now accepted |
+| `test_value_meaning.py`: aliases in arguments, rearranged lists, and the list of a build before 0.2.0 | the first two are tested as refusals |
+| `test_app_mistakes.py` | `test_tx.py`, `test_steps.py`, `test_durable.py`, `test_upgrade.py` and the adapters' tests |
+| an exception fails a submission | `test_tries.py` |
+| `withdrawn_setting.py`: a statement beside a function is an error | the run is repaired, and the two take turns |
+| the runner's step in the background | Python refuses it before it begins, so the runner itself says that it is thinking |
