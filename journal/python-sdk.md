@@ -39,6 +39,8 @@ On the second load the prototype took 1.5 to 1.8 ms. The difference is mostly th
 
 ## Where the prototype was wrong
 
+These were found by reading it, and each has a test.
+
 - **Two branches of `tx.all` could lose an update.** It kept the last reading of a record in the layer, which branches share. A read 10 through a getter, and so did B. A's setter wrote 9,
   which became the last reading, so B's 9 passed. Readings now belong to frames, and a branch's join its caller's only when all have ended, the latest winning.
 - **A write that was sent ahead could outlive its caller's error.** A nested function wrote, made a read of that collection, and returned. Its caller was not marked, raised, and was caught.
@@ -57,7 +59,7 @@ On the second load the prototype took 1.5 to 1.8 ms. The difference is mostly th
 | a step that fails | is not counted or heard | hearing it. A retry's result would not be found after a pause, and the person would be asked about a new draft |
 | unset fields of a step's result | kept, as for arguments | whole values. A patch that a model has made would erase every field that it left out |
 | a field's one name in arguments | its own, as the published schema has it. An alias is refused, by a second parse with `extra="forbid"` | the alias. That changes each such function's contract, and logged calls could not be undone. This replaced 211 lines |
-| a list of models that a validator rearranges | refused, if its items have unset fields | matching items by content, which took three fixes and still guessed |
+| a list of models that a validator rearranges | refused, if its items have unset fields | matching items by content, which is a guess |
 | `expect` on `put` | only after the function's own change, when it cannot be dropped anyway. The put is then sent at once | keeping it back too. A later read in the function would see a document that nobody had checked |
 | `app.run` or `start` inside a workflow | commits on its own | a context variable only to refuse it. That is the same guess, and refuses a long-lived task that a workflow happened to start |
 
