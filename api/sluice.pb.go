@@ -666,7 +666,11 @@ const (
 	ResolveRequest_ACTION_UNSPECIFIED ResolveRequest_Action = 0
 	ResolveRequest_RETRY              ResolveRequest_Action = 1 // it did not take effect: send it again, under a new key
 	ResolveRequest_DONE               ResolveRequest_Action = 2 // it took effect
-	ResolveRequest_GIVE_UP            ResolveRequest_Action = 3 // it did not, and never will: let what follows it go
+	// Sluice is to send it no more. This is refused if Parked.has_followers_in_run. After a reversible call in doubt, or an undo,
+	// the call may stand, so its workflow makes no more calls to that service until an operator steers it with RETRY.
+	ResolveRequest_GIVE_UP                    ResolveRequest_Action = 3
+	ResolveRequest_GIVE_UP_AND_SEND_FOLLOWERS ResolveRequest_Action = 1020 // the effects of its own run that wait for it go out
+	ResolveRequest_GIVE_UP_AND_DROP_FOLLOWERS ResolveRequest_Action = 1021 // those are never sent, and their holds are undone
 	// After a restore or a recovery: send all that `service` was owed, under the old keys. It is the caller's
 	// word that none of that was retried or given up in the history that was lost. It takes no effect or round.
 	ResolveRequest_RESEND ResolveRequest_Action = 4
@@ -675,18 +679,22 @@ const (
 // Enum value maps for ResolveRequest_Action.
 var (
 	ResolveRequest_Action_name = map[int32]string{
-		0: "ACTION_UNSPECIFIED",
-		1: "RETRY",
-		2: "DONE",
-		3: "GIVE_UP",
-		4: "RESEND",
+		0:    "ACTION_UNSPECIFIED",
+		1:    "RETRY",
+		2:    "DONE",
+		3:    "GIVE_UP",
+		1020: "GIVE_UP_AND_SEND_FOLLOWERS",
+		1021: "GIVE_UP_AND_DROP_FOLLOWERS",
+		4:    "RESEND",
 	}
 	ResolveRequest_Action_value = map[string]int32{
-		"ACTION_UNSPECIFIED": 0,
-		"RETRY":              1,
-		"DONE":               2,
-		"GIVE_UP":            3,
-		"RESEND":             4,
+		"ACTION_UNSPECIFIED":         0,
+		"RETRY":                      1,
+		"DONE":                       2,
+		"GIVE_UP":                    3,
+		"GIVE_UP_AND_SEND_FOLLOWERS": 1020,
+		"GIVE_UP_AND_DROP_FOLLOWERS": 1021,
+		"RESEND":                     4,
 	}
 )
 
@@ -7128,21 +7136,22 @@ func (x *ListParkedResponse) GetParked() []*Parked {
 }
 
 type Parked struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Effect         uint64                 `protobuf:"varint,1,opt,name=effect,proto3" json:"effect,omitempty"`
-	Workflow       string                 `protobuf:"bytes,2,opt,name=workflow,proto3" json:"workflow,omitempty"`
-	Service        string                 `protobuf:"bytes,3,opt,name=service,proto3" json:"service,omitempty"`
-	Tool           string                 `protobuf:"bytes,4,opt,name=tool,proto3" json:"tool,omitempty"`
-	ArgumentsJson  string                 `protobuf:"bytes,5,opt,name=arguments_json,json=argumentsJson,proto3" json:"arguments_json,omitempty"`
-	Compensation   bool                   `protobuf:"varint,6,opt,name=compensation,proto3" json:"compensation,omitempty"`
-	InDoubt        bool                   `protobuf:"varint,7,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"` // it may have taken effect; otherwise it was refused
-	Reason         string                 `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
-	Followers      []uint64               `protobuf:"varint,9,rep,packed,name=followers,proto3" json:"followers,omitempty"`                            // the effects directly behind it
-	Round          uint32                 `protobuf:"varint,10,opt,name=round,proto3" json:"round,omitempty"`                                          // 1, and one more after each RETRY
-	Key            string                 `protobuf:"bytes,11,opt,name=key,proto3" json:"key,omitempty"`                                               // its idempotency key in this round, by which its service may know it
-	CallResultJson string                 `protobuf:"bytes,12,opt,name=call_result_json,json=callResultJson,proto3" json:"call_result_json,omitempty"` // for a compensation, the result of the call that it undoes
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Effect            uint64                 `protobuf:"varint,1,opt,name=effect,proto3" json:"effect,omitempty"`
+	Workflow          string                 `protobuf:"bytes,2,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	Service           string                 `protobuf:"bytes,3,opt,name=service,proto3" json:"service,omitempty"`
+	Tool              string                 `protobuf:"bytes,4,opt,name=tool,proto3" json:"tool,omitempty"`
+	ArgumentsJson     string                 `protobuf:"bytes,5,opt,name=arguments_json,json=argumentsJson,proto3" json:"arguments_json,omitempty"`
+	Compensation      bool                   `protobuf:"varint,6,opt,name=compensation,proto3" json:"compensation,omitempty"`
+	InDoubt           bool                   `protobuf:"varint,7,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"` // it may have taken effect; otherwise it was refused
+	Reason            string                 `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
+	Followers         []uint64               `protobuf:"varint,9,rep,packed,name=followers,proto3" json:"followers,omitempty"`                                          // the effects directly behind it
+	Round             uint32                 `protobuf:"varint,10,opt,name=round,proto3" json:"round,omitempty"`                                                        // 1, and one more after each RETRY
+	Key               string                 `protobuf:"bytes,11,opt,name=key,proto3" json:"key,omitempty"`                                                             // its idempotency key in this round, by which its service may know it
+	CallResultJson    string                 `protobuf:"bytes,12,opt,name=call_result_json,json=callResultJson,proto3" json:"call_result_json,omitempty"`               // for a compensation, the result of the call that it undoes
+	HasFollowersInRun bool                   `protobuf:"varint,1020,opt,name=has_followers_in_run,json=hasFollowersInRun,proto3" json:"has_followers_in_run,omitempty"` // so whoever gives it up must say whether those are sent or dropped
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Parked) Reset() {
@@ -7257,6 +7266,13 @@ func (x *Parked) GetCallResultJson() string {
 		return x.CallResultJson
 	}
 	return ""
+}
+
+func (x *Parked) GetHasFollowersInRun() bool {
+	if x != nil {
+		return x.HasFollowersInRun
+	}
+	return false
 }
 
 type ResolveRequest struct {
@@ -9730,7 +9746,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x11holds_up_resource\x18\x03 \x01(\tR\x0fholdsUpResource\x12*\n" +
 	"\x11holds_up_workflow\x18\x04 \x01(\tR\x0fholdsUpWorkflow\"?\n" +
 	"\x12ListParkedResponse\x12)\n" +
-	"\x06parked\x18\x01 \x03(\v2\x11.sluice.v1.ParkedR\x06parked\"\xd8\x02\n" +
+	"\x06parked\x18\x01 \x03(\v2\x11.sluice.v1.ParkedR\x06parked\"\x8a\x03\n" +
 	"\x06Parked\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\x12\x1a\n" +
 	"\bworkflow\x18\x02 \x01(\tR\bworkflow\x12\x18\n" +
@@ -9744,7 +9760,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x05round\x18\n" +
 	" \x01(\rR\x05round\x12\x10\n" +
 	"\x03key\x18\v \x01(\tR\x03key\x12(\n" +
-	"\x10call_result_json\x18\f \x01(\tR\x0ecallResultJson\"\x93\x02\n" +
+	"\x10call_result_json\x18\f \x01(\tR\x0ecallResultJson\x120\n" +
+	"\x14has_followers_in_run\x18\xfc\a \x01(\bR\x11hasFollowersInRun\"\xd6\x02\n" +
 	"\x0eResolveRequest\x12\x18\n" +
 	"\aservice\x18\x06 \x01(\tR\aservice\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\x128\n" +
@@ -9752,12 +9769,14 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\vresult_json\x18\x03 \x01(\tR\n" +
 	"resultJson\x12\x14\n" +
 	"\x05round\x18\x04 \x01(\rR\x05round\x12\x0e\n" +
-	"\x02by\x18\x05 \x01(\tR\x02by\"N\n" +
+	"\x02by\x18\x05 \x01(\tR\x02by\"\x90\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05RETRY\x10\x01\x12\b\n" +
 	"\x04DONE\x10\x02\x12\v\n" +
-	"\aGIVE_UP\x10\x03\x12\n" +
+	"\aGIVE_UP\x10\x03\x12\x1f\n" +
+	"\x1aGIVE_UP_AND_SEND_FOLLOWERS\x10\xfc\a\x12\x1f\n" +
+	"\x1aGIVE_UP_AND_DROP_FOLLOWERS\x10\xfd\a\x12\n" +
 	"\n" +
 	"\x06RESEND\x10\x04\"\x11\n" +
 	"\x0fResolveResponse\"\x19\n" +

@@ -5850,6 +5850,18 @@ func (m *Parked) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasFollowersInRun {
+		i--
+		if m.HasFollowersInRun {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3f
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.CallResultJson) > 0 {
 		i -= len(m.CallResultJson)
 		copy(dAtA[i:], m.CallResultJson)
@@ -10116,6 +10128,9 @@ func (m *Parked) SizeVT() (n int) {
 	l = len(m.CallResultJson)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasFollowersInRun {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -25443,6 +25458,26 @@ func (m *Parked) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CallResultJson = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 1020:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFollowersInRun", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasFollowersInRun = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -76,16 +76,32 @@ func parkedCommand() *cobra.Command {
 
 func resolveCommand() *cobra.Command {
 	var result, by string
+	var send, drop bool
 	cmd := adminCommand("resolve EFFECT.ROUND retry|done|give-up", "Settle a parked effect", 2,
 		func(ctx context.Context, o *admin.Operator, args []string) error {
-			return o.Resolve(ctx, args[0], args[1], result, by)
+			action := args[1]
+			if (send || drop) && action != "give-up" {
+				return fmt.Errorf("--send-followers and --drop-followers go with give-up, not with %s", action)
+			} else if send {
+				action += " --send-followers"
+			} else if drop {
+				action += " --drop-followers"
+			}
+			return o.Resolve(ctx, args[0], action, result, by)
 		})
 	cmd.Long = `Settle a parked effect, once you have found out from its service what happened.
 Name it as "sluice parked" listed it before you looked. If it has been retried since, this fails.
 
   retry    it did not take effect: send it again, under a new key
   done     it took effect
-  give-up  it did not, and never will: let what follows it go`
+  give-up  send it no more
+
+If later effects of its workflow wait for it, as a mail does for a booking, give-up needs --send-followers or --drop-followers.
+If it is a reversible call or an undo, the call may stand. After a give-up its workflow makes no more
+calls to that service until you run "sluice submissions retry ID".`
+	cmd.Flags().BoolVar(&send, "send-followers", false, "with give-up: send the later effects of its workflow all the same")
+	cmd.Flags().BoolVar(&drop, "drop-followers", false, "with give-up: never send those effects, and undo their holds")
+	cmd.MarkFlagsMutuallyExclusive("send-followers", "drop-followers")
 	cmd.Flags().StringVar(&result, "result", "", "with done: its result as `JSON`, if later effects quote it")
 	byFlag(cmd, &by)
 	return cmd

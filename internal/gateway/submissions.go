@@ -136,6 +136,8 @@ func (g *Gateway) logForSubmission(ctx context.Context, workflow string, command
 		return &api.Submission{Workflow: workflow, State: api.Submission_COMMITTED, Outcome: final}, nil
 	case outcome.Final(final):
 		return &api.Submission{Workflow: workflow, State: api.Submission_FAILED, Outcome: final}, nil
+	case reply.MayCallAgain: // it was never submitted, so it has no state
+		return &api.Submission{Workflow: workflow}, nil
 	}
 	return nil, api.Errorf(api.Error_NOT_FOUND, "workflow %q has not been submitted, or ended longer ago than outcome_memory", workflow)
 }

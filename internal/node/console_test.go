@@ -348,3 +348,24 @@ func TestTheConsoleShowsSubmittedWorkflowsAndTheRootOfAWait(t *testing.T) {
 	b.enter("#find input", "follower")
 	b.sees("#details", "of root, which is parked", "No details were found")
 }
+
+func TestTheConsoleAsksWhatBecomesOfFollowers(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	b := c.browse()
+	c.shop.fail("/page", http.StatusInternalServerError)
+	for _, word := range []string{"SEND", "DROP"} {
+		w := c.begin(word)
+		w.call("page", "{'key':'"+word+"'}")
+		w.call("mail", "{'key':'"+word+"'}")
+		w.commit().has("outcome.state", "COMMITTED")
+		b.sees("#parked", word, "in doubt")
+		if n := b.evaluate(`document.querySelectorAll("[data-action=GIVE_UP]").length`); n != "0" {
+			t.Error("it can be given up with no word on its mail")
+		}
+		b.click("#parked [data-action=GIVE_UP_AND_" + word + "_FOLLOWERS]")
+		b.enter("dialog [name=by]", "ann")
+		b.sees("#parked", "Nothing is parked")
+		c.delivered("mail SEND")
+	}
+}

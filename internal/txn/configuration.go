@@ -331,7 +331,8 @@ func (m *Machine) owedThrough(changed map[string]*wire.Route, toAnyService bool)
 	for _, service := range m.outbox.Services() {
 		owedByAll += m.outbox.Owed(service)
 	}
-	if owedByThem > 0 && owedByAll > maxScanned {
+	mustScan := owedByThem > 0 || toAnyService && (owedByAll <= maxScanned || !m.overlooksMovedTools())
+	if mustScan && owedByAll > maxScanned {
 		return nil, api.Errorf(api.Error_OVERLOADED, "%d effects are owed, which is too many to check for %s: wait until the backlog has drained",
 			owedByAll, strings.Join(slices.Sorted(maps.Keys(changed)), ", "))
 	}
@@ -342,7 +343,7 @@ func (m *Machine) owedThrough(changed map[string]*wire.Route, toAnyService bool)
 			needed[route] = true
 		}
 	}
-	if owedByThem > 0 || toAnyService && owedByAll <= maxScanned {
+	if mustScan {
 		m.outbox.Each(func(e *wire.Effect) {
 			routes := e.Routes()
 			for _, route := range routes {

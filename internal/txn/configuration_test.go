@@ -137,3 +137,28 @@ func TestGatewaysAreToldOfAHomeThatHasNotHeardOfARestore(t *testing.T) {
 		t.Error("the home must count as unaware from the restore until it has answered")
 	}
 }
+
+// A forced change has moved the tool to a service that is owed nothing. One of its effects is still owed to the old service.
+func TestAMovedToolKeepsItsResourcesBehindABacklogThatIsTooLongToSearch(t *testing.T) {
+	w := newWorld(t)
+	w.step("configure tools.note=1")
+	m := w.machine // without its twin, which would save the backlog after every entry
+	m.log.StartEntry(0)
+	owe := func(tool string) {
+		e := m.newEffect(0, "a", "old")
+		e.Payload = payload(tool)
+		m.outbox.Defer(e)
+	}
+	change := w.configureCommand(arguments{words: []string{"park-unroutable"}, named: map[string]string{"tools.note": "2"}}).GetConfigure()
+	change.Settings.Routes[0].DropsResource = true
+	owe("note")
+	if err := m.configure(1, change).Error; err.GetCode() != api.Error_INVALID {
+		t.Fatalf("with no backlog, got %v", err)
+	}
+	for range maxScanned {
+		owe("mail")
+	}
+	if err := m.configure(2, change).Error; err.GetCode() != api.Error_OVERLOADED {
+		t.Fatalf("behind the backlog, got %v", err)
+	}
+}

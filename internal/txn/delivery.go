@@ -149,8 +149,13 @@ func (m *Machine) resolve(r *api.ResolveRequest, timeoutsMs, lifetimesMs map[str
 	}
 	runningUntilMs := m.runningUntil(e, timeoutsMs[e.Service])
 	switch retry := r.Action == api.ResolveRequest_RETRY; {
-	case !retry && r.Action != api.ResolveRequest_DONE && r.Action != api.ResolveRequest_GIVE_UP:
+	case !retry && r.Action != api.ResolveRequest_DONE && !givesUp(r.Action):
 		return cluster.Failure(api.Error_INVALID, "action must be RETRY, DONE or GIVE_UP")
+	case m.refuseWordOnFollowers(r.Action) != nil:
+		return m.refuseWordOnFollowers(r.Action)
+	case r.Action == api.ResolveRequest_GIVE_UP && e.HasFollowersInRun() && !m.forgetsGiveUps():
+		return cluster.Failure(api.Error_INVALID, "later effects of workflow %q wait for effect %d, and may say that it was made. Give it up with "+
+			"--send-followers or --drop-followers, which in the API are GIVE_UP_AND_SEND_FOLLOWERS and GIVE_UP_AND_DROP_FOLLOWERS", e.Workflow, r.Effect)
 	case e.Parked == nil && r.Action != api.ResolveRequest_DONE:
 		m.outbox.StopResending(r.Effect, m.log.WallMs+timeoutsMs[e.Service])
 		return cluster.Failure(api.Error_NOT_FOUND, "effect %d was still being resent, and may have taken effect since you looked. "+
@@ -161,7 +166,7 @@ func (m *Machine) resolve(r *api.ResolveRequest, timeoutsMs, lifetimesMs map[str
 	case retry && len(e.Ops) > 0:
 		return cluster.Failure(api.Error_INVALID, "effect %d cannot be sent: make its write yourself and say DONE, or GIVE_UP", r.Effect)
 	case e.Links.Proxy:
-		if r.Action == api.ResolveRequest_GIVE_UP {
+		if givesUp(r.Action) {
 			m.noteGivenUp(e)
 		}
 		m.dispatch.Resolve(e, r, m.configurationVersion())
@@ -170,10 +175,18 @@ func (m *Machine) resolve(r *api.ResolveRequest, timeoutsMs, lifetimesMs map[str
 		// As a relay's answer does, it says how long the hold may last, which may have been raised since the call was logged.
 		m.outbox.Settle(r.Effect, &wire.Result{Kind: wire.Result_DONE, Value: []byte(r.ResultJson), HoldLifetimeMs: m.longestLifetimeMs(e, lifetimesMs)})
 	default:
+		if givesUp(r.Action) {
+			m.noteCallMayStand(e)
+		}
 		m.outbox.Resolve(r, m.configurationVersion())
 	}
 	m.recordResolution(e, r)
 	return &wire.Reply{}
+}
+
+func givesUp(action api.ResolveRequest_Action) bool {
+	return action == api.ResolveRequest_GIVE_UP ||
+		action == api.ResolveRequest_GIVE_UP_AND_SEND_FOLLOWERS || action == api.ResolveRequest_GIVE_UP_AND_DROP_FOLLOWERS
 }
 
 // longestLifetimeMs returns the longest lifetime that an effect's tool has had since its version, given the present ones by route.

@@ -20,7 +20,7 @@ var (
 		"$n":       {"1", "2", "7"},
 		"$time":    {"100ms", "300ms", "2s", "31s"},
 		"$is":      {"plain", "ordered", "chained", "chained,referenced"},
-		"$action":  {"RETRY", "DONE", "GIVE_UP"},
+		"$action":  {"RETRY", "DONE", "GIVE_UP", "GIVE_UP_AND_SEND_FOLLOWERS", "GIVE_UP_AND_DROP_FOLLOWERS"},
 	}
 	moves = []string{
 		"$flow: begin everything", "$flow: begin $any", "$flow: has worker=w", "$flow: has timeout=$time",

@@ -18,6 +18,11 @@ func (m *Machine) submitSeal(t *attempts.Attempt, w *wire.Wait, seal *wire.Seal)
 		reply, _ := m.validate(t, seal)
 		return reply
 	}
+	for _, held := range seal.Held {
+		if reply := m.refuseAfterGiveUp(t, held.Service); reply != nil {
+			return reply
+		}
+	}
 	if reason := m.inadmissible(t, seal); reason != nil {
 		if reason.Code == api.Error_OVERLOADED && m.keepOverOutage(t, reason) { // as when an outage has filled a backlog
 			return suspended(t.Id)

@@ -160,9 +160,7 @@ func (w *world) settleAll() {
 	for range 10 {
 		w.step("tick 1m")
 		w.cancelSubmissions()
-		for w.drain(); w.machine.outbox.CountParked() > 0; w.drain() {
-			w.resolve(w.machine.outbox.ListParked(0, 1)[0].Id, api.ResolveRequest_GIVE_UP)
-		}
+		w.giveUpAll()
 	}
 }
 

@@ -41,6 +41,7 @@ type Machine struct {
 	configurations *table.Table[uint64, wire.Configuration, *wire.Configuration] // has one row
 	undoCounts     *table.Table[string, wire.UndoCountRow, *wire.UndoCountRow]   // by undoCountKey
 	traces         *table.Table[string, wire.TraceRow, *wire.TraceRow]           // by workflow
+	givenUp        *table.Table[string, wire.GivenUpRow, *wire.GivenUpRow]       // by workflow
 
 	recentWrites recentWrites
 
@@ -76,6 +77,7 @@ const (
 func Load(store table.Store) *Machine {
 	set := table.NewSet(store)
 	m := &Machine{Set: set, log: cluster.Load(set), configurations: table.Resident[uint64, wire.Configuration](set, 'f')}
+	m.givenUp = table.Resident[string, wire.GivenUpRow](set, '!')
 	m.undoCounts = table.Resident[string, wire.UndoCountRow](set, 'U')
 	m.traces = table.Resident[string, wire.TraceRow](set, 'V')
 	for row := range m.traces.All() {
@@ -240,6 +242,7 @@ func (m *Machine) passTime() {
 	sweeps := m.log.ClockUs-m.log.SweptUs >= sweepEveryUs
 	if sweeps {
 		if m.log.SweptUs/grantSweepEveryUs != m.log.ClockUs/grantSweepEveryUs {
+			m.forgetOldGiveUps()
 			m.expireGrants()
 			m.submissions.WakeRefused(m.hasEased)
 		}

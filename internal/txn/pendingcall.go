@@ -90,6 +90,9 @@ func (m *Machine) unknownCall(t *attempts.Attempt, seal *wire.Seal) *api.Error {
 // admitCall returns the reply that turns a new call down, or what the call must wait for, or neither.
 func (m *Machine) admitCall(t *attempts.Attempt, logCall *wire.LogCall, waited bool) (refusal *wire.Reply, o *claims.Blocker) {
 	p := logCall.PendingCall
+	if reply := m.refuseAfterGiveUp(t, p.Service); reply != nil {
+		return reply, nil
+	}
 	if err := m.refusePendingCall(t, logCall, waited); err != nil {
 		return &wire.Reply{Error: err}, nil
 	}

@@ -232,9 +232,10 @@ func (m *Machine) hasIntent(workflow string) bool {
 
 // steer takes a person's word about a submission. The reply has no submission if that has ended.
 func (m *Machine) steer(r *api.SteerRequest) *wire.Reply {
+	allowed := r.Action == api.SteerRequest_RETRY && m.allowCalls(r.Workflow)
 	row := m.submissions.Get(r.Workflow)
 	if row == nil {
-		return m.blank()
+		return &wire.Reply{MayCallAgain: allowed}
 	}
 	switch r.Action {
 	case api.SteerRequest_ANSWER:

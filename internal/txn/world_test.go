@@ -367,9 +367,7 @@ func (w *world) finish() {
 	w.cancelSubmissions()
 	w.tick(24 * time.Hour)
 	w.tick(time.Minute) // for the leases that dead gateways got as their attempts ended
-	for w.drain(); w.machine.outbox.CountParked() > 0; w.drain() {
-		w.resolve(w.machine.outbox.ListParked(0, 1)[0].Id, api.ResolveRequest_GIVE_UP)
-	}
+	w.giveUpAll()
 	w.tick(24 * time.Hour)
 	for resource := range w.serial {
 		if s := w.stored(resource); w.machine.embedded.Has(resource) {
@@ -382,6 +380,17 @@ func (w *world) finish() {
 		}
 	}
 	w.checkNothingIsLeft()
+}
+
+// giveUpAll delivers all that it can, and gives up the rest.
+func (w *world) giveUpAll() {
+	for w.drain(); w.machine.outbox.CountParked() > 0; w.drain() {
+		action := api.ResolveRequest_GIVE_UP_AND_SEND_FOLLOWERS
+		if w.machine.forgetsGiveUps() {
+			action = api.ResolveRequest_GIVE_UP
+		}
+		w.resolve(w.machine.outbox.ListParked(0, 1)[0].Id, action)
+	}
 }
 
 func (w *world) checkNothingIsLeft() {

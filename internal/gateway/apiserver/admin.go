@@ -72,7 +72,7 @@ func describeParked(cluster string, e *wire.Effect) *api.Parked {
 		Effect: e.Id, Workflow: e.Workflow, Service: e.Service, Tool: payload.Tool, ArgumentsJson: string(payload.Arguments),
 		Compensation: e.Undo, InDoubt: e.Parked.Kind == wire.Result_IN_DOUBT,
 		Reason: validText(e.Parked.Reason), Round: e.Round(), Key: relay.Key(cluster, e), CallResultJson: validText(string(callResult)),
-		Followers: slices.Concat(e.Links.GetFollowers(), e.Links.GetFollowersInHome()),
+		Followers: slices.Concat(e.Links.GetFollowers(), e.Links.GetFollowersInHome()), HasFollowersInRun: e.HasFollowersInRun(),
 	}
 }
 

@@ -103,6 +103,15 @@ var mutants = []mutant{
 	{name: "refusal-from-a-proxy-believed", file: "internal/gateway/relay/send.go", edits: []edit{
 		{"|| !refusal.StatusOnly", "|| true"},
 	}},
+	{name: "second-charge-after-a-give-up", file: "internal/txn/givenup.go", edits: []edit{
+		{"if !slices.Contains(row.GetServices(), service) {", "if true {"},
+	}},
+	{name: "dropped-follower-is-sent", file: "internal/txn/outbox/jobs.go", edits: []edit{
+		{"if isDropped(e) {", "if false {"},
+	}},
+	{name: "long-backlog-hides-a-moved-tool", file: "internal/txn/configuration.go", edits: []edit{
+		{" || !m.overlooksMovedTools()", ""},
+	}},
 	{name: "commit-on-an-aged-hold", file: "internal/txn/attempts/holds.go", edits: []edit{
 		{"p.GetFreshForMs() != 0 &&", "false &&"},
 	}},
@@ -213,7 +222,7 @@ var mutants = []mutant{
 	{name: "mail-follows-a-write-given-up-during-an-intent", file: "internal/txn/release.go", edits: []edit{
 		{"e.Links.Orphaned = m.restsOnLostWrite(seal)", ""},
 	}},
-	{name: "giving-up-a-write-releases-mail", file: "internal/txn/outbox/outbox.go", edits: []edit{
+	{name: "giving-up-a-write-releases-mail", file: "internal/txn/outbox/followers.go", edits: []edit{
 		{"follower.Links.Orphaned = true", ""},
 	}},
 

@@ -80,7 +80,10 @@ class People:
                 result = self.c.services("/settle", tool=parked["tool"], memo=memo, undo=undo)
                 if result and "failed" in result:
                     return
-                word = {"action": "DONE", "result": {"n": 0} | result} if result else {"action": "GIVE_UP"}
+                give_up = "GIVE_UP_AND_SEND_FOLLOWERS" if parked.get("has_followers_in_run") else "GIVE_UP"
+                word = {"action": "DONE", "result": {"n": 0} | result} if result else {"action": give_up}
             self.c.ask("Resolve", effect=parked["effect"], round=parked["round"], **word)
+            if word["action"] == "GIVE_UP" and not undo:  # the call does not stand, so its workflow may make it again
+                self.c.insist("Steer", workflow=parked["workflow"], action="RETRY")
         with self.desk:
             list(self.pool.map(resolve, self.c.ask("ListParked").get("parked", [])))

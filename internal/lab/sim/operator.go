@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"sluice/api"
 	"sluice/internal/gateway/driver"
@@ -15,7 +16,7 @@ const operateEvery = 300 * ms
 // operate resolves what is parked, through any gateway that answers.
 func (w *world) operate() {
 	f := pick(w.dice, w.fronts...)
-	if w.audit.parked == 0 || !f.running() || f.gateway == nil {
+	if w.audit.parked == 0 && !slices.ContainsFunc(w.workflows, (*workflow).awaitsRetry) || !f.running() || f.gateway == nil {
 		return
 	}
 	w.spawn(f.process, func() {
@@ -26,8 +27,18 @@ func (w *world) operate() {
 			_, err := f.Do(ctx, &wire.Command{Body: &wire.Command_Resolve{Resolve: w.investigate(e)}})
 			must(err)
 		}
+		for _, flow := range w.workflows {
+			if flow.awaitsRetry() {
+				_, err := f.Do(ctx, &wire.Command{Body: &wire.Command_Steer{Steer: &api.SteerRequest{Workflow: flow.id, Action: api.SteerRequest_RETRY}}})
+				must(err)
+				flow.barred = false
+				w.count("operator: retried a workflow whose call was given up")
+			}
+		}
 	})
 }
+
+func (flow *workflow) awaitsRetry() bool { return flow.barred }
 
 // investigate finds out the truth about a parked effect. It has the service void
 // the effect's key first, or a copy that is still in flight could make a lie of it.
@@ -46,6 +57,7 @@ func (w *world) investigate(e *wire.Effect) *api.ResolveRequest {
 		w.options.parkedWithout(e)
 	case e.Links.Attempt != 0 && !e.Undo && e.Id%2 == 0: // a reversible call, whose attempt has aborted
 		r.Action = api.ResolveRequest_GIVE_UP
+		w.givenUp = append(w.givenUp, e.Workflow)
 	}
 	if e.Parked.Kind == wire.Result_REFUSED && e.Parked.Reason == outOfBounds {
 		w.fail("effect %d is parked, though only pending entries can have taken the room that it needs", e.Id)

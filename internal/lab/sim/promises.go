@@ -272,6 +272,11 @@ func (p *promises) told(t *attempt, outcome *api.Outcome) {
 	if strings.Contains(outcome.Error.GetMessage(), "came no nearer to its commit") {
 		w.fail("%s.%d is repaired in vain: %v", t.flow.id, t.number, outcome.Error)
 	}
+	if strings.Contains(outcome.Error.GetMessage(), "may still stand") {
+		if t.flow.barred = true; !slices.Contains(w.givenUp, t.flow.id) {
+			w.fail("%s.%d is told that a call was given up, and none was", t.flow.id, t.number)
+		}
+	}
 	if outcome.Declined {
 		p.declined(t.run)
 	}

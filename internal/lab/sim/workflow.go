@@ -30,6 +30,7 @@ type workflow struct {
 	quitting  bool // it aborts instead of committing
 	rival     bool // another follows it, for as long as there are workflows to starve
 	refused   bool // by its decider, in some attempt
+	barred    bool // it has been told that it needs an operator's retry
 
 	judged, unwanted, ghost bool // a person has seen it, and says no, or leaves it waiting
 	denied                  bool // a worker has been told of that no

@@ -62,8 +62,9 @@ type world struct {
 	workflows  []*workflow
 	attempts   []*attempt
 	sealed     []commitRequest
-	unfinished int // workflows that have arrived
-	awaited    int // workflows that are not rivals, arrived or not
+	givenUp    []string // the workflows whose reversible calls the operator has given up
+	unfinished int      // workflows that have arrived
+	awaited    int      // workflows that are not rivals, arrived or not
 
 	stormStarted bool
 	stormEnd     time.Duration

@@ -182,10 +182,13 @@ var actions = map[string]struct {
 	"retry":   {api.ResolveRequest_RETRY, "will be sent again"},
 	"done":    {api.ResolveRequest_DONE, "is recorded as done, on your word and for good: Sluice will never send it"},
 	"give-up": {api.ResolveRequest_GIVE_UP, "is given up"},
+
+	"give-up --send-followers": {api.ResolveRequest_GIVE_UP_AND_SEND_FOLLOWERS, "is given up, and what follows it in its workflow will be sent"},
+	"give-up --drop-followers": {api.ResolveRequest_GIVE_UP_AND_DROP_FOLLOWERS, "is given up, with all that follows it in its workflow"},
 }
 
-// Resolve settles a parked effect. The action is retry, done or give-up, and only
-// done takes a result. It is recorded as done by the token and the given person.
+// Resolve settles a parked effect. The action is retry, done, or give-up with or without its flag.
+// Only done takes a result. It is recorded as done by the token and the given person.
 func (o *Operator) Resolve(ctx context.Context, effect, action, resultJSON, by string) error {
 	idText, roundText, _ := strings.Cut(effect, ".")
 	id, idErr := strconv.ParseUint(idText, 10, 64)

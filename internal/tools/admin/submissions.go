@@ -72,6 +72,8 @@ func dueTime(s *api.Submission) string { return time.UnixMilli(s.DueMs).UTC().Fo
 func (p *page) submission(s *api.Submission) {
 	id := visible(s.Workflow)
 	switch s.State {
+	case api.Submission_STATE_UNSPECIFIED:
+		p.line("%s may make its calls again. It was not submitted, so its caller must run it.", id)
 	case api.Submission_COMMITTED:
 		p.line("%s has committed, with the result %s", id, visible(cmp.Or(s.Outcome.ResultJson, "null")))
 	case api.Submission_FAILED:

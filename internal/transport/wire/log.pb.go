@@ -235,6 +235,55 @@ func (Verdict_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{47, 0}
 }
 
+type Links_Followers int32
+
+const (
+	Links_UNSAID  Links_Followers = 0
+	Links_SENT    Links_Followers = 1
+	Links_DROPPED Links_Followers = 2 // which each of them inherits, and so is not sent
+)
+
+// Enum value maps for Links_Followers.
+var (
+	Links_Followers_name = map[int32]string{
+		0: "UNSAID",
+		1: "SENT",
+		2: "DROPPED",
+	}
+	Links_Followers_value = map[string]int32{
+		"UNSAID":  0,
+		"SENT":    1,
+		"DROPPED": 2,
+	}
+)
+
+func (x Links_Followers) Enum() *Links_Followers {
+	p := new(Links_Followers)
+	*p = x
+	return p
+}
+
+func (x Links_Followers) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Links_Followers) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_transport_wire_log_proto_enumTypes[4].Descriptor()
+}
+
+func (Links_Followers) Type() protoreflect.EnumType {
+	return &file_internal_transport_wire_log_proto_enumTypes[4]
+}
+
+func (x Links_Followers) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Links_Followers.Descriptor instead.
+func (Links_Followers) EnumDescriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73, 0}
+}
+
 type Result_Kind int32
 
 const (
@@ -271,11 +320,11 @@ func (x Result_Kind) String() string {
 }
 
 func (Result_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_transport_wire_log_proto_enumTypes[4].Descriptor()
+	return file_internal_transport_wire_log_proto_enumTypes[5].Descriptor()
 }
 
 func (Result_Kind) Type() protoreflect.EnumType {
-	return &file_internal_transport_wire_log_proto_enumTypes[4]
+	return &file_internal_transport_wire_log_proto_enumTypes[5]
 }
 
 func (x Result_Kind) Number() protoreflect.EnumNumber {
@@ -1548,6 +1597,7 @@ type Reply struct {
 	Chunks        *Chunks    `protobuf:"bytes,302,opt,name=chunks,proto3" json:"chunks,omitempty"`                                     // to a Pull
 	Received      *Cursor    `protobuf:"bytes,303,opt,name=received,proto3" json:"received,omitempty"`                                 // to Chunks
 	Digest        *Digest    `protobuf:"bytes,701,opt,name=digest,proto3" json:"digest,omitempty"`                                     // to a HeartbeatBatch
+	MayCallAgain  bool       `protobuf:"varint,1020,opt,name=may_call_again,json=mayCallAgain,proto3" json:"may_call_again,omitempty"` // to a RETRY: the id was refused calls because one had been given up, and is no longer
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1916,6 +1966,13 @@ func (x *Reply) GetDigest() *Digest {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *Reply) GetMayCallAgain() bool {
+	if x != nil {
+		return x.MayCallAgain
+	}
+	return false
 }
 
 // Mark is a point in one history of the log. A copy that has gone its own way has another leadership there.
@@ -7594,11 +7651,12 @@ type Links struct {
 	Orphaned          bool                   `protobuf:"varint,133,opt,name=orphaned,proto3" json:"orphaned,omitempty"`                                          // it is irreversible, and a refusable effect that it followed was given up
 	BalanceWhenSent   int64                  `protobuf:"zigzag64,230,opt,name=balance_when_sent,json=balanceWhenSent,proto3" json:"balance_when_sent,omitempty"` // for an entry's undo, the newest answer when a relay last got it, with
 	VersionWhenSent   uint64                 `protobuf:"varint,231,opt,name=version_when_sent,json=versionWhenSent,proto3" json:"version_when_sent,omitempty"`
-	BalanceAfterEntry *int64                 `protobuf:"zigzag64,240,opt,name=balance_after_entry,json=balanceAfterEntry,proto3,oneof" json:"balance_after_entry,omitempty"` // of an undo: what the service answered to the entry, if that is known
-	Home              uint32                 `protobuf:"varint,16,opt,name=home,proto3" json:"home,omitempty"`                                                               // in the orderer: unless 0, the home that has it. In a home: not used
-	Proxy             bool                   `protobuf:"varint,17,opt,name=proxy,proto3" json:"proxy,omitempty"`                                                             // the row only stands for an effect that another home has, so that others can follow it
-	Tally             uint32                 `protobuf:"varint,18,opt,name=tally,proto3" json:"tally,omitempty"`                                                             // under which the orderer counts it, if it has gone to a home
-	FollowersInHome   []uint64               `protobuf:"varint,19,rep,packed,name=followers_in_home,json=followersInHome,proto3" json:"followers_in_home,omitempty"`         // of a parked proxy, when it was parked
+	BalanceAfterEntry *int64                 `protobuf:"zigzag64,240,opt,name=balance_after_entry,json=balanceAfterEntry,proto3,oneof" json:"balance_after_entry,omitempty"`                  // of an undo: what the service answered to the entry, if that is known
+	Home              uint32                 `protobuf:"varint,16,opt,name=home,proto3" json:"home,omitempty"`                                                                                // in the orderer: unless 0, the home that has it. In a home: not used
+	Proxy             bool                   `protobuf:"varint,17,opt,name=proxy,proto3" json:"proxy,omitempty"`                                                                              // the row only stands for an effect that another home has, so that others can follow it
+	Tally             uint32                 `protobuf:"varint,18,opt,name=tally,proto3" json:"tally,omitempty"`                                                                              // under which the orderer counts it, if it has gone to a home
+	FollowersInHome   []uint64               `protobuf:"varint,19,rep,packed,name=followers_in_home,json=followersInHome,proto3" json:"followers_in_home,omitempty"`                          // of a parked proxy, when it was parked
+	FollowersInRun    Links_Followers        `protobuf:"varint,1020,opt,name=followers_in_run,json=followersInRun,proto3,enum=sluice.wire.Links_Followers" json:"followers_in_run,omitempty"` // what an operator has said of them, in giving it up
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -8044,6 +8102,13 @@ func (x *Links) GetFollowersInHome() []uint64 {
 		return x.FollowersInHome
 	}
 	return nil
+}
+
+func (x *Links) GetFollowersInRun() Links_Followers {
+	if x != nil {
+		return x.FollowersInRun
+	}
+	return Links_UNSAID
 }
 
 // Write follows `version` of a record, and makes it version + 1.
@@ -9162,7 +9227,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"offered_by\x18\x84\x02 \x01(\tH\x00R\tofferedBy\x125\n" +
 	"\vhas_reached\x18\xb6\x02 \x01(\v2\x11.sluice.wire.MarkH\x00R\n" +
 	"hasReachedB\x06\n" +
-	"\x04body\"\xb8\x10\n" +
+	"\x04body\"\xdf\x10\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awall_ms\x18\xc8\x06 \x01(\x03R\x06wallMs\x12&\n" +
@@ -9217,7 +9282,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\tplacement\x18\xad\x02 \x01(\v2\x16.sluice.wire.PlacementR\tplacement\x12,\n" +
 	"\x06chunks\x18\xae\x02 \x01(\v2\x13.sluice.wire.ChunksR\x06chunks\x120\n" +
 	"\breceived\x18\xaf\x02 \x01(\v2\x13.sluice.wire.CursorR\breceived\x12,\n" +
-	"\x06digest\x18\xbd\x05 \x01(\v2\x13.sluice.wire.DigestR\x06digest\"B\n" +
+	"\x06digest\x18\xbd\x05 \x01(\v2\x13.sluice.wire.DigestR\x06digest\x12%\n" +
+	"\x0emay_call_again\x18\xfc\a \x01(\bR\fmayCallAgain\"B\n" +
 	"\x04Mark\x12\x1e\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\x06R\n" +
@@ -9753,7 +9819,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06record\x18\x11 \x01(\tR\x06record\x12!\n" +
 	"\x03ops\x18\x12 \x03(\v2\x0f.sluice.wire.OpR\x03opsB\x0f\n" +
 	"\r_renewed_holdB\x14\n" +
-	"\x12_version_at_commit\"\xd6\x0f\n" +
+	"\x12_version_at_commit\"\xcf\x10\n" +
 	"\x05Links\x12\x1d\n" +
 	"\tinherited\x18\xb6\x02 \x01(\bR\tinherited\x12,\n" +
 	"\x11inherited_earlier\x18\xe6\x06 \x01(\bR\x10inheritedEarlier\x12 \n" +
@@ -9822,7 +9888,13 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04home\x18\x10 \x01(\rR\x04home\x12\x14\n" +
 	"\x05proxy\x18\x11 \x01(\bR\x05proxy\x12\x14\n" +
 	"\x05tally\x18\x12 \x01(\rR\x05tally\x12*\n" +
-	"\x11followers_in_home\x18\x13 \x03(\x04R\x0ffollowersInHomeB\x16\n" +
+	"\x11followers_in_home\x18\x13 \x03(\x04R\x0ffollowersInHome\x12G\n" +
+	"\x10followers_in_run\x18\xfc\a \x01(\x0e2\x1c.sluice.wire.Links.FollowersR\x0efollowersInRun\".\n" +
+	"\tFollowers\x12\n" +
+	"\n" +
+	"\x06UNSAID\x10\x00\x12\b\n" +
+	"\x04SENT\x10\x01\x12\v\n" +
+	"\aDROPPED\x10\x02B\x16\n" +
 	"\x14_balance_after_entryJ\x04\b\b\x10\t\"S\n" +
 	"\x05Write\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x18\n" +
@@ -9933,320 +10005,322 @@ func file_internal_transport_wire_log_proto_rawDescGZIP() []byte {
 	return file_internal_transport_wire_log_proto_rawDescData
 }
 
-var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
 var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 88)
 var file_internal_transport_wire_log_proto_goTypes = []any{
 	(Base_State)(0),                     // 0: sluice.wire.Base.State
 	(Op_Kind)(0),                        // 1: sluice.wire.Op.Kind
 	(Decider_Kind)(0),                   // 2: sluice.wire.Decider.Kind
 	(Verdict_Kind)(0),                   // 3: sluice.wire.Verdict.Kind
-	(Result_Kind)(0),                    // 4: sluice.wire.Result.Kind
-	(*Entry)(nil),                       // 5: sluice.wire.Entry
-	(*Batch)(nil),                       // 6: sluice.wire.Batch
-	(*Command)(nil),                     // 7: sluice.wire.Command
-	(*Query)(nil),                       // 8: sluice.wire.Query
-	(*Reply)(nil),                       // 9: sluice.wire.Reply
-	(*Mark)(nil),                        // 10: sluice.wire.Mark
-	(*Lookup)(nil),                      // 11: sluice.wire.Lookup
-	(*Home)(nil),                        // 12: sluice.wire.Home
-	(*Pause)(nil),                       // 13: sluice.wire.Pause
-	(*HomeReplica)(nil),                 // 14: sluice.wire.HomeReplica
-	(*Placement)(nil),                   // 15: sluice.wire.Placement
-	(*Cursor)(nil),                      // 16: sluice.wire.Cursor
-	(*Chunk)(nil),                       // 17: sluice.wire.Chunk
-	(*Pull)(nil),                        // 18: sluice.wire.Pull
-	(*Chunks)(nil),                      // 19: sluice.wire.Chunks
-	(*Attempt)(nil),                     // 20: sluice.wire.Attempt
-	(*Begin)(nil),                       // 21: sluice.wire.Begin
-	(*Base)(nil),                        // 22: sluice.wire.Base
-	(*Probe)(nil),                       // 23: sluice.wire.Probe
-	(*Read)(nil),                        // 24: sluice.wire.Read
-	(*OpaqueRead)(nil),                  // 25: sluice.wire.OpaqueRead
-	(*LogCall)(nil),                     // 26: sluice.wire.LogCall
-	(*PendingCall)(nil),                 // 27: sluice.wire.PendingCall
-	(*Undo)(nil),                        // 28: sluice.wire.Undo
-	(*Seal)(nil),                        // 29: sluice.wire.Seal
-	(*Standing)(nil),                    // 30: sluice.wire.Standing
-	(*Ask)(nil),                         // 31: sluice.wire.Ask
-	(*Access)(nil),                      // 32: sluice.wire.Access
-	(*Search)(nil),                      // 33: sluice.wire.Search
-	(*Op)(nil),                          // 34: sluice.wire.Op
-	(*Held)(nil),                        // 35: sluice.wire.Held
-	(*Stale)(nil),                       // 36: sluice.wire.Stale
-	(*Refusal)(nil),                     // 37: sluice.wire.Refusal
-	(*KeepAlive)(nil),                   // 38: sluice.wire.KeepAlive
-	(*Abort)(nil),                       // 39: sluice.wire.Abort
-	(*Submit)(nil),                      // 40: sluice.wire.Submit
-	(*Excuse)(nil),                      // 41: sluice.wire.Excuse
-	(*PauseWithReads)(nil),              // 42: sluice.wire.PauseWithReads
-	(*BuriedRead)(nil),                  // 43: sluice.wire.BuriedRead
-	(*Take)(nil),                        // 44: sluice.wire.Take
-	(*Decider)(nil),                     // 45: sluice.wire.Decider
-	(*Intents)(nil),                     // 46: sluice.wire.Intents
-	(*Intent)(nil),                      // 47: sluice.wire.Intent
-	(*StoppedIntent)(nil),               // 48: sluice.wire.StoppedIntent
-	(*Verdicts)(nil),                    // 49: sluice.wire.Verdicts
-	(*Steps)(nil),                       // 50: sluice.wire.Steps
-	(*Step)(nil),                        // 51: sluice.wire.Step
-	(*Verdict)(nil),                     // 52: sluice.wire.Verdict
-	(*Row)(nil),                         // 53: sluice.wire.Row
-	(*Join)(nil),                        // 54: sluice.wire.Join
-	(*Configure)(nil),                   // 55: sluice.wire.Configure
-	(*EarlierSchema)(nil),               // 56: sluice.wire.EarlierSchema
-	(*EarlierRequests)(nil),             // 57: sluice.wire.EarlierRequests
-	(*EarlierOutcomeMemory)(nil),        // 58: sluice.wire.EarlierOutcomeMemory
-	(*Configuration)(nil),               // 59: sluice.wire.Configuration
-	(*Declare)(nil),                     // 60: sluice.wire.Declare
-	(*DroppedTool)(nil),                 // 61: sluice.wire.DroppedTool
-	(*EarlierLifetime)(nil),             // 62: sluice.wire.EarlierLifetime
-	(*LoweredLifetime)(nil),             // 63: sluice.wire.LoweredLifetime
-	(*Leave)(nil),                       // 64: sluice.wire.Leave
-	(*Identity)(nil),                    // 65: sluice.wire.Identity
-	(*Settings)(nil),                    // 66: sluice.wire.Settings
-	(*EmbeddedCollection)(nil),          // 67: sluice.wire.EmbeddedCollection
-	(*Route)(nil),                       // 68: sluice.wire.Route
-	(*ServiceLimits)(nil),               // 69: sluice.wire.ServiceLimits
-	(*HeartbeatBatch)(nil),              // 70: sluice.wire.HeartbeatBatch
-	(*Offers)(nil),                      // 71: sluice.wire.Offers
-	(*Offer)(nil),                       // 72: sluice.wire.Offer
-	(*Forward)(nil),                     // 73: sluice.wire.Forward
-	(*Ticket)(nil),                      // 74: sluice.wire.Ticket
-	(*Grant)(nil),                       // 75: sluice.wire.Grant
-	(*Payload)(nil),                     // 76: sluice.wire.Payload
-	(*Effect)(nil),                      // 77: sluice.wire.Effect
-	(*Links)(nil),                       // 78: sluice.wire.Links
-	(*Write)(nil),                       // 79: sluice.wire.Write
-	(*Reference)(nil),                   // 80: sluice.wire.Reference
-	(*Job)(nil),                         // 81: sluice.wire.Job
-	(*Assigned)(nil),                    // 82: sluice.wire.Assigned
-	(*Send)(nil),                        // 83: sluice.wire.Send
-	(*Report)(nil),                      // 84: sluice.wire.Report
-	(*Postponement)(nil),                // 85: sluice.wire.Postponement
-	(*Failing)(nil),                     // 86: sluice.wire.Failing
-	(*Result)(nil),                      // 87: sluice.wire.Result
-	(*Receipt)(nil),                     // 88: sluice.wire.Receipt
-	(*Digest)(nil),                      // 89: sluice.wire.Digest
-	nil,                                 // 90: sluice.wire.Command.TimeoutsMsEntry
-	nil,                                 // 91: sluice.wire.Command.LifetimesMsEntry
-	(*Standing_Call)(nil),               // 92: sluice.wire.Standing.Call
-	(*api.GetSubmissionRequest)(nil),    // 93: sluice.v1.GetSubmissionRequest
-	(*api.SteerRequest)(nil),            // 94: sluice.v1.SteerRequest
-	(*api.RecordSteps)(nil),             // 95: sluice.v1.RecordSteps
-	(*api.Release)(nil),                 // 96: sluice.v1.Release
-	(*api.ResolveRequest)(nil),          // 97: sluice.v1.ResolveRequest
-	(*api.ApprovalDecision)(nil),        // 98: sluice.v1.ApprovalDecision
-	(*api.GetOutcomeRequest)(nil),       // 99: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 100: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 101: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 102: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 103: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 104: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 105: sluice.v1.ListSubmissionsRequest
-	(*api.ListResolutionsRequest)(nil),  // 106: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 107: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 108: sluice.v1.ListApprovalsRequest
-	(*api.Error)(nil),                   // 109: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 110: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 111: sluice.v1.Status
-	(*api.HotResource)(nil),             // 112: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 113: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 114: sluice.v1.ListWorkflowsResponse
-	(*api.Submission)(nil),              // 115: sluice.v1.Submission
-	(*api.Assignment)(nil),              // 116: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 117: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 118: sluice.v1.ListApprovalsResponse
-	(*api.Preview)(nil),                 // 119: sluice.v1.Preview
-	(*api.SubmitRequest)(nil),           // 120: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 121: sluice.v1.Take
-	(*api.ConfigureRequest)(nil),        // 122: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 123: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 124: sluice.v1.Declaration
-	(*api.Invocation)(nil),              // 125: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 126: sluice.v1.Return
+	(Links_Followers)(0),                // 4: sluice.wire.Links.Followers
+	(Result_Kind)(0),                    // 5: sluice.wire.Result.Kind
+	(*Entry)(nil),                       // 6: sluice.wire.Entry
+	(*Batch)(nil),                       // 7: sluice.wire.Batch
+	(*Command)(nil),                     // 8: sluice.wire.Command
+	(*Query)(nil),                       // 9: sluice.wire.Query
+	(*Reply)(nil),                       // 10: sluice.wire.Reply
+	(*Mark)(nil),                        // 11: sluice.wire.Mark
+	(*Lookup)(nil),                      // 12: sluice.wire.Lookup
+	(*Home)(nil),                        // 13: sluice.wire.Home
+	(*Pause)(nil),                       // 14: sluice.wire.Pause
+	(*HomeReplica)(nil),                 // 15: sluice.wire.HomeReplica
+	(*Placement)(nil),                   // 16: sluice.wire.Placement
+	(*Cursor)(nil),                      // 17: sluice.wire.Cursor
+	(*Chunk)(nil),                       // 18: sluice.wire.Chunk
+	(*Pull)(nil),                        // 19: sluice.wire.Pull
+	(*Chunks)(nil),                      // 20: sluice.wire.Chunks
+	(*Attempt)(nil),                     // 21: sluice.wire.Attempt
+	(*Begin)(nil),                       // 22: sluice.wire.Begin
+	(*Base)(nil),                        // 23: sluice.wire.Base
+	(*Probe)(nil),                       // 24: sluice.wire.Probe
+	(*Read)(nil),                        // 25: sluice.wire.Read
+	(*OpaqueRead)(nil),                  // 26: sluice.wire.OpaqueRead
+	(*LogCall)(nil),                     // 27: sluice.wire.LogCall
+	(*PendingCall)(nil),                 // 28: sluice.wire.PendingCall
+	(*Undo)(nil),                        // 29: sluice.wire.Undo
+	(*Seal)(nil),                        // 30: sluice.wire.Seal
+	(*Standing)(nil),                    // 31: sluice.wire.Standing
+	(*Ask)(nil),                         // 32: sluice.wire.Ask
+	(*Access)(nil),                      // 33: sluice.wire.Access
+	(*Search)(nil),                      // 34: sluice.wire.Search
+	(*Op)(nil),                          // 35: sluice.wire.Op
+	(*Held)(nil),                        // 36: sluice.wire.Held
+	(*Stale)(nil),                       // 37: sluice.wire.Stale
+	(*Refusal)(nil),                     // 38: sluice.wire.Refusal
+	(*KeepAlive)(nil),                   // 39: sluice.wire.KeepAlive
+	(*Abort)(nil),                       // 40: sluice.wire.Abort
+	(*Submit)(nil),                      // 41: sluice.wire.Submit
+	(*Excuse)(nil),                      // 42: sluice.wire.Excuse
+	(*PauseWithReads)(nil),              // 43: sluice.wire.PauseWithReads
+	(*BuriedRead)(nil),                  // 44: sluice.wire.BuriedRead
+	(*Take)(nil),                        // 45: sluice.wire.Take
+	(*Decider)(nil),                     // 46: sluice.wire.Decider
+	(*Intents)(nil),                     // 47: sluice.wire.Intents
+	(*Intent)(nil),                      // 48: sluice.wire.Intent
+	(*StoppedIntent)(nil),               // 49: sluice.wire.StoppedIntent
+	(*Verdicts)(nil),                    // 50: sluice.wire.Verdicts
+	(*Steps)(nil),                       // 51: sluice.wire.Steps
+	(*Step)(nil),                        // 52: sluice.wire.Step
+	(*Verdict)(nil),                     // 53: sluice.wire.Verdict
+	(*Row)(nil),                         // 54: sluice.wire.Row
+	(*Join)(nil),                        // 55: sluice.wire.Join
+	(*Configure)(nil),                   // 56: sluice.wire.Configure
+	(*EarlierSchema)(nil),               // 57: sluice.wire.EarlierSchema
+	(*EarlierRequests)(nil),             // 58: sluice.wire.EarlierRequests
+	(*EarlierOutcomeMemory)(nil),        // 59: sluice.wire.EarlierOutcomeMemory
+	(*Configuration)(nil),               // 60: sluice.wire.Configuration
+	(*Declare)(nil),                     // 61: sluice.wire.Declare
+	(*DroppedTool)(nil),                 // 62: sluice.wire.DroppedTool
+	(*EarlierLifetime)(nil),             // 63: sluice.wire.EarlierLifetime
+	(*LoweredLifetime)(nil),             // 64: sluice.wire.LoweredLifetime
+	(*Leave)(nil),                       // 65: sluice.wire.Leave
+	(*Identity)(nil),                    // 66: sluice.wire.Identity
+	(*Settings)(nil),                    // 67: sluice.wire.Settings
+	(*EmbeddedCollection)(nil),          // 68: sluice.wire.EmbeddedCollection
+	(*Route)(nil),                       // 69: sluice.wire.Route
+	(*ServiceLimits)(nil),               // 70: sluice.wire.ServiceLimits
+	(*HeartbeatBatch)(nil),              // 71: sluice.wire.HeartbeatBatch
+	(*Offers)(nil),                      // 72: sluice.wire.Offers
+	(*Offer)(nil),                       // 73: sluice.wire.Offer
+	(*Forward)(nil),                     // 74: sluice.wire.Forward
+	(*Ticket)(nil),                      // 75: sluice.wire.Ticket
+	(*Grant)(nil),                       // 76: sluice.wire.Grant
+	(*Payload)(nil),                     // 77: sluice.wire.Payload
+	(*Effect)(nil),                      // 78: sluice.wire.Effect
+	(*Links)(nil),                       // 79: sluice.wire.Links
+	(*Write)(nil),                       // 80: sluice.wire.Write
+	(*Reference)(nil),                   // 81: sluice.wire.Reference
+	(*Job)(nil),                         // 82: sluice.wire.Job
+	(*Assigned)(nil),                    // 83: sluice.wire.Assigned
+	(*Send)(nil),                        // 84: sluice.wire.Send
+	(*Report)(nil),                      // 85: sluice.wire.Report
+	(*Postponement)(nil),                // 86: sluice.wire.Postponement
+	(*Failing)(nil),                     // 87: sluice.wire.Failing
+	(*Result)(nil),                      // 88: sluice.wire.Result
+	(*Receipt)(nil),                     // 89: sluice.wire.Receipt
+	(*Digest)(nil),                      // 90: sluice.wire.Digest
+	nil,                                 // 91: sluice.wire.Command.TimeoutsMsEntry
+	nil,                                 // 92: sluice.wire.Command.LifetimesMsEntry
+	(*Standing_Call)(nil),               // 93: sluice.wire.Standing.Call
+	(*api.GetSubmissionRequest)(nil),    // 94: sluice.v1.GetSubmissionRequest
+	(*api.SteerRequest)(nil),            // 95: sluice.v1.SteerRequest
+	(*api.RecordSteps)(nil),             // 96: sluice.v1.RecordSteps
+	(*api.Release)(nil),                 // 97: sluice.v1.Release
+	(*api.ResolveRequest)(nil),          // 98: sluice.v1.ResolveRequest
+	(*api.ApprovalDecision)(nil),        // 99: sluice.v1.ApprovalDecision
+	(*api.GetOutcomeRequest)(nil),       // 100: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 101: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 102: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 103: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 104: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 105: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 106: sluice.v1.ListSubmissionsRequest
+	(*api.ListResolutionsRequest)(nil),  // 107: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 108: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 109: sluice.v1.ListApprovalsRequest
+	(*api.Error)(nil),                   // 110: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 111: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 112: sluice.v1.Status
+	(*api.HotResource)(nil),             // 113: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 114: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 115: sluice.v1.ListWorkflowsResponse
+	(*api.Submission)(nil),              // 116: sluice.v1.Submission
+	(*api.Assignment)(nil),              // 117: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 118: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 119: sluice.v1.ListApprovalsResponse
+	(*api.Preview)(nil),                 // 120: sluice.v1.Preview
+	(*api.SubmitRequest)(nil),           // 121: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 122: sluice.v1.Take
+	(*api.ConfigureRequest)(nil),        // 123: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 124: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 125: sluice.v1.Declaration
+	(*api.Invocation)(nil),              // 126: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 127: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
-	6,   // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
-	7,   // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
-	20,  // 2: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
-	11,  // 3: sluice.wire.Command.lookup:type_name -> sluice.wire.Lookup
-	90,  // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
-	91,  // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
-	21,  // 6: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
-	24,  // 7: sluice.wire.Command.read:type_name -> sluice.wire.Read
-	25,  // 8: sluice.wire.Command.opaque_read:type_name -> sluice.wire.OpaqueRead
-	26,  // 9: sluice.wire.Command.log_call:type_name -> sluice.wire.LogCall
-	28,  // 10: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
-	29,  // 11: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
-	38,  // 12: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
-	39,  // 13: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
-	40,  // 14: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
-	93,  // 15: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
-	94,  // 16: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
-	44,  // 17: sluice.wire.Command.take:type_name -> sluice.wire.Take
-	95,  // 18: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
-	96,  // 19: sluice.wire.Command.release:type_name -> sluice.v1.Release
-	42,  // 20: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
-	41,  // 21: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
-	54,  // 22: sluice.wire.Command.join:type_name -> sluice.wire.Join
-	55,  // 23: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
-	60,  // 24: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
-	73,  // 25: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
-	70,  // 26: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
-	75,  // 27: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	83,  // 28: sluice.wire.Command.send:type_name -> sluice.wire.Send
-	84,  // 29: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	97,  // 30: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
-	8,   // 31: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	64,  // 32: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
-	37,  // 33: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
-	98,  // 34: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
-	49,  // 35: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
-	19,  // 36: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
-	12,  // 37: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
-	13,  // 38: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
-	20,  // 39: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
-	11,  // 40: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
-	18,  // 41: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
-	20,  // 42: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
-	23,  // 43: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
-	33,  // 44: sluice.wire.Query.search:type_name -> sluice.wire.Search
-	25,  // 45: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	82,  // 46: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	99,  // 47: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	100, // 48: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	101, // 49: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	102, // 50: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	103, // 51: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	104, // 52: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	105, // 53: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	106, // 54: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	107, // 55: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	108, // 56: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	10,  // 57: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	109, // 58: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	110, // 59: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
-	22,  // 60: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
-	27,  // 61: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	81,  // 62: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
-	36,  // 63: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	43,  // 64: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
-	30,  // 65: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
-	65,  // 66: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	59,  // 67: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	111, // 68: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	112, // 69: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	113, // 70: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	114, // 71: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	77,  // 72: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	48,  // 73: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	115, // 74: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	115, // 75: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	116, // 76: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	117, // 77: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	118, // 78: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
-	11,  // 79: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
-	15,  // 80: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
-	19,  // 81: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
-	16,  // 82: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	89,  // 83: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
-	14,  // 84: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
-	12,  // 85: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
-	17,  // 86: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
-	16,  // 87: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
-	16,  // 88: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
+	7,   // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
+	8,   // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
+	21,  // 2: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
+	12,  // 3: sluice.wire.Command.lookup:type_name -> sluice.wire.Lookup
+	91,  // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
+	92,  // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
+	22,  // 6: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
+	25,  // 7: sluice.wire.Command.read:type_name -> sluice.wire.Read
+	26,  // 8: sluice.wire.Command.opaque_read:type_name -> sluice.wire.OpaqueRead
+	27,  // 9: sluice.wire.Command.log_call:type_name -> sluice.wire.LogCall
+	29,  // 10: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
+	30,  // 11: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
+	39,  // 12: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
+	40,  // 13: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
+	41,  // 14: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
+	94,  // 15: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
+	95,  // 16: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
+	45,  // 17: sluice.wire.Command.take:type_name -> sluice.wire.Take
+	96,  // 18: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
+	97,  // 19: sluice.wire.Command.release:type_name -> sluice.v1.Release
+	43,  // 20: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
+	42,  // 21: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
+	55,  // 22: sluice.wire.Command.join:type_name -> sluice.wire.Join
+	56,  // 23: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
+	61,  // 24: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
+	74,  // 25: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
+	71,  // 26: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
+	76,  // 27: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	84,  // 28: sluice.wire.Command.send:type_name -> sluice.wire.Send
+	85,  // 29: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	98,  // 30: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	9,   // 31: sluice.wire.Command.query:type_name -> sluice.wire.Query
+	65,  // 32: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	38,  // 33: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
+	99,  // 34: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
+	50,  // 35: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
+	20,  // 36: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
+	13,  // 37: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
+	14,  // 38: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
+	21,  // 39: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
+	12,  // 40: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
+	19,  // 41: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
+	21,  // 42: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
+	24,  // 43: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
+	34,  // 44: sluice.wire.Query.search:type_name -> sluice.wire.Search
+	26,  // 45: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
+	83,  // 46: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	100, // 47: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	101, // 48: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	102, // 49: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	103, // 50: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	104, // 51: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	105, // 52: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	106, // 53: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	107, // 54: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	108, // 55: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	109, // 56: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	11,  // 57: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
+	110, // 58: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	111, // 59: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	23,  // 60: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
+	28,  // 61: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
+	82,  // 62: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	37,  // 63: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
+	44,  // 64: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
+	31,  // 65: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
+	66,  // 66: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	60,  // 67: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	112, // 68: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	113, // 69: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	114, // 70: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	115, // 71: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	78,  // 72: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	49,  // 73: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
+	116, // 74: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	116, // 75: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	117, // 76: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	118, // 77: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	119, // 78: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	12,  // 79: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
+	16,  // 80: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
+	20,  // 81: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
+	17,  // 82: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
+	90,  // 83: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	15,  // 84: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
+	13,  // 85: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
+	18,  // 86: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
+	17,  // 87: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
+	17,  // 88: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
 	0,   // 89: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	22,  // 90: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	22,  // 91: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	22,  // 92: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	20,  // 93: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
-	27,  // 94: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	87,  // 95: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
-	32,  // 96: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	25,  // 97: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
-	33,  // 98: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
-	35,  // 99: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	40,  // 100: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	109, // 101: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	31,  // 102: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	45,  // 103: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	43,  // 104: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
-	30,  // 105: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
-	92,  // 106: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	119, // 107: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	22,  // 108: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	34,  // 109: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	23,  // 90: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	23,  // 91: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	23,  // 92: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	21,  // 93: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
+	28,  // 94: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
+	88,  // 95: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	33,  // 96: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	26,  // 97: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
+	34,  // 98: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
+	36,  // 99: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	41,  // 100: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	110, // 101: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	32,  // 102: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	46,  // 103: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	44,  // 104: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	31,  // 105: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
+	93,  // 106: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	120, // 107: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	23,  // 108: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	35,  // 109: sluice.wire.Access.ops:type_name -> sluice.wire.Op
 	1,   // 110: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	52,  // 111: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	109, // 112: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	109, // 113: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
-	43,  // 114: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	120, // 115: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	96,  // 116: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	43,  // 117: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	25,  // 118: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	87,  // 119: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	121, // 120: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	53,  // 111: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	110, // 112: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	110, // 113: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	44,  // 114: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
+	121, // 115: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	97,  // 116: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	44,  // 117: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	26,  // 118: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	88,  // 119: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	122, // 120: sluice.wire.Take.request:type_name -> sluice.v1.Take
 	2,   // 121: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	47,  // 122: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	52,  // 123: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	51,  // 124: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	34,  // 125: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	87,  // 126: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	48,  // 122: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	53,  // 123: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	52,  // 124: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	35,  // 125: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	88,  // 126: sluice.wire.Step.result:type_name -> sluice.wire.Result
 	3,   // 127: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	53,  // 128: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	66,  // 129: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	65,  // 130: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	122, // 131: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	66,  // 132: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	56,  // 133: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	63,  // 134: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	61,  // 135: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	57,  // 136: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	68,  // 137: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	123, // 138: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	62,  // 139: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	63,  // 140: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	61,  // 141: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	56,  // 142: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	58,  // 143: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	124, // 144: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	124, // 145: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	66,  // 146: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	61,  // 147: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	69,  // 148: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	68,  // 149: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	67,  // 150: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	71,  // 151: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	89,  // 152: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	72,  // 153: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	125, // 154: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	126, // 155: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	84,  // 156: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	83,  // 157: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	79,  // 158: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	80,  // 159: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	87,  // 160: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	86,  // 161: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	78,  // 162: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	34,  // 163: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	27,  // 164: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	77,  // 165: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	46,  // 166: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	73,  // 167: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	87,  // 168: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	85,  // 169: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	86,  // 170: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	87,  // 171: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	4,   // 172: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	52,  // 173: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	22,  // 174: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	25,  // 175: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	87,  // 176: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	177, // [177:177] is the sub-list for method output_type
-	177, // [177:177] is the sub-list for method input_type
-	177, // [177:177] is the sub-list for extension type_name
-	177, // [177:177] is the sub-list for extension extendee
-	0,   // [0:177] is the sub-list for field type_name
+	54,  // 128: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	67,  // 129: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	66,  // 130: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	123, // 131: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	67,  // 132: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	57,  // 133: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	64,  // 134: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	62,  // 135: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	58,  // 136: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	69,  // 137: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	124, // 138: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	63,  // 139: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	64,  // 140: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	62,  // 141: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	57,  // 142: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	59,  // 143: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	125, // 144: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	125, // 145: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	67,  // 146: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	62,  // 147: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	70,  // 148: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	69,  // 149: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	68,  // 150: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	72,  // 151: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	90,  // 152: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	73,  // 153: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	126, // 154: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	127, // 155: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	85,  // 156: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	84,  // 157: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	80,  // 158: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	81,  // 159: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	88,  // 160: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	87,  // 161: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	79,  // 162: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	35,  // 163: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	28,  // 164: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	4,   // 165: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	78,  // 166: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	47,  // 167: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	74,  // 168: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	88,  // 169: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	86,  // 170: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	87,  // 171: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	88,  // 172: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	5,   // 173: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	53,  // 174: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	23,  // 175: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	26,  // 176: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	88,  // 177: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	178, // [178:178] is the sub-list for method output_type
+	178, // [178:178] is the sub-list for method input_type
+	178, // [178:178] is the sub-list for extension type_name
+	178, // [178:178] is the sub-list for extension extendee
+	0,   // [0:178] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -10325,7 +10399,7 @@ func file_internal_transport_wire_log_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_log_proto_rawDesc), len(file_internal_transport_wire_log_proto_rawDesc)),
-			NumEnums:      5,
+			NumEnums:      6,
 			NumMessages:   88,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -1666,6 +1666,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xfa
 	}
+	if m.MayCallAgain {
+		i--
+		if m.MayCallAgain {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3f
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.CommittingBefore) > 0 {
 		for iNdEx := len(m.CommittingBefore) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.CommittingBefore[iNdEx])
@@ -8299,6 +8311,13 @@ func (m *Links) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.FollowersInRun != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FollowersInRun))
+		i--
+		dAtA[i] = 0x3f
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.SparesOverByUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SparesOverByUs))
 		i--
@@ -10803,6 +10822,9 @@ func (m *Reply) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.MayCallAgain {
+		n += 3
+	}
 	if m.Standing != nil {
 		l = m.Standing.SizeVT()
 		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -13267,6 +13289,9 @@ func (m *Links) SizeVT() (n int) {
 	}
 	if m.SparesOverByUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SparesOverByUs))
+	}
+	if m.FollowersInRun != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FollowersInRun))
 	}
 	if m.StandIn {
 		n += 4
@@ -18517,6 +18542,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CommittingBefore = append(m.CommittingBefore, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 1020:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayCallAgain", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayCallAgain = bool(v != 0)
 		case 2911:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Standing", wireType)
@@ -33896,6 +33941,25 @@ func (m *Links) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SparesOverByUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1020:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowersInRun", wireType)
+			}
+			m.FollowersInRun = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FollowersInRun |= Links_Followers(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

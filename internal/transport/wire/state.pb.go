@@ -3871,6 +3871,67 @@ func (x *Detour) GetProbe() uint64 {
 	return 0
 }
 
+// GivenUpRow lists the services at which a call of a workflow id may stand, since an operator has given up that call or its undo.
+type GivenUpRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Workflow      string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	Services      []string               `protobuf:"bytes,2,rep,name=services,proto3" json:"services,omitempty"`
+	SinceUs       int64                  `protobuf:"varint,3,opt,name=since_us,json=sinceUs,proto3" json:"since_us,omitempty"` // when the last was given up
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GivenUpRow) Reset() {
+	*x = GivenUpRow{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GivenUpRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GivenUpRow) ProtoMessage() {}
+
+func (x *GivenUpRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GivenUpRow.ProtoReflect.Descriptor instead.
+func (*GivenUpRow) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *GivenUpRow) GetWorkflow() string {
+	if x != nil {
+		return x.Workflow
+	}
+	return ""
+}
+
+func (x *GivenUpRow) GetServices() []string {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
+func (x *GivenUpRow) GetSinceUs() int64 {
+	if x != nil {
+		return x.SinceUs
+	}
+	return 0
+}
+
 var File_internal_transport_wire_state_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_state_proto_rawDesc = "" +
@@ -4261,7 +4322,12 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\adetours\x18\x04 \x03(\v2\x13.sluice.wire.DetourR\adetours\"8\n" +
 	"\x06Detour\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
-	"\x05probe\x18\x02 \x01(\x04R\x05probeB Z\x1esluice/internal/transport/wireb\x06proto3"
+	"\x05probe\x18\x02 \x01(\x04R\x05probe\"_\n" +
+	"\n" +
+	"GivenUpRow\x12\x1a\n" +
+	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x1a\n" +
+	"\bservices\x18\x02 \x03(\tR\bservices\x12\x19\n" +
+	"\bsince_us\x18\x03 \x01(\x03R\asinceUsB Z\x1esluice/internal/transport/wireb\x06proto3"
 
 var (
 	file_internal_transport_wire_state_proto_rawDescOnce sync.Once
@@ -4275,7 +4341,7 @@ func file_internal_transport_wire_state_proto_rawDescGZIP() []byte {
 	return file_internal_transport_wire_state_proto_rawDescData
 }
 
-var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_internal_transport_wire_state_proto_goTypes = []any{
 	(*ClusterRow)(nil),           // 0: sluice.wire.ClusterRow
 	(*WaitingListsRow)(nil),      // 1: sluice.wire.WaitingListsRow
@@ -4320,63 +4386,64 @@ var file_internal_transport_wire_state_proto_goTypes = []any{
 	(*SpanRow)(nil),              // 40: sluice.wire.SpanRow
 	(*RelayRow)(nil),             // 41: sluice.wire.RelayRow
 	(*Detour)(nil),               // 42: sluice.wire.Detour
-	(*Identity)(nil),             // 43: sluice.wire.Identity
-	(*Settings)(nil),             // 44: sluice.wire.Settings
-	(*Mark)(nil),                 // 45: sluice.wire.Mark
-	(*api.Resolution)(nil),       // 46: sluice.v1.Resolution
-	(*Digest)(nil),               // 47: sluice.wire.Digest
-	(*Attempt)(nil),              // 48: sluice.wire.Attempt
-	(*Standing)(nil),             // 49: sluice.wire.Standing
-	(api.Submission_State)(0),    // 50: sluice.v1.Submission.State
-	(*api.Question)(nil),         // 51: sluice.v1.Question
-	(*BuriedRead)(nil),           // 52: sluice.wire.BuriedRead
-	(*api.ApprovalDecision)(nil), // 53: sluice.v1.ApprovalDecision
-	(*Base)(nil),                 // 54: sluice.wire.Base
-	(*api.Error)(nil),            // 55: sluice.v1.Error
-	(*Ask)(nil),                  // 56: sluice.wire.Ask
-	(*Op)(nil),                   // 57: sluice.wire.Op
-	(*Command)(nil),              // 58: sluice.wire.Command
-	(*api.Outcome)(nil),          // 59: sluice.v1.Outcome
-	(*Effect)(nil),               // 60: sluice.wire.Effect
-	(Result_Kind)(0),             // 61: sluice.wire.Result.Kind
-	(*Offers)(nil),               // 62: sluice.wire.Offers
+	(*GivenUpRow)(nil),           // 43: sluice.wire.GivenUpRow
+	(*Identity)(nil),             // 44: sluice.wire.Identity
+	(*Settings)(nil),             // 45: sluice.wire.Settings
+	(*Mark)(nil),                 // 46: sluice.wire.Mark
+	(*api.Resolution)(nil),       // 47: sluice.v1.Resolution
+	(*Digest)(nil),               // 48: sluice.wire.Digest
+	(*Attempt)(nil),              // 49: sluice.wire.Attempt
+	(*Standing)(nil),             // 50: sluice.wire.Standing
+	(api.Submission_State)(0),    // 51: sluice.v1.Submission.State
+	(*api.Question)(nil),         // 52: sluice.v1.Question
+	(*BuriedRead)(nil),           // 53: sluice.wire.BuriedRead
+	(*api.ApprovalDecision)(nil), // 54: sluice.v1.ApprovalDecision
+	(*Base)(nil),                 // 55: sluice.wire.Base
+	(*api.Error)(nil),            // 56: sluice.v1.Error
+	(*Ask)(nil),                  // 57: sluice.wire.Ask
+	(*Op)(nil),                   // 58: sluice.wire.Op
+	(*Command)(nil),              // 59: sluice.wire.Command
+	(*api.Outcome)(nil),          // 60: sluice.v1.Outcome
+	(*Effect)(nil),               // 61: sluice.wire.Effect
+	(Result_Kind)(0),             // 62: sluice.wire.Result.Kind
+	(*Offers)(nil),               // 63: sluice.wire.Offers
 }
 var file_internal_transport_wire_state_proto_depIdxs = []int32{
-	43, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
-	44, // 1: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
-	45, // 2: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
-	46, // 3: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
-	47, // 4: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
+	44, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
+	45, // 1: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
+	46, // 2: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
+	47, // 3: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
+	48, // 4: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
 	2,  // 5: sluice.wire.WaitingListsRow.lists:type_name -> sluice.wire.WaitingList
 	3,  // 6: sluice.wire.WaitingList.places:type_name -> sluice.wire.Place
-	48, // 7: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
+	49, // 7: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
 	24, // 8: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
-	49, // 9: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
-	50, // 10: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
-	51, // 11: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
+	50, // 9: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
+	51, // 10: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
+	52, // 11: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
 	7,  // 12: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
 	7,  // 13: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
-	52, // 14: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
+	53, // 14: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
 	23, // 15: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
 	23, // 16: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
 	32, // 17: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
 	22, // 18: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
-	53, // 19: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
+	54, // 19: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
 	32, // 20: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
-	53, // 21: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
+	54, // 21: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
 	33, // 22: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
-	54, // 23: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
-	55, // 24: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
+	55, // 23: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
+	56, // 24: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
 	24, // 25: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
-	56, // 26: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
-	57, // 27: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	58, // 28: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	57, // 26: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
+	58, // 27: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	59, // 28: sluice.wire.Wait.command:type_name -> sluice.wire.Command
 	31, // 29: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
-	59, // 30: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	60, // 30: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
 	21, // 31: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
-	60, // 32: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
-	61, // 33: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
-	62, // 34: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	61, // 32: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
+	62, // 33: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
+	63, // 34: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
 	42, // 35: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
 	36, // [36:36] is the sub-list for method output_type
 	36, // [36:36] is the sub-list for method input_type
@@ -4399,7 +4466,7 @@ func file_internal_transport_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_state_proto_rawDesc), len(file_internal_transport_wire_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -84,6 +84,9 @@ func (d *Dispatcher) finished(e *wire.Effect, result *wire.Result) {
 	}
 	if awaited != nil {
 		first := &wire.Effect{Id: e.Id, Links: &wire.Links{Refusable: e.Links.Refusable}}
+		if word := e.Links.FollowersInRun; word != wire.Links_UNSAID {
+			first.Workflow, first.Links.FollowersInRun = e.Workflow, word
+		}
 		for _, home := range awaited.Homes {
 			if home != BuiltIn {
 				d.send(home, &wire.Item{Kind: wire.Item_RELEASE, Effect: first, Result: result.Kind})

@@ -315,6 +315,7 @@ func (m owner) Finished(e *wire.Effect, result *wire.Result) {
 	}
 	if result.Kind != wire.Result_DONE {
 		m.brief.Workflow, m.brief.Detailed, m.links.Hold = e.Workflow, e.Detailed, e.Links.Hold
+		m.links.FollowersInRun = e.Links.FollowersInRun
 		m.brief.HoldExpiresWallMs, m.links.RaisedLifetimeMs = e.HoldExpiresWallMs, e.Links.RaisedLifetimeMs
 	}
 	m.item = wire.Item{Kind: wire.Item_FINISHED, Effect: &m.brief, Result: result.Kind}

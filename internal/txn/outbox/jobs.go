@@ -24,6 +24,10 @@ func (o *Outbox) enqueue(e *wire.Effect, first bool) {
 		o.finish(e, resultOfNoop(e), 0)
 		return
 	}
+	if isDropped(e) {
+		o.finish(e, &wire.Result{Kind: wire.Result_REFUSED}, 0)
+		return
+	}
 	if o.withholds(e) {
 		o.parkInherited(e)
 		return

@@ -241,20 +241,6 @@ func (o *Outbox) finish(e *wire.Effect, result *wire.Result, inJob uint64) {
 	o.releaseNextUndo(e)
 }
 
-func (o *Outbox) releaseFollowers(e *wire.Effect, result wire.Result_Kind, inJob uint64) {
-	for _, id := range e.Links.Followers {
-		if id == inJob {
-			continue
-		}
-		follower := o.edit(id)
-		if e.Links.Refusable && result != wire.Result_DONE && follower.Links.Irreversible {
-			follower.Links.Orphaned = true
-		}
-		o.unblock(follower)
-		o.yieldIfPaused(follower)
-	}
-}
-
 func (o *Outbox) service(name string) *service {
 	s := o.services.Edit(name)
 	if s == nil {

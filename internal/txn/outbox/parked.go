@@ -72,7 +72,7 @@ func (o *Outbox) Parked(id uint64) *wire.Effect {
 	return o.get(id)
 }
 
-// Resolve does with a parked effect as an operator says, whose action must be RETRY, DONE or GIVE_UP.
+// Resolve does with a parked effect as an operator says, whose action must not be RESEND.
 func (o *Outbox) Resolve(r *api.ResolveRequest, configurationVersion uint64) {
 	switch r.Action {
 	case api.ResolveRequest_RETRY:
@@ -80,8 +80,14 @@ func (o *Outbox) Resolve(r *api.ResolveRequest, configurationVersion uint64) {
 	case api.ResolveRequest_DONE:
 		o.Settle(r.Effect, &wire.Result{Kind: wire.Result_DONE, Value: []byte(r.ResultJson)})
 	default:
+		o.edit(r.Effect).Links.FollowersInRun = wordOnFollowers[r.Action]
 		o.Settle(r.Effect, &wire.Result{Kind: wire.Result_REFUSED})
 	}
+}
+
+var wordOnFollowers = map[api.ResolveRequest_Action]wire.Links_Followers{
+	api.ResolveRequest_GIVE_UP_AND_SEND_FOLLOWERS: wire.Links_SENT,
+	api.ResolveRequest_GIVE_UP_AND_DROP_FOLLOWERS: wire.Links_DROPPED,
 }
 
 // Retry sends a parked effect again, as a new generation and so under a new key.

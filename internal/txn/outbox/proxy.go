@@ -33,6 +33,7 @@ func (o *Outbox) Release(finished *wire.Effect, result wire.Result_Kind) {
 	o.unpark(e)
 	o.effects.Delete(e.Id)
 	e.Links.Refusable = finished.Links.GetRefusable()
+	e.Workflow, e.Links.FollowersInRun = finished.Workflow, finished.Links.GetFollowersInRun()
 	o.releaseFollowers(e, result, 0)
 }
 

@@ -1249,7 +1249,7 @@ class ListParkedResponse(_message.Message):
     def __init__(self, parked: _Optional[_Iterable[_Union[Parked, _Mapping]]] = ...) -> None: ...
 
 class Parked(_message.Message):
-    __slots__ = ("effect", "workflow", "service", "tool", "arguments_json", "compensation", "in_doubt", "reason", "followers", "round", "key", "call_result_json")
+    __slots__ = ("effect", "workflow", "service", "tool", "arguments_json", "compensation", "in_doubt", "reason", "followers", "round", "key", "call_result_json", "has_followers_in_run")
     EFFECT_FIELD_NUMBER: _ClassVar[int]
     WORKFLOW_FIELD_NUMBER: _ClassVar[int]
     SERVICE_FIELD_NUMBER: _ClassVar[int]
@@ -1262,6 +1262,7 @@ class Parked(_message.Message):
     ROUND_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     CALL_RESULT_JSON_FIELD_NUMBER: _ClassVar[int]
+    HAS_FOLLOWERS_IN_RUN_FIELD_NUMBER: _ClassVar[int]
     effect: int
     workflow: str
     service: str
@@ -1274,7 +1275,8 @@ class Parked(_message.Message):
     round: int
     key: str
     call_result_json: str
-    def __init__(self, effect: _Optional[int] = ..., workflow: _Optional[str] = ..., service: _Optional[str] = ..., tool: _Optional[str] = ..., arguments_json: _Optional[str] = ..., compensation: bool = ..., in_doubt: bool = ..., reason: _Optional[str] = ..., followers: _Optional[_Iterable[int]] = ..., round: _Optional[int] = ..., key: _Optional[str] = ..., call_result_json: _Optional[str] = ...) -> None: ...
+    has_followers_in_run: bool
+    def __init__(self, effect: _Optional[int] = ..., workflow: _Optional[str] = ..., service: _Optional[str] = ..., tool: _Optional[str] = ..., arguments_json: _Optional[str] = ..., compensation: bool = ..., in_doubt: bool = ..., reason: _Optional[str] = ..., followers: _Optional[_Iterable[int]] = ..., round: _Optional[int] = ..., key: _Optional[str] = ..., call_result_json: _Optional[str] = ..., has_followers_in_run: bool = ...) -> None: ...
 
 class ResolveRequest(_message.Message):
     __slots__ = ("service", "effect", "action", "result_json", "round", "by")
@@ -1284,11 +1286,15 @@ class ResolveRequest(_message.Message):
         RETRY: _ClassVar[ResolveRequest.Action]
         DONE: _ClassVar[ResolveRequest.Action]
         GIVE_UP: _ClassVar[ResolveRequest.Action]
+        GIVE_UP_AND_SEND_FOLLOWERS: _ClassVar[ResolveRequest.Action]
+        GIVE_UP_AND_DROP_FOLLOWERS: _ClassVar[ResolveRequest.Action]
         RESEND: _ClassVar[ResolveRequest.Action]
     ACTION_UNSPECIFIED: ResolveRequest.Action
     RETRY: ResolveRequest.Action
     DONE: ResolveRequest.Action
     GIVE_UP: ResolveRequest.Action
+    GIVE_UP_AND_SEND_FOLLOWERS: ResolveRequest.Action
+    GIVE_UP_AND_DROP_FOLLOWERS: ResolveRequest.Action
     RESEND: ResolveRequest.Action
     SERVICE_FIELD_NUMBER: _ClassVar[int]
     EFFECT_FIELD_NUMBER: _ClassVar[int]

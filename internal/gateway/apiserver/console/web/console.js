@@ -149,12 +149,16 @@ $("find").onsubmit = (event) => {
 const actions = {
   RETRY: { label: "Retry", meaning: "It did not take effect. Send it again, under a new key." },
   DONE: { label: "Mark as done", meaning: "It took effect. Let what follows it go." },
-  GIVE_UP: { label: "Give up", meaning: "It did not take effect, and never will. Let what follows it go." },
+  GIVE_UP: { label: "Give up", meaning: "Send it no more. After a reversible call or an undo, its workflow waits for sluice submissions retry." },
+  GIVE_UP_AND_SEND_FOLLOWERS: { label: "Give up, send followers", meaning: "Send it no more, but send the later effects of its workflow all the same." },
+  GIVE_UP_AND_DROP_FOLLOWERS: { label: "Give up, drop followers", meaning: "Send neither it nor the later effects of its workflow, and undo their holds." },
 };
 
+const actionsFor = (e) => ["RETRY", "DONE", ...(e.has_followers_in_run ? ["GIVE_UP_AND_SEND_FOLLOWERS", "GIVE_UP_AND_DROP_FOLLOWERS"] : ["GIVE_UP"])];
+
 const refreshParked = keep(async () => {
-  const buttons = (e) => Object.entries(actions).map(([action, { label }]) =>
-    html("button", { "data-action": action, "data-effect": e.effect, "data-round": e.round, "data-workflow": e.workflow }, label));
+  const buttons = (e) => actionsFor(e).map((action) =>
+    html("button", { "data-action": action, "data-effect": e.effect, "data-round": e.round, "data-workflow": e.workflow }, actions[action].label));
   const { parked } = await call("ListParked", { limit: pageSize });
   table("parked", ["Effect", "Workflow", "Service", "Tool", "Arguments", "Key", "Why", "Followers", ""], parked.map((e) => [
     e.effect, link(e.workflow), e.service, `${e.compensation ? "undo " : ""}${e.tool ?? "writes"}`, span("long", JSON.stringify(e.arguments ?? null)),
