@@ -140,7 +140,7 @@ EFFECT.ROUND  WORKFLOW  SERVICE  TOOL  STATE    FOLLOWERS  REASON  ARGUMENTS
 [] <nil>`},
 		{"outcome as JSON", map[string]string{"GetOutcome": `state:COMMITTED epoch:8 result_json:"[3]"`},
 			true, func(o op) error { return o.Outcome(ctx, "w") }, `
-{"state":"COMMITTED","attempt":0,"epoch":8,"result":[3],"declined":false}
+{"state":"COMMITTED","attempt":0,"epoch":8,"result":[3],"declined":false,"unchecked":[]}
 [] <nil>`},
 		{"abort takes every branch", map[string]string{"ListWorkflows": twoAttempts, "Abort": `state:ABORTED error{code:REQUESTED message:"r"}`},
 			false, func(o op) error { return o.Abort(ctx, "w", "r") }, `

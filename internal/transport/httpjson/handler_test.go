@@ -76,7 +76,7 @@ func TestRequests(t *testing.T) {
 	}{
 		{"JSON is inlined and SDK fields hidden", "Call", `{"arguments": {"n": 12345678901234567890, "s": "<"}}`, 200,
 			`{"answer":{"kind":"OK","value":{"n":12345678901234567890,"s":"<"}}}`},
-		{"an empty body, and a zero enum", "GetOutcome", ``, 200, `{"state":"UNKNOWN","attempt":0,"epoch":0,"declined":false}`},
+		{"an empty body, and a zero enum", "GetOutcome", ``, 200, `{"state":"UNKNOWN","attempt":0,"epoch":0,"declined":false,"unchecked":[]}`},
 		{"a workflow's waits are shown", "ListWorkflows", `{}`, 200, `"waits":[{"resource":"a","for_ms":0},{"resource":"b","for_ms":0}]`},
 		{"headers are metadata", "GetOutcome", `{"workflow":"header"}`, 200, `"result":"Bearer t"`},
 		{"unknown field", "Call", `{"arguments_json": "{}"}`, 400, `unknown field \"arguments_json\"`},
