@@ -4091,8 +4091,8 @@ type SubmitRequest struct {
 	Workflow  string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"` // the id
 	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`         // NOT_FOUND unless some worker has offered it, now or earlier
 	InputJson string                 `protobuf:"bytes,3,opt,name=input_json,json=inputJson,proto3" json:"input_json,omitempty"`
-	AtMs      int64                  `protobuf:"varint,4,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`          // it starts no sooner than this Unix time by the leader's clock,
-	DelayMs   int64                  `protobuf:"varint,5,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"` // or than this long from now
+	AtMs      int64                  `protobuf:"varint,4,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`          // it starts no sooner than this Unix time,
+	DelayMs   int64                  `protobuf:"varint,5,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"` // or than this long from now. Either wait is longer by any time for which the cluster is down meanwhile
 	// Unless 0, the Unix time before which nobody submitted this id. If that is over half of outcome_memory
 	// ago and the id is not known, the request is FORGOTTEN, since the id may have run.
 	FirstTriedMs  int64  `protobuf:"varint,6,opt,name=first_tried_ms,json=firstTriedMs,proto3" json:"first_tried_ms,omitempty"`

@@ -39,7 +39,7 @@ func submissionsCommand() *cobra.Command {
 				}
 				return o.Steer(ctx, &api.SteerRequest{Workflow: args[0], Action: api.SteerRequest_ANSWER, Key: key, AnswerJson: args[2]})
 			}),
-		adminCommand("retry ID", "Let a workflow that is parked, or has been slowed down, run again", 1,
+		adminCommand("retry ID", "Run a workflow again under its own id, if it is parked or waits between tries", 1,
 			func(ctx context.Context, o *admin.Operator, args []string) error {
 				return o.Steer(ctx, &api.SteerRequest{Workflow: args[0], Action: api.SteerRequest_RETRY})
 			}),

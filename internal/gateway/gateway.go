@@ -129,7 +129,7 @@ func (g *Gateway) Grant(ctx context.Context, worker, owner string) (*api.Lease, 
 	if err != nil {
 		return nil, err
 	}
-	return &api.Lease{Id: reply.Lease, ClockUs: reply.ClockUs, Worker: worker, Backlogged: g.anyBacklogged(), CarriesUnset: true}, nil
+	return &api.Lease{Id: reply.Lease, ClockUs: reply.ClockUs, Worker: worker, Backlogged: g.anyBacklogged(), CarriesUnset: true, Level: g.status.Load().GetLevel()}, nil
 }
 
 // Renewals gives the answer to each heartbeat of a batch, by index.
@@ -176,7 +176,7 @@ func (g *Gateway) pulsed(heartbeatBatch *wire.HeartbeatBatch, reply *wire.Reply,
 		case isStranger:
 			return nil, api.Errorf(api.Error_LEASE_LOST, "lease %d is not this caller's", lease)
 		default:
-			return &api.Lease{Id: lease, ClockUs: reply.ClockUs, Backlogged: backlogged, CarriesUnset: true}, nil
+			return &api.Lease{Id: lease, ClockUs: reply.ClockUs, Backlogged: backlogged, CarriesUnset: true, Level: g.status.Load().GetLevel()}, nil
 		}
 	}
 }

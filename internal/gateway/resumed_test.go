@@ -186,7 +186,7 @@ func TestASubmissionWhoseEffectsChangeAfterEveryYesIsParked(t *testing.T) {
 			a.call("ship", "ann", yeses)
 			if a.commit() == "ABORTED SERVICE_FAILED" {
 				r.must(r.gateway.Release(r.Context(), &api.Release{Workflow: "a", Grant: a.request.Grant}, nil))
-				time.Sleep(3 * time.Second) // for its next attempt to fall due
+				r.pass(3 * time.Second) // for its next attempt to fall due
 				continue
 			}
 			yeses++

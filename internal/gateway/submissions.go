@@ -27,8 +27,10 @@ const (
 	// maxBacklogForSteps is where steps are dropped. They only save work, so they give way long before workflows are refused.
 	maxBacklogForSteps = maxLeaderClientBacklog / 2
 	maxDelayMs         = 100 * 365 * 24 * 3600 * 1000
+	maxAtMs            = 253402300799999
 	maxReleaseBytes    = 4000
 	maxOfferedNames    = 1024
+	maxBranches        = 128 // as in the log
 	// watchAgainAfter is the wait of a watcher that others have crowded out.
 	watchAgainAfter = 500 * time.Millisecond
 )
@@ -52,6 +54,9 @@ func (g *Gateway) prepare(r *api.SubmitRequest) (*wire.Submit, *api.Error) {
 	}
 	if r.DelayMs < 0 || r.DelayMs > maxDelayMs {
 		return nil, api.Errorf(api.Error_INVALID, "delay_ms must be from 0 to a hundred years")
+	}
+	if r.AtMs > maxAtMs {
+		return nil, api.Errorf(api.Error_INVALID, "at_ms is after the year 9999: give a Unix time in milliseconds")
 	}
 	return &wire.Submit{Request: r, Digest: g.inputDigest(r.Workflow, r.Name, r.InputJson), DigestOmitsUnset: true}, nil
 }
@@ -238,6 +243,9 @@ func (g *Gateway) Take(ctx context.Context, r *api.Take, owner string) ([]*api.A
 		if err := checkName("the name of a workflow", name); err != nil {
 			return nil, err
 		}
+	}
+	if slices.ContainsFunc(r.Offers, func(o *api.Offer) bool { return o.GetBranches() > maxBranches }) {
+		return nil, api.Errorf(api.Error_INVALID, "a workflow may have %d branches at most", maxBranches)
 	}
 	logged := proto.CloneOf(r)
 	logged.ReadsUnset = false // which is this gateway's business

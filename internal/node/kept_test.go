@@ -124,6 +124,9 @@ func abortedForMemory(t *testing.T, percent int) (aborted int) {
 		})
 		if must(t, err); response.Outcome != nil {
 			aborted++
+			if reason := response.Outcome.Error; reason.GetCode() != api.Error_OVERLOADED || !reason.Retryable || i == 0 {
+				t.Errorf("attempt %d ends with %v", i, reason)
+			}
 		}
 	}
 	return aborted
@@ -191,11 +194,10 @@ func TestAttemptsThatHaveBegunMayGrowBeyondTheirTokensShare(t *testing.T) {
 	}
 }
 
-func TestNoAttemptThatHasBegunIsAbortedForWantOfMemory(t *testing.T) {
-	if knownbug.Open(t, "memory-share-aborts-begun-attempts") {
-		return
-	}
-	if aborted := abortedForMemory(t, 90); aborted > 0 {
+// Twenty attempts would take 90% of the memory, of which they may have half. That is room for ten.
+func TestOnlyTheAttemptsThatOutgrowAGatewaysMemoryAbort(t *testing.T) {
+	t.Parallel()
+	if aborted := abortedForMemory(t, 90); aborted != 10 {
 		t.Errorf("%d attempts were aborted", aborted)
 	}
 }

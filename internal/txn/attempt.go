@@ -225,7 +225,7 @@ func (m *Machine) abortRun(t *attempts.Attempt, reason *api.Error, tools wire.To
 	m.end(t, outcome)
 	// A function that hangs in a live worker may never release its grant.
 	if row := m.submissions.Holds(t.Id.Workflow, t.Id.Grant); row != nil && reason.GetCode() == api.Error_DEADLINE {
-		m.submissions.TimeOut(row, reason.Message)
+		m.timeOut(row, t, reason.Message)
 	}
 	return outcome
 }
@@ -304,8 +304,11 @@ func (m *Machine) fireTimers() {
 // expire ends an attempt whose time is up. If that is because nobody answered, the next attempt of its
 // id goes to the back of the queue, but need not lose a deadlock to learn that there is one.
 func (m *Machine) expire(t *attempts.Attempt) {
-	if row := m.awaitsApproval(t); row != nil && m.fail(row, api.Errorf(api.Error_FAILED, "%s", m.tooLate(t).Message)) {
+	if m.failsAtExpiry(t) {
 		return
+	}
+	if row := m.awaitsApproval(t); row != nil && m.parksWhatItGivesUp() {
+		m.submissions.Park(row, m.tooLate(t).Message) // silence is not a no
 	}
 	if row := m.submissions.Holds(t.Id.Workflow, t.Id.Grant); row.GetStalled() && m.keepOverOutage(t, m.tooLate(t)) {
 		return

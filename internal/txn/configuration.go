@@ -387,6 +387,7 @@ func (m *Machine) raiseLevel(level uint32) *wire.Reply {
 	default:
 		wire.RequireLevel(level)
 		m.log.Settings.Level = level
+		m.submissions.LeaveLevel3()
 		m.dispatch.ShareSettings()
 	}
 	return &wire.Reply{Status: m.summary()}

@@ -120,7 +120,8 @@ func (m *Machine) Apply(e *wire.Entry, reply func(gateway uint64, r *wire.Reply)
 	m.log.ClockUs += max(0, e.ElapsedUs)
 	leadership := m.log.Leadership
 	m.noteLeadership(e.Leadership)
-	m.noteTimeOfDay(e.ElapsedUs, leadership == m.log.Leadership)
+	m.submissions.FollowTimeOfDay(e.ElapsedUs, leadership == m.log.Leadership)
+	m.log.LastWallMs = m.log.WallMs
 	m.scratch.commands = m.scratch.commands[:0]
 	for _, batch := range e.Batches {
 		for _, command := range batch.Commands {
@@ -220,23 +221,6 @@ func (m *Machine) answer(gateway uint64, command *wire.Command, r *wire.Reply) {
 	}
 }
 
-// noteTimeOfDay notices that most replicas' clocks have been stepped, by more than two leaders' may differ.
-// Between two leaders any time may really have passed.
-func (m *Machine) noteTimeOfDay(elapsedUs int64, sameLeader bool) {
-	if m.log.Level() == 0 {
-		return // no gateway has joined yet
-	}
-	if m.log.WallMs < m.log.LastWallMs-1000 {
-		m.submissions.FollowTimeBack()
-	} else if stepMs := m.log.WallMs - m.log.LastWallMs - elapsedUs/1000; stepMs > 1000 {
-		if sameLeader && m.log.LastWallMs != 0 {
-			m.submissions.DoubtStep(stepMs)
-		}
-		m.submissions.FollowTimeOn(stepMs)
-	}
-	m.log.LastWallMs = m.log.WallMs
-}
-
 func (m *Machine) passTime() {
 	m.fireTimers()
 	sweeps := m.log.ClockUs-m.log.SweptUs >= sweepEveryUs
@@ -265,6 +249,7 @@ func (m *Machine) passTime() {
 		m.abortIdlers()
 	}
 	m.resumeApproved()
+	m.abortLosers()
 	if m.dispatch.Rewound() == nil {
 		m.submissions.Dispatch()
 	}

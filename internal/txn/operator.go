@@ -70,7 +70,9 @@ func (m *Machine) Recover(certain uint64, takenMs, nowMs int64) {
 	for _, t := range slices.SortedFunc(m.attempts.All(), attempts.ByBirth) {
 		m.abort(t, api.Errorf(api.Error_REQUESTED, "the cluster was restored from a backup"))
 	}
-	m.submissions.ParkDue("the cluster was restored from a backup, and the history that was lost may have run it")
+	// So much time will pass that every lease ends, and no more, since outcomes expire by this clock too.
+	skippedUs := max(m.log.Settings.LeaseUs, m.log.Settings.RelayLeaseUs) + sweepEveryUs
+	m.submissions.ParkDue("the cluster was restored from a backup, and the history that was lost may have run it", takenMs, skippedUs/1000)
 	// Those attempts may have committed, or been undone under other keys. An undo that
 	// seems older than any key's lifetime is parked in doubt rather than sent.
 	loss := &wire.Loss{History: restored, SinceWallMs: takenMs, Certain: certain, Later: true}
@@ -80,9 +82,7 @@ func (m *Machine) Recover(certain uint64, takenMs, nowMs int64) {
 	m.resources.RaiseHorizon(restored) // a worker may still have a receipt for a load from the lost history (I8)
 	m.resources.CacheUnused()
 	m.resources.ForgetAll()
-	// So much time then passes that every lease ends, and no more, since outcomes expire by this clock too.
-	s := m.log.Settings
-	m.log.ClockUs += max(s.LeaseUs, s.RelayLeaseUs) + sweepEveryUs
+	m.log.ClockUs += skippedUs
 	m.passTime()
 	m.dispatch.Restored(loss)
 }

@@ -46,6 +46,18 @@ func TestASubmissionIsParkedAfterFiveAbortsThatMayRecur(t *testing.T) {
 	}
 }
 
+func TestABranchThatMakesNoProgressCountsOnlyIfItsRaceIsLost(t *testing.T) {
+	for end, want := range map[string]string{"a.2: seal": "a.2: committed", "release a FAIL by=w": "of which 1 were lost"} {
+		w := newWorld(t)
+		w.playSeam("grant w", "take w branches=2", "submit a", "a: runs-on w", "a.2: runs-on w")
+		abort := &wire.Abort{Reason: api.Errorf(api.Error_OVERLOADED, "no progress"), MayRecur: true}
+		w.flow("a").do(&wire.Command{Body: &wire.Command_Abort{Abort: abort}}, nil)
+		if got := w.playSeam(end, "submissions"); !strings.Contains(got, want) {
+			t.Errorf("after %s:\n%s", end, got)
+		}
+	}
+}
+
 func chargeAndMeetAnOutage(w *world, attempt string) {
 	for _, line := range []string{attempt + ": call charge pay/1", "drain", "release a RETRY by=w", "drain"} {
 		w.step(line)

@@ -65,6 +65,7 @@ func (m *Machine) summary() *api.Status {
 		Workers: uint32(m.leases.Len()), Gateways: uint32(m.outbox.Relays()), Approvals: uint64(m.approvals.Len()),
 	}
 	s.Submissions, s.ParkedSubmissions = uint64(m.submissions.Len()), uint64(m.submissions.CountParked())
+	s.UnfitSubmissions = uint64(m.submissions.CountUnfit())
 	s.Services = m.dispatch.Services()
 	return s
 }

@@ -163,7 +163,7 @@ func (m *Machine) releaseGrant(r *api.Release, buried []*wire.BuriedRead) {
 	if row == nil {
 		return
 	}
-	t := m.attemptUnder(row)
+	t := m.releasedAttempt(row, r.Attempt)
 	if r.Kind == api.Release_PAUSE {
 		if !m.askedInVain(row, t, r.QuestionNumber) {
 			m.pause(row, t, r.Question, buried)
@@ -174,9 +174,17 @@ func (m *Machine) releaseGrant(r *api.Release, buried []*wire.BuriedRead) {
 		m.abort(t, api.Errorf(api.Error_REQUESTED, "its worker has released it"))
 	}
 	switch {
+	case r.Kind == api.Release_PARK && m.parksWhatItGivesUp():
+		m.submissions.Park(row, r.Reason)
+	case row.LostBranch != "":
+		m.submissions.LoseRace(row)
 	case r.Kind == api.Release_HUNG:
 		m.submissions.TimeOut(row, r.Reason)
 	case r.Kind == api.Release_FAIL && m.fail(row, api.Errorf(api.Error_FAILED, "%s", r.Reason)):
+	case r.Kind == api.Release_RAISED && m.parksWhatItGivesUp():
+		m.submissions.Raise(row, r.Reason)
+	case r.Kind == api.Release_UNFIT && m.parksWhatItGivesUp():
+		m.submissions.HandBack(row, r.Reason)
 	default:
 		m.submissions.Retry(row, r.Reason, int64(r.RetryAfterMs))
 	}
@@ -190,7 +198,7 @@ func (m *Machine) releaseGrant(r *api.Release, buried []*wire.BuriedRead) {
 func (m *Machine) expireGrants() {
 	for _, row := range m.submissions.Overdue() {
 		switch {
-		case m.attemptUnder(row) != nil:
+		case len(m.attemptsUnder(row.Workflow, row.Grant)) > 0:
 		case row.Attempted:
 			m.submissions.Retry(row, "its attempt aborted, and its function did not return", 0)
 		default:
@@ -199,14 +207,51 @@ func (m *Machine) expireGrants() {
 	}
 }
 
-// attemptUnder returns the open attempt of a submission's present grant, or nil.
-func (m *Machine) attemptUnder(row *submissions.Row) *attempts.Attempt {
-	for _, t := range m.attempts.Branches(row.Workflow) {
-		if t.Id.Grant == row.Grant {
+// attemptsUnder returns the open attempts of a grant.
+func (m *Machine) attemptsUnder(workflow string, grant uint64) (under []*attempts.Attempt) {
+	for _, t := range m.attempts.Branches(workflow) {
+		if t.Id.Grant == grant {
+			under = append(under, t)
+		}
+	}
+	return under
+}
+
+// releasedAttempt returns the attempt that a release is about, or nil if the log has not heard of it.
+func (m *Machine) releasedAttempt(row *submissions.Row, attempt uint32) *attempts.Attempt {
+	for _, t := range m.attemptsUnder(row.Workflow, row.Grant) {
+		if row.Branches <= 1 || t.Id.Attempt == attempt {
 			return t
 		}
 	}
 	return nil
+}
+
+// abortLosers ends the branches of the grants that have ended, except one that waits for a person (W14). Otherwise:
+//
+//	branches 0 and 1 charge, and 0 asks for approval, which ends the grant     the worker's abort of 1 is fenced
+//	branch 1's charge stands until its deadline                                and blocks all who need its resources
+func (m *Machine) abortLosers() {
+	for races := m.submissions.EndedRaces(); len(races) > 0; races = m.submissions.EndedRaces() {
+		for _, race := range races {
+			for _, t := range m.attemptsUnder(race.Workflow, race.Grant) {
+				if !detached(t) {
+					m.abort(t, suspended(t.Id).Outcome.Error)
+				}
+			}
+		}
+		m.settle()
+	}
+}
+
+// timeOut takes a submission's attempt that has run out of time. Branches have one time-out, so their grant ends with the last.
+func (m *Machine) timeOut(row *submissions.Row, t *attempts.Attempt, reason string) {
+	switch {
+	case row.Branches > 1 && t.Id.DeadlineUs > m.log.ClockUs: // it was idle
+		m.submissions.LoseToRecurrence(row, reason)
+	case row.Branches <= 1 || len(m.attemptsUnder(row.Workflow, row.Grant)) == 0:
+		m.submissions.TimeOut(row, reason)
+	}
 }
 
 // fail gives a submission's id a final outcome that is no commit, and so ends the submission.
@@ -248,11 +293,7 @@ func (m *Machine) steer(r *api.SteerRequest) *wire.Reply {
 		}
 		return m.blank()
 	case api.SteerRequest_RETRY:
-		if row.State == api.Submission_PARKED {
-			m.submissions.Unpark(row)
-		} else {
-			m.submissions.Hasten(row)
-		}
+		m.submissions.RunNow(row)
 	}
 	return &wire.Reply{Submission: m.submissions.Describe(row)}
 }

@@ -29,6 +29,7 @@ func stepKey(name string) []byte { return fmt.Appendf(nil, "%-16s", name) }
 
 func (w *world) submission(id string, a arguments) *wire.Submit {
 	r := &api.SubmitRequest{Workflow: id, Name: cmp.Or(a.named["name"], "job"), DelayMs: w.duration(a.named["delay"]).Milliseconds()}
+	r.AtMs = w.duration(a.named["at"]).Milliseconds()
 	if since, given := a.named["first-tried"]; given {
 		r.FirstTriedMs = w.duration(since).Milliseconds()
 	}
@@ -49,6 +50,9 @@ func (w *world) stepSubmission(verb string, a arguments) bool {
 	case "submissions":
 		for _, s := range w.query(&wire.Query{Body: &wire.Query_Submissions{Submissions: &api.ListSubmissionsRequest{}}}).Submissions {
 			w.printf("%s is %s after %d starts, of which %d were lost", s.Workflow, s.State, s.Starts, s.Lost)
+			if s.Unfit {
+				w.printf("%s fits no worker", s.Workflow)
+			}
 		}
 		return true
 	case "record":
@@ -57,7 +61,7 @@ func (w *world) stepSubmission(verb string, a arguments) bool {
 	case "release":
 		command.Body = &wire.Command_Release{Release: &api.Release{
 			Workflow: a.words[0], Grant: w.taker(a.named["by"]).grants[a.words[0]], Kind: api.Release_Kind(api.Release_Kind_value[a.words[1]]),
-			Reason: "the script says so", Question: &api.Question{Key: stepKey(a.named["question"])},
+			Attempt: uint32(w.number(a.named["attempt"])), Reason: "the script says so", Question: &api.Question{Key: stepKey(a.named["question"])},
 		}}
 	case "watch":
 		command.Body = &wire.Command_Watch{Watch: &api.GetSubmissionRequest{Workflow: a.words[0], WaitMs: 1}}
@@ -99,6 +103,9 @@ func (w *world) showSubmission(what string, r *wire.Reply) {
 func (w *world) takeSubmissions(worker string, a arguments) {
 	k := w.taker(worker)
 	take := &api.Take{Lease: w.workers[worker], Names: []string{"job"}, Slots: uint32(w.number(cmp.Or(a.named["slots"], "10"))), After: k.heard}
+	take.Offers = []*api.Offer{{
+		Schema: uint64(w.number(a.named["schema"])), Tries: uint32(w.number(a.named["tries"])), Branches: uint32(w.number(a.named["branches"])),
+	}}
 	w.log(1, &wire.Command{Body: &wire.Command_Take{Take: &wire.Take{Request: take, TimeoutUs: w.duration(cmp.Or(a.named["timeout"], "5m")).Microseconds()}}}, func(r *wire.Reply) {
 		if len(r.Assignments) == 0 || a.named["is"] == "deaf" {
 			return

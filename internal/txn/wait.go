@@ -31,6 +31,9 @@ func (m *Machine) submit(t *attempts.Attempt, w *wire.Wait) *wire.Reply {
 	if c := namedCall(t, w.Command.GetLogCall().GetPendingCall()); c != nil {
 		return m.logCallAgain(c, w.Gateway, w.Command.Id)
 	}
+	if m.outgrowsMemory(t, w.Command) {
+		return &wire.Reply{Outcome: m.abort(t, m.log.KeepsTooMuch())}
+	}
 	if seal := w.Command.GetSeal(); seal != nil {
 		return m.submitSeal(t, w, seal)
 	}

@@ -59,6 +59,7 @@ func (c clusterMetrics) Collect(out chan<- prometheus.Metric) {
 	m.gauge("pending_approvals", "Attempts that wait for a person's yes.", s.Approvals)
 	m.gauge("submissions", "Workflows that were submitted by name, and have not ended.", s.Submissions)
 	m.gauge("parked_submissions", "Submitted workflows that wait for an operator.", s.ParkedSubmissions)
+	m.gauge("unfit_submissions", "Parked workflows whose input no live worker can parse.", s.UnfitSubmissions)
 	m.gauge("workers", "Workers with a lease.", uint64(s.Workers))
 	m.gauge("gateways", "Gateways with a relay's lease.", uint64(s.Gateways))
 	for _, service := range s.Services {

@@ -29,6 +29,7 @@ type attempt struct {
 	assignment *api.Assignment // nil unless its workflow was submitted
 	question   *api.Question   // set once it pauses
 	hung       bool
+	raises     bool // at its end
 
 	incarnations uint32
 	on           *stream // where it is open, and
@@ -170,7 +171,7 @@ func (t *attempt) runOnce() (r response, final bool) {
 	switch {
 	case t.hangAt == len(steps):
 		return response{err: errHung}, false
-	case t.flow.quitting:
+	case t.flow.quitting || t.raises:
 		return t.decline(errQuit)
 	}
 	return t.commit(""), false

@@ -64,6 +64,9 @@ const FirstSeedWithFunctions = 2_000_000_000_000
 
 // FreshSeed draws a seed that may have anything that the simulator can do, except holds that expire.
 func FreshSeed() uint64 {
+	if rand.IntN(8) == 0 {
+		return FirstSeedWithDeploys + rand.Uint64N(1e12)
+	}
 	switch rand.IntN(5) {
 	case 0:
 		return FirstSeedWithSearches + rand.Uint64N(1e12)
@@ -89,6 +92,7 @@ func (p *plan) drawLater(seed uint64) {
 	p.QueueReads = diceOf(seed ^ 0x9ead).chance(0.25)
 	p.Ledger.TakesTurns = diceOf(seed ^ 0x7a6e5).chance(0.25)
 	p.drawSubmitted(diceOf(seed ^ 0x5b317))
+	p.drawDeploys(seed)
 }
 
 // drawLag sets the scene for a read that overtakes a delivery (journal/reads.md). It takes few

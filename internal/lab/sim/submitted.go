@@ -21,13 +21,29 @@ type submittedPlan struct {
 	Share, Pausing, Cancelled float64
 	Parents                   float64 // the share of all workflows that submit another
 	Slots                     uint32
+	// The shares that raise in their first tries, that only a newer worker can parse, and that race two branches.
+	Raising, Newer, Racing float64
+}
+
+// FirstSeedWithDeploys starts 10^12 seeds whose submitted workflows raise, race, and meet workers that cannot parse them.
+const FirstSeedWithDeploys = 6 * FirstSeedWithHomes
+
+func (p *plan) drawDeploys(seed uint64) {
+	if d := diceOf(seed ^ 0xde9107); seed/FirstSeedWithHomes == FirstSeedWithDeploys/FirstSeedWithHomes && !p.SellOut {
+		p.Submitted = drawSubmittedPlan(d)
+		p.Submitted.Raising, p.Submitted.Newer, p.Submitted.Racing = pick(d, 0, 0.3), pick(d, 0, 0.4), pick(d, 0, 0.3, 1)
+	}
 }
 
 func (p *plan) drawSubmitted(d dice) {
 	if d.chance(0.3) && !p.SellOut {
-		p.Submitted = submittedPlan{
-			Share: pick(d, 0.5, 1), Pausing: pick(d, 0, 0.4), Cancelled: pick(d, 0, 0, 0.2), Parents: pick(d, 0, 0.3), Slots: pick[uint32](d, 3, 100),
-		}
+		p.Submitted = drawSubmittedPlan(d)
+	}
+}
+
+func drawSubmittedPlan(d dice) submittedPlan {
+	return submittedPlan{
+		Share: pick(d, 0.5, 1), Pausing: pick(d, 0, 0.4), Cancelled: pick(d, 0, 0, 0.2), Parents: pick(d, 0, 0.3), Slots: pick[uint32](d, 3, 100),
 	}
 }
 
@@ -41,6 +57,9 @@ type submission struct {
 	mayFail   bool                // a worker has given it up for good
 	failed    bool                // its caller has been told so
 	lastGrant uint64              // the newest that the log has made
+	raises    int                 // how many more of its attempts raise
+	schema    uint64              // the oldest that can parse its input
+	races     bool
 }
 
 // drawSubmission decides whether a new workflow is submitted, and whether it submits another.
@@ -68,6 +87,13 @@ func (w *world) makeSubmitted(flow *workflow) {
 	if w.chance(w.plan.Submitted.Cancelled) {
 		s.cancelAt = w.now + w.upTo(time.Second)
 	}
+	if w.chance(w.plan.Submitted.Raising) {
+		s.raises = pick(w.dice, 1, 2, 3)
+	}
+	if w.chance(w.plan.Submitted.Newer) {
+		s.schema = 1
+	}
+	s.races = w.chance(w.plan.Submitted.Racing)
 	flow.submitted, flow.branches = s, 1
 }
 
@@ -125,8 +151,11 @@ func (k *worker) follow(flow *workflow) {
 			return
 		case s.cancelAt != 0 && w.now > s.cancelAt:
 			steer.Action, steer.Reason = api.SteerRequest_CANCEL, "cancelled"
+		case state == api.Submission_PARKED && strings.HasSuffix(r.submission.Reason, "was not approved in time"):
+			w.promises.lapsed(flow, r.submission.Reason)
+			steer.Action, steer.Reason, s.mayFail = api.SteerRequest_CANCEL, "cancelled", true
 		case state == api.Submission_PARKED:
-			w.count("submission: parked after lost attempts")
+			w.count("submission: parked " + whyParked(r.submission))
 			steer.Action = api.SteerRequest_RETRY
 		case state == api.Submission_PAUSED && answered:
 			w.fail("%s asks again, though its answer was confirmed", flow.id)
@@ -139,6 +168,16 @@ func (k *worker) follow(flow *workflow) {
 			s.answered = s.answered || steer.Action == api.SteerRequest_ANSWER && r.err == nil
 		}
 	}
+}
+
+func whyParked(s *api.Submission) string {
+	switch {
+	case s.Unfit:
+		return "as unfit"
+	case s.Raised > 0:
+		return "after it raised"
+	}
+	return "after lost attempts"
 }
 
 // watch stands for Gateway.Submission, which has a timer of the system's.
@@ -154,9 +193,17 @@ func (d *session) watch(workflow string, waits bool) response {
 
 // keepTaking asks for submitted workflows for as long as the worker lives.
 func (k *worker) keepTaking() {
+	plan, offer := k.world.plan.Submitted, &api.Offer{Tries: 2}
+	if plan.Racing > 0 {
+		offer.Branches = 2
+	}
 	for heard := uint64(0); ; {
 		k.awaitStream()
+		if k.world.chance(plan.Newer) { // its release is rolled out
+			offer.Schema = 1
+		}
 		take := &api.Take{Lease: k.lease, Names: []string{workflowName}, Slots: k.world.plan.Submitted.Slots, After: heard}
+		take.Offers = []*api.Offer{wire.Copy(offer)}
 		r := k.insist(func(d *session) response {
 			assignments, err := d.gateway.Take(d.ctx, take, "")
 			return respond(response{assignments: assignments}, err)
@@ -166,7 +213,7 @@ func (k *worker) keepTaking() {
 		}
 		for _, a := range r.assignments {
 			heard = a.Grant
-			k.world.spawn(k.process, func() { k.work(a) })
+			k.world.spawn(k.process, func() { k.work(a, take.Offers[0].Schema) })
 		}
 	}
 }
@@ -175,24 +222,67 @@ func (w *world) workflowNamed(id string) *workflow {
 	return w.workflows[slices.IndexFunc(w.workflows, func(flow *workflow) bool { return flow.id == id })]
 }
 
-// work runs one attempt of a submitted workflow, and releases its grant unless it has committed or hangs.
-func (k *worker) work(a *api.Assignment) {
-	w, flow := k.world, k.world.workflowNamed(a.Workflow)
+// work runs a submitted workflow's branches, and releases its grant unless one has committed or hangs.
+func (k *worker) work(a *api.Assignment, schema uint64) {
+	flow := k.world.workflowNamed(a.Workflow)
+	if schema < flow.submitted.schema {
+		k.world.count("submission: handed back")
+		k.release(a, &api.Release{Kind: api.Release_UNFIT})
+		return
+	}
+	branches := 1
+	var ends []*api.Release
+	branch := func() {
+		end := k.runBranch(flow, a)
+		if end == nil {
+			return
+		}
+		ends = append(ends, end)
+		if end.Kind == api.Release_PAUSE || len(ends) == branches {
+			k.release(a, slices.MinFunc(ends, func(a, b *api.Release) int {
+				return slices.Index(releaseOrder, a.Kind) - slices.Index(releaseOrder, b.Kind)
+			}))
+		}
+	}
+	if flow.submitted.races && a.Attempt == 0 {
+		k.world.count("submission: raced")
+		branches++
+		k.world.spawn(k.process, branch)
+	}
+	branch()
+}
+
+var releaseOrder = []api.Release_Kind{api.Release_PAUSE, api.Release_RETRY, api.Release_RAISED, api.Release_FAIL}
+
+// runBranch runs one attempt, and returns nil if it has committed or hangs.
+func (k *worker) runBranch(flow *workflow, a *api.Assignment) *api.Release {
 	t := k.newAttempt(flow)
 	if t.assignment = a; a.Attempt != 0 {
-		t.adopt(w.attempts[a.Attempt-1])
+		t.adopt(k.world.attempts[a.Attempt-1])
 	}
-	release := &api.Release{Workflow: flow.id, Grant: a.Grant}
+	t.raises = flow.submitted.raises > 0
+	flow.submitted.raises--
+	release := &api.Release{Attempt: t.number}
 	switch final := t.play(); {
 	case t.hung || flow.committed != nil:
-		return
+		return nil
 	case t.question != nil:
 		release.Kind, release.Question, t.consent.asked = api.Release_PAUSE, t.question, true
+	case final && t.raises:
+		release.Kind = api.Release_RAISED
 	case final:
-		release.Kind, flow.submitted.mayFail = api.Release_FAIL, true
+		release.Kind = api.Release_FAIL
+	}
+	return release
+}
+
+func (k *worker) release(a *api.Assignment, r *api.Release) {
+	r.Workflow, r.Grant = a.Workflow, a.Grant
+	if r.Kind == api.Release_FAIL {
+		k.world.workflowNamed(a.Workflow).submitted.mayFail = true
 	}
 	k.insist(func(d *session) response {
-		return respond(response{}, d.gateway.Release(d.ctx, wire.Copy(release), d.attempts[t.number]))
+		return respond(response{}, d.gateway.Release(d.ctx, wire.Copy(r), d.attempts[r.Attempt]))
 	})
 }
 
@@ -286,16 +376,23 @@ func (p *promises) ended(flow *workflow, outcome *api.Outcome) {
 	}
 	w.count("submission: failed")
 	reason := outcome.Error
-	hurried := w.plan.Approval.Wait < time.Hour || flow.impatient || flow.hanging // the last two set deadlines of their own
-	lapsed := hurried && strings.HasSuffix(reason.Message, "was not approved in time")
 	refused := flow.refused && strings.HasPrefix(reason.Message, fmt.Sprintf("workflow %q is refused: ", flow.id))
+	if s.failed = true; !s.mayFail && s.cancelAt == 0 && !refused && !(reason.Code == api.Error_DENIED && flow.unwanted) {
+		w.fail("%s has failed, though nobody said no: %v", flow.id, reason)
+	}
+}
+
+// lapsed takes a caller's being told that its submission is parked for want of a yes.
+func (p *promises) lapsed(flow *workflow, reason string) {
+	w := p.world
+	w.count("submission: parked for want of a yes")
+	if w.plan.Approval.Wait >= time.Hour && !flow.impatient && !flow.hanging { // the last two set deadlines of their own
+		w.fail("%s had an hour, and is parked: %s", flow.id, reason)
+	}
 	for _, t := range slices.Backward(w.attempts) { // the attempt that asked has left its worker, so only the caller hears
 		if t.flow == flow && t.consent.asked && t.consent.since != 0 {
-			p.checkLapse(t, outcome)
+			p.checkLapse(t, &api.Outcome{Error: &api.Error{Message: reason}})
 			break
 		}
-	}
-	if s.failed = true; !s.mayFail && s.cancelAt == 0 && !lapsed && !refused && !(reason.Code == api.Error_DENIED && flow.unwanted) {
-		w.fail("%s has failed, though nobody gave it up: %v", flow.id, reason)
 	}
 }

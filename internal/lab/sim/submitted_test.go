@@ -16,3 +16,10 @@ func TestSeedsWithSubmittedWorkflows(t *testing.T) {
 		"submission: a worker was told again of its grant", "submission: a worker was told that it had left",
 	)
 }
+
+func TestSeedsWithDeploys(t *testing.T) {
+	t.Parallel()
+	play(t, seedsFrom(FirstSeedWithDeploys, 60), nil).mustReach(t,
+		"submission: raced", "submission: handed back", "submission: parked as unfit", "submission: parked after it raised",
+	)
+}

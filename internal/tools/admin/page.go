@@ -54,7 +54,7 @@ func (p *page) status(s *api.Status) {
 	p.row("so far", fmt.Sprintf("%d committed, %d aborted, %d repairs", s.Committed, s.Aborted, s.Repairs))
 	p.row("effects", fmt.Sprintf("%d held, %d parked", s.HeldEffects, s.Parked))
 	if s.Submissions > 0 {
-		p.row("submissions", fmt.Sprintf("%d have not ended, %d parked", s.Submissions, s.ParkedSubmissions))
+		p.row("submissions", countSubmissions(s))
 	}
 	if s.Approvals > 0 {
 		p.row("approvals", fmt.Sprintf("%d wait for a person", s.Approvals))

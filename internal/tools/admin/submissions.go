@@ -63,8 +63,23 @@ func (p *page) submissions(list []*api.Submission) {
 	}
 	p.row("POSITION", "WORKFLOW", "NAME", "STATE", "DUE", "WORKER", "STARTS", "STEPS", "LAST FAILURE")
 	for _, s := range list {
-		p.row(s.Position, visible(s.Workflow), visible(s.Name), s.State, dueTime(s), cmp.Or(s.Worker, "-"), s.Starts, s.Steps, cmp.Or(visible(shorten(s.Reason)), "-"))
+		p.row(s.Position, visible(s.Workflow), visible(s.Name), submissionState(s), dueTime(s), cmp.Or(s.Worker, "-"), s.Starts, s.Steps, cmp.Or(visible(shorten(s.Reason)), "-"))
 	}
+}
+
+func submissionState(s *api.Submission) string {
+	if s.Unfit {
+		return "PARKED (unfit)"
+	}
+	return s.State.String()
+}
+
+func countSubmissions(s *api.Status) string {
+	text := fmt.Sprintf("%d have not ended, %d parked", s.Submissions, s.ParkedSubmissions)
+	if s.UnfitSubmissions > 0 {
+		text += fmt.Sprintf(" (%d with an input that no worker can parse)", s.UnfitSubmissions)
+	}
+	return text
 }
 
 func dueTime(s *api.Submission) string { return time.UnixMilli(s.DueMs).UTC().Format(time.RFC3339) }
@@ -91,6 +106,9 @@ func (p *page) submission(s *api.Submission) {
 		p.line("To answer: sluice submissions answer %s %s JSON", id, fmt.Sprintf("%x", s.Question.Key))
 	case api.Submission_PARKED:
 		p.line("%s is parked, and waits for `sluice submissions retry` or `cancel`.", id)
+		if s.Unfit {
+			p.line("No live worker can parse its input. It also runs once a worker offers %s with another schema.", visible(s.Name))
+		}
 	}
 	if s.Reason != "" {
 		p.line("It has been started %d times. Last: %s", s.Starts, visible(s.Reason))

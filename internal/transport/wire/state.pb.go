@@ -28,7 +28,8 @@ const (
 type ClusterRow struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Identity        *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
-	LastWallMs      int64                  `protobuf:"varint,840,opt,name=last_wall_ms,json=lastWallMs,proto3" json:"last_wall_ms,omitempty"` // the time of day in the last entry; 0 below level 3
+	LastWallMs      int64                  `protobuf:"varint,840,opt,name=last_wall_ms,json=lastWallMs,proto3" json:"last_wall_ms,omitempty"`     // the time of day in the last entry
+	DueOffsetMs     int64                  `protobuf:"varint,1040,opt,name=due_offset_ms,json=dueOffsetMs,proto3" json:"due_offset_ms,omitempty"` // how far submissions' due times are ahead of clock_us
 	Settings        *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
 	Leadership      uint64                 `protobuf:"fixed64,100,opt,name=leadership,proto3" json:"leadership,omitempty"`                                // of the last entry that had one
 	PastLeaderships []*Mark                `protobuf:"bytes,310,rep,name=past_leaderships,json=pastLeaderships,proto3" json:"past_leaderships,omitempty"` // where each of the latest ended, oldest first
@@ -88,6 +89,13 @@ func (x *ClusterRow) GetIdentity() *Identity {
 func (x *ClusterRow) GetLastWallMs() int64 {
 	if x != nil {
 		return x.LastWallMs
+	}
+	return 0
+}
+
+func (x *ClusterRow) GetDueOffsetMs() int64 {
+	if x != nil {
+		return x.DueOffsetMs
 	}
 	return 0
 }
@@ -678,7 +686,7 @@ type SubmissionRow struct {
 	Digest            uint64                 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	Born              uint64                 `protobuf:"varint,4,opt,name=born,proto3" json:"born,omitempty"`
 	State             api.Submission_State   `protobuf:"varint,5,opt,name=state,proto3,enum=sluice.v1.Submission_State" json:"state,omitempty"`
-	DueMs             int64                  `protobuf:"varint,6,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"` // by the leader's time of day, which goes on during an outage
+	DueMs             int64                  `protobuf:"varint,6,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"` // by the log's clock and ClusterRow.due_offset_ms. At level 3, a time of day
 	Grant             uint64                 `protobuf:"varint,7,opt,name=grant,proto3" json:"grant,omitempty"`              // while it is RUNNING, with
 	Lease             uint64                 `protobuf:"varint,8,opt,name=lease,proto3" json:"lease,omitempty"`
 	Attempt           uint32                 `protobuf:"varint,9,opt,name=attempt,proto3" json:"attempt,omitempty"`                                             // an open attempt that has left its worker, or 0
@@ -703,8 +711,14 @@ type SubmissionRow struct {
 	StepKeys          []byte                 `protobuf:"bytes,16,opt,name=step_keys,json=stepKeys,proto3" json:"step_keys,omitempty"` // one after another
 	StepBytes         uint64                 `protobuf:"varint,17,opt,name=step_bytes,json=stepBytes,proto3" json:"step_bytes,omitempty"`
 	Watchers          []*Waiter              `protobuf:"bytes,18,rep,name=watchers,proto3" json:"watchers,omitempty"`
-	ExpiresUs         int64                  `protobuf:"varint,19,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"` // when its grant ends unless it has an open attempt, and
-	Attempted         bool                   `protobuf:"varint,20,opt,name=attempted,proto3" json:"attempted,omitempty"`                  // whether it has had one
+	ExpiresUs         int64                  `protobuf:"varint,19,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`                      // when its grant ends unless it has an open attempt, and
+	Attempted         bool                   `protobuf:"varint,20,opt,name=attempted,proto3" json:"attempted,omitempty"`                                       // whether it has had one
+	Raised            uint32                 `protobuf:"varint,1040,opt,name=raised,proto3" json:"raised,omitempty"`                                           // the tries that it has used
+	HandedBackBy      []uint64               `protobuf:"fixed64,1041,rep,packed,name=handed_back_by,json=handedBackBy,proto3" json:"handed_back_by,omitempty"` // the schemas that cannot parse its input. A PARKED row that has some is unfit
+	Schema            uint64                 `protobuf:"fixed64,1045,opt,name=schema,proto3" json:"schema,omitempty"`                                          // of the worker that has its present grant
+	Branches          uint32                 `protobuf:"varint,1042,opt,name=branches,proto3" json:"branches,omitempty"`                                       // how many attempts its present grant may have side by side, if several, and
+	LostBranch        string                 `protobuf:"bytes,1043,opt,name=lost_branch,json=lostBranch,proto3" json:"lost_branch,omitempty"`                  // why one of them counts as a lost attempt, if one does
+	DropsStepsOf      uint64                 `protobuf:"varint,1044,opt,name=drops_steps_of,json=dropsStepsOf,proto3" json:"drops_steps_of,omitempty"`         // the last grant of which a step was dropped for want of memory
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -991,6 +1005,48 @@ func (x *SubmissionRow) GetAttempted() bool {
 	return false
 }
 
+func (x *SubmissionRow) GetRaised() uint32 {
+	if x != nil {
+		return x.Raised
+	}
+	return 0
+}
+
+func (x *SubmissionRow) GetHandedBackBy() []uint64 {
+	if x != nil {
+		return x.HandedBackBy
+	}
+	return nil
+}
+
+func (x *SubmissionRow) GetSchema() uint64 {
+	if x != nil {
+		return x.Schema
+	}
+	return 0
+}
+
+func (x *SubmissionRow) GetBranches() uint32 {
+	if x != nil {
+		return x.Branches
+	}
+	return 0
+}
+
+func (x *SubmissionRow) GetLostBranch() string {
+	if x != nil {
+		return x.LostBranch
+	}
+	return ""
+}
+
+func (x *SubmissionRow) GetDropsStepsOf() uint64 {
+	if x != nil {
+		return x.DropsStepsOf
+	}
+	return 0
+}
+
 // Waiter is a command that has no reply yet, and belongs to no attempt.
 type Waiter struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1054,6 +1110,7 @@ type TakerRow struct {
 	Since         uint64                 `protobuf:"varint,5,opt,name=since,proto3" json:"since,omitempty"`  // the position from which it has
 	LastGrant     uint64                 `protobuf:"varint,6,opt,name=last_grant,json=lastGrant,proto3" json:"last_grant,omitempty"`
 	TimeoutUs     int64                  `protobuf:"varint,7,opt,name=timeout_us,json=timeoutUs,proto3" json:"timeout_us,omitempty"` // as in Take
+	Offers        []*api.Offer           `protobuf:"bytes,1040,rep,name=offers,proto3" json:"offers,omitempty"`                      // one for each name. There are none if its last Take came before level 4
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1135,6 +1192,13 @@ func (x *TakerRow) GetTimeoutUs() int64 {
 		return x.TimeoutUs
 	}
 	return 0
+}
+
+func (x *TakerRow) GetOffers() []*api.Offer {
+	if x != nil {
+		return x.Offers
+	}
+	return nil
 }
 
 // WorkflowNameRow is a name that some worker has offered.
@@ -3936,12 +4000,13 @@ var File_internal_transport_wire_state_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\n" +
-	"#internal/transport/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\"\x90\x05\n" +
+	"#internal/transport/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\"\xb5\x05\n" +
 	"\n" +
 	"ClusterRow\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.sluice.wire.IdentityR\bidentity\x12!\n" +
 	"\flast_wall_ms\x18\xc8\x06 \x01(\x03R\n" +
-	"lastWallMs\x121\n" +
+	"lastWallMs\x12#\n" +
+	"\rdue_offset_ms\x18\x90\b \x01(\x03R\vdueOffsetMs\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.sluice.wire.SettingsR\bsettings\x12\x1e\n" +
 	"\n" +
 	"leadership\x18d \x01(\x06R\n" +
@@ -4007,7 +4072,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\x122\n" +
 	"\bstanding\x18\xdf\x16 \x01(\v2\x15.sluice.wire.StandingR\bstanding\x12\x19\n" +
 	"\ayielded\x18\xae\x03 \x01(\tR\ayielded\x120\n" +
-	"\x14stands_back_until_us\x18\xaf\x03 \x01(\x03R\x11standsBackUntilUs\"\xf3\b\n" +
+	"\x14stands_back_until_us\x18\xaf\x03 \x01(\x03R\x11standsBackUntilUs\"\xb2\n" +
+	"\n" +
 	"\rSubmissionRow\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12#\n" +
 	"\rdue_before_ms\x18\xcd\x06 \x01(\x03R\vdueBeforeMs\x120\n" +
@@ -4050,10 +4116,17 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\bwatchers\x18\x12 \x03(\v2\x13.sluice.wire.WaiterR\bwatchers\x12\x1d\n" +
 	"\n" +
 	"expires_us\x18\x13 \x01(\x03R\texpiresUs\x12\x1c\n" +
-	"\tattempted\x18\x14 \x01(\bR\tattempted\"<\n" +
+	"\tattempted\x18\x14 \x01(\bR\tattempted\x12\x17\n" +
+	"\x06raised\x18\x90\b \x01(\rR\x06raised\x12%\n" +
+	"\x0ehanded_back_by\x18\x91\b \x03(\x06R\fhandedBackBy\x12\x17\n" +
+	"\x06schema\x18\x95\b \x01(\x06R\x06schema\x12\x1b\n" +
+	"\bbranches\x18\x92\b \x01(\rR\bbranches\x12 \n" +
+	"\vlost_branch\x18\x93\b \x01(\tR\n" +
+	"lostBranch\x12%\n" +
+	"\x0edrops_steps_of\x18\x94\b \x01(\x04R\fdropsStepsOf\"<\n" +
 	"\x06Waiter\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x12\x18\n" +
-	"\acommand\x18\x02 \x01(\x04R\acommand\"\xcd\x01\n" +
+	"\acommand\x18\x02 \x01(\x04R\acommand\"\xf8\x01\n" +
 	"\bTakerRow\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12\x14\n" +
@@ -4063,7 +4136,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"last_grant\x18\x06 \x01(\x04R\tlastGrant\x12\x1d\n" +
 	"\n" +
-	"timeout_us\x18\a \x01(\x03R\ttimeoutUs\"%\n" +
+	"timeout_us\x18\a \x01(\x03R\ttimeoutUs\x12)\n" +
+	"\x06offers\x18\x90\b \x03(\v2\x10.sluice.v1.OfferR\x06offers\"%\n" +
 	"\x0fWorkflowNameRow\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"W\n" +
 	"\bTraceRow\x12\x1a\n" +
@@ -4396,17 +4470,18 @@ var file_internal_transport_wire_state_proto_goTypes = []any{
 	(*Standing)(nil),             // 50: sluice.wire.Standing
 	(api.Submission_State)(0),    // 51: sluice.v1.Submission.State
 	(*api.Question)(nil),         // 52: sluice.v1.Question
-	(*BuriedRead)(nil),           // 53: sluice.wire.BuriedRead
-	(*api.ApprovalDecision)(nil), // 54: sluice.v1.ApprovalDecision
-	(*Base)(nil),                 // 55: sluice.wire.Base
-	(*api.Error)(nil),            // 56: sluice.v1.Error
-	(*Ask)(nil),                  // 57: sluice.wire.Ask
-	(*Op)(nil),                   // 58: sluice.wire.Op
-	(*Command)(nil),              // 59: sluice.wire.Command
-	(*api.Outcome)(nil),          // 60: sluice.v1.Outcome
-	(*Effect)(nil),               // 61: sluice.wire.Effect
-	(Result_Kind)(0),             // 62: sluice.wire.Result.Kind
-	(*Offers)(nil),               // 63: sluice.wire.Offers
+	(*api.Offer)(nil),            // 53: sluice.v1.Offer
+	(*BuriedRead)(nil),           // 54: sluice.wire.BuriedRead
+	(*api.ApprovalDecision)(nil), // 55: sluice.v1.ApprovalDecision
+	(*Base)(nil),                 // 56: sluice.wire.Base
+	(*api.Error)(nil),            // 57: sluice.v1.Error
+	(*Ask)(nil),                  // 58: sluice.wire.Ask
+	(*Op)(nil),                   // 59: sluice.wire.Op
+	(*Command)(nil),              // 60: sluice.wire.Command
+	(*api.Outcome)(nil),          // 61: sluice.v1.Outcome
+	(*Effect)(nil),               // 62: sluice.wire.Effect
+	(Result_Kind)(0),             // 63: sluice.wire.Result.Kind
+	(*Offers)(nil),               // 64: sluice.wire.Offers
 }
 var file_internal_transport_wire_state_proto_depIdxs = []int32{
 	44, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
@@ -4423,33 +4498,34 @@ var file_internal_transport_wire_state_proto_depIdxs = []int32{
 	52, // 11: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
 	7,  // 12: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
 	7,  // 13: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
-	53, // 14: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
-	23, // 15: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
-	23, // 16: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
-	32, // 17: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
-	22, // 18: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
-	54, // 19: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
-	32, // 20: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
-	54, // 21: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
-	33, // 22: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
-	55, // 23: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
-	56, // 24: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
-	24, // 25: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
-	57, // 26: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
-	58, // 27: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	59, // 28: sluice.wire.Wait.command:type_name -> sluice.wire.Command
-	31, // 29: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
-	60, // 30: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
-	21, // 31: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
-	61, // 32: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
-	62, // 33: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
-	63, // 34: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
-	42, // 35: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	53, // 14: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
+	54, // 15: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
+	23, // 16: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
+	23, // 17: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
+	32, // 18: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
+	22, // 19: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
+	55, // 20: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
+	32, // 21: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
+	55, // 22: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
+	33, // 23: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
+	56, // 24: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
+	57, // 25: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
+	24, // 26: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
+	58, // 27: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
+	59, // 28: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	60, // 29: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	31, // 30: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
+	61, // 31: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	21, // 32: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
+	62, // 33: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
+	63, // 34: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
+	64, // 35: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	42, // 36: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_state_proto_init() }

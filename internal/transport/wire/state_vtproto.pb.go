@@ -51,6 +51,13 @@ func (m *ClusterRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DueOffsetMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DueOffsetMs))
+		i--
+		dAtA[i] = 0x41
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.ResolveCommands) > 0 {
 		for iNdEx := len(m.ResolveCommands) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -661,6 +668,55 @@ func (m *SubmissionRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Schema != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Schema))
+		i--
+		dAtA[i] = 0x41
+		i--
+		dAtA[i] = 0xa9
+	}
+	if m.DropsStepsOf != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DropsStepsOf))
+		i--
+		dAtA[i] = 0x41
+		i--
+		dAtA[i] = 0xa0
+	}
+	if len(m.LostBranch) > 0 {
+		i -= len(m.LostBranch)
+		copy(dAtA[i:], m.LostBranch)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LostBranch)))
+		i--
+		dAtA[i] = 0x41
+		i--
+		dAtA[i] = 0x9a
+	}
+	if m.Branches != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Branches))
+		i--
+		dAtA[i] = 0x41
+		i--
+		dAtA[i] = 0x90
+	}
+	if len(m.HandedBackBy) > 0 {
+		for iNdEx := len(m.HandedBackBy) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HandedBackBy[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HandedBackBy)*8))
+		i--
+		dAtA[i] = 0x41
+		i--
+		dAtA[i] = 0x8a
+	}
+	if m.Raised != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Raised))
+		i--
+		dAtA[i] = 0x41
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.RefusedBy) > 0 {
 		i -= len(m.RefusedBy)
 		copy(dAtA[i:], m.RefusedBy)
@@ -1018,6 +1074,32 @@ func (m *TakerRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Offers) > 0 {
+		for iNdEx := len(m.Offers) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.Offers[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.Offers[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x41
+			i--
+			dAtA[i] = 0x82
+		}
 	}
 	if m.TimeoutUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeoutUs))
@@ -3730,6 +3812,9 @@ func (m *ClusterRow) SizeVT() (n int) {
 	if len(m.ResolveCommands) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.ResolveCommands)*8)) + len(m.ResolveCommands)*8
 	}
+	if m.DueOffsetMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DueOffsetMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4041,6 +4126,25 @@ func (m *SubmissionRow) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Raised != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Raised))
+	}
+	if len(m.HandedBackBy) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.HandedBackBy)*8)) + len(m.HandedBackBy)*8
+	}
+	if m.Branches != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Branches))
+	}
+	l = len(m.LostBranch)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DropsStepsOf != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DropsStepsOf))
+	}
+	if m.Schema != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4091,6 +4195,18 @@ func (m *TakerRow) SizeVT() (n int) {
 	}
 	if m.TimeoutUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeoutUs))
+	}
+	if len(m.Offers) > 0 {
+		for _, e := range m.Offers {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5600,6 +5716,25 @@ func (m *ClusterRow) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ResolveCommands", wireType)
+			}
+		case 1040:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DueOffsetMs", wireType)
+			}
+			m.DueOffsetMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DueOffsetMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -7565,6 +7700,157 @@ func (m *SubmissionRow) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RefusedBy = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 1040:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Raised", wireType)
+			}
+			m.Raised = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Raised |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1041:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.HandedBackBy = append(m.HandedBackBy, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.HandedBackBy) == 0 {
+					m.HandedBackBy = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.HandedBackBy = append(m.HandedBackBy, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandedBackBy", wireType)
+			}
+		case 1042:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Branches", wireType)
+			}
+			m.Branches = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Branches |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1043:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostBranch", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LostBranch = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 1044:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DropsStepsOf", wireType)
+			}
+			m.DropsStepsOf = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DropsStepsOf |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1045:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Schema", wireType)
+			}
+			m.Schema = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Schema = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7859,6 +8145,48 @@ func (m *TakerRow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1040:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Offers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Offers = append(m.Offers, &api.Offer{})
+			if unmarshal, ok := interface{}(m.Offers[len(m.Offers)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Offers[len(m.Offers)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -10,7 +10,8 @@ import (
 
 // The log bounds how many submissions and attempts there are, and how large each can be, but no replica has the memory
 // for the product. So it counts the bytes that they keep there: the keys of steps, reversible calls, and commands
-// that wait. At the bound no new workflow starts. Those that have started go on, since only their end frees anything.
+// that wait. At the bound no new workflow starts. Those that have started go on, since only their end frees
+// anything. But nobody can tell at its start how large a workflow will be, so at twice the bound they stop growing too (W9).
 
 // defaultKeptMiB leaves room, in a replica of 2 GiB, for the owners' reserve and for the growth of what has started.
 const defaultKeptMiB = 512
@@ -33,12 +34,19 @@ func (s *State) CountKept(id string, bytes int) {
 func (s *State) Kept() int { return s.kept.total }
 
 // MayKeepMore reports whether the owner of an id or a name may start another workflow.
-func (s *State) MayKeepMore(id string) bool {
-	limit := s.maxKeptMiB() << 20
-	return s.kept.total < limit || s.kept.owners.HasRoomFor(wire.OwnerOf(id), s.kept.total, limit)
+func (s *State) MayKeepMore(id string) bool { return s.hasRoom(id, s.kept.total) }
+
+// MayGrow reports whether the workflows of an id's or a name's owner that have started may keep more.
+func (s *State) MayGrow(id string) bool {
+	return !s.boundsGrowth() || s.hasRoom(id, s.kept.total-s.maxKeptMiB()<<20)
 }
 
-// KeepsTooMuch is the refusal of a new workflow that may not start.
+func (s *State) hasRoom(id string, used int) bool {
+	limit := s.maxKeptMiB() << 20
+	return used < limit || s.kept.owners.HasRoomFor(wire.OwnerOf(id), used, limit)
+}
+
+// KeepsTooMuch is the refusal of a workflow that may not start, or grow.
 func (s *State) KeepsTooMuch() *api.Error {
 	return api.Errorf(api.Error_OVERLOADED, "open and paused workflows keep %d MiB in the replicas' memory, and max_kept_mib is %d: "+
 		"try again later, answer or cancel those that wait for a person, or raise that setting", s.kept.total>>20, s.maxKeptMiB())

@@ -1,22 +1,16 @@
 // Package submissions keeps the workflows that were submitted by name, and gives them to workers.
 //
 // A submission is a row from its Submit until its id has a final outcome. It has at most one grant, which names a
-// worker's lease. The contract (docs/protocol.md, W1 to W8):
+// worker's lease. The contract (docs/protocol.md, the rules W):
 //
 //   - A submission leaves the table only through End, which the caller invokes in the step that makes the outcome final.
 //   - A grant ends with its lease, with a release, or when its attempt starts to wait for a person. Its number is never
 //     used again, so Holds fences a worker that has not noticed.
 //   - A worker hears of each of its grants however many replies are lost, because a Take says what it has heard.
+//   - Whatever the cluster gives up on is parked, and so stays listed. Only somebody's no fails a submission.
 //   - Steps are a cache. Any may be missing, and none is needed for a right answer.
 //
-// A submission's states, with the methods that lead to each:
-//
-//	WAITING            for its due time and a worker              Add, Resume, Retry, RetryWith, Lose, TimeOut, Excuse, Answer, Unpark
-//	RUNNING            under a grant                              Dispatch
-//	AWAITING_APPROVAL  its seal waits for a person                AwaitApproval
-//	APPROVED           its seal is being decided, with no worker  Approve
-//	PAUSED             its question waits for an answer           Pause
-//	PARKED             it needs an operator                       Lose, ParkDue
+// transitions.go has a submission's states, and the table of the ways between them.
 //
 // A submission is a suspect once it has lost suspectAfter attempts with their workers, because it may be what kills them.
 //

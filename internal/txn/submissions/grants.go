@@ -34,11 +34,17 @@ type queue struct {
 	name             string
 	trusted, suspect *btree.BTreeG[*Row]
 	unstarted        *btree.BTreeG[*Row] // trusted too, but held back while the replicas have no room
+	handedBack       *btree.BTreeG[*Row] // apart, since a row that waits for one worker must not keep the others idle
+	unfit            map[*Row]bool
+	schemas          map[uint64]int // how many live workers have each
 	takers           []*wire.TakerRow
 	users            int // the submissions of this name in any state, and the leases that offer it
 }
 
 func (q *queue) tree(row *Row) *btree.BTreeG[*Row] {
+	if len(row.HandedBackBy) > 0 {
+		return q.handedBack
+	}
 	if row.Lost >= suspectAfter {
 		return q.suspect
 	}
@@ -75,6 +81,7 @@ func (s *Table) addQueue(name string) {
 	i, _ := s.findQueue(name)
 	s.queues = slices.Insert(s.queues, i, &queue{
 		name: name, trusted: btree.NewG(16, sooner), suspect: btree.NewG(16, sooner), unstarted: btree.NewG(16, sooner),
+		handedBack: btree.NewG(16, sooner), unfit: map[*Row]bool{}, schemas: map[uint64]int{},
 	})
 }
 
@@ -123,10 +130,8 @@ func (s *Table) Take(take *wire.Take, waiter *wire.Waiter) *wire.Reply {
 	if last := s.stopWaiting(taker); last != nil && !same(last, waiter) {
 		s.owner.Tell(last, &wire.Reply{})
 	}
-	s.countUsers(taker.Names, -1)
-	taker.Lease, taker.Names, taker.Slots = r.Lease, slices.Compact(slices.Sorted(slices.Values(r.Names))), r.Slots
-	s.countUsers(taker.Names, +1)
-	taker.TimeoutUs = take.TimeoutUs
+	s.setOffers(taker, r)
+	taker.Lease, taker.TimeoutUs = r.Lease, take.TimeoutUs
 	if s.retold[take.Owner] > maxRetold && taker.LastGrant > r.After && len(s.holding(r.Lease).rows) > 0 {
 		if r.Slots == 0 {
 			return cluster.Failure(api.Error_OVERLOADED, "too many of this caller's workers are asking for their grants at once")
@@ -194,10 +199,30 @@ func (s *Table) makeRoom(owner string, names []string) bool {
 	return true
 }
 
-func (s *Table) countUsers(names []string, change int) {
-	for _, name := range names {
+// setOffers counts the new offers before it takes the old away, so a schema that is in both is live throughout.
+func (s *Table) setOffers(taker *wire.TakerRow, r *api.Take) {
+	next := &wire.TakerRow{Names: slices.Compact(slices.Sorted(slices.Values(r.Names))), Slots: r.Slots}
+	if s.keepsOffers() {
+		next.Offers = make([]*api.Offer, len(next.Names))
+		for i, name := range r.Names {
+			place, _ := slices.BinarySearch(next.Names, name)
+			next.Offers[place] = &api.Offer{}
+			if i < len(r.Offers) {
+				next.Offers[place] = wire.Copy(r.Offers[i])
+			}
+		}
+	}
+	s.wakeUnfit(next)
+	s.countTaker(next, +1)
+	s.countTaker(taker, -1)
+	taker.Names, taker.Offers, taker.Slots = next.Names, next.Offers, next.Slots
+}
+
+func (s *Table) countTaker(taker *wire.TakerRow, change int) {
+	for _, name := range taker.Names {
 		s.queue(name).users += change
 	}
+	s.countSchemas(taker, change)
 }
 
 // grantsAfter finds the grants whose reply may have been lost (W3). Without it:
@@ -259,7 +284,7 @@ func (s *Table) LoseLease(lease uint64, refusal *api.Error) {
 		s.Lose(row, fmt.Sprintf("its worker's lease %d expired", lease))
 	}
 	delete(s.held, lease)
-	s.countUsers(taker.Names, -1)
+	s.countTaker(taker, -1)
 	s.takers.Delete(lease)
 }
 
@@ -292,6 +317,7 @@ func (s *Table) Dispatch() {
 	// Each entry starts at another name, or a worker with few slots would spend them all on the first.
 	for i := range s.queues {
 		if q := s.queues[(s.log.Position+uint64(i))%uint64(len(s.queues))]; len(q.takers) > 0 {
+			s.grantDue(&r, q, q.handedBack)
 			s.grantDue(&r, q, q.suspect)
 			if s.log.MayKeepMore(q.name) {
 				s.grantDue(&r, q, q.trusted, q.unstarted)
@@ -310,11 +336,18 @@ func (s *Table) grantDue(r *batch, q *queue, trees ...*btree.BTreeG[*Row]) {
 	turn := 0
 	for range maxGrantsAtOnce {
 		row := soonest(trees)
-		if row == nil || row.DueMs > s.log.WallMs {
+		if row == nil || row.DueMs > s.nowMs() {
 			return
 		}
+		if earlyMs := s.earlyByMs(row); earlyMs > 0 {
+			s.requeue(row, rescheduled, earlyMs, func() {})
+			continue
+		}
+		if s.parkIfUnfit(q, row) {
+			continue
+		}
 		if !s.owner.Settled(row) {
-			s.requeue(row, settlePollMs, func() {})
+			s.requeue(row, rescheduled, settlePollMs, func() {})
 			continue
 		}
 		last := turn + len(q.takers)
@@ -332,15 +365,21 @@ func (s *Table) grantDue(r *batch, q *queue, trees ...*btree.BTreeG[*Row]) {
 // hasRoom reports whether a worker can be granted a submission. A worker gets only one suspect at a time. Otherwise
 // a workflow that kills its worker would be run beside the same harmless ones each time, and they would all be parked.
 func (s *Table) hasRoom(r *batch, taker *wire.TakerRow, row *Row) bool {
+	if len(row.HandedBackBy) > 0 && !mayFit(row, offerOf(taker, row.Name).GetSchema()) {
+		return false
+	}
 	h := s.holding(taker.Lease)
 	return len(h.rows) < int(taker.Slots) && (row.Lost < suspectAfter || h.suspects == 0) && r.bytes[taker] < wire.PageBytes
 }
 
 func (s *Table) grant(r *batch, row *Row, taker *wire.TakerRow) {
-	cluster.Assert(row.State == api.Submission_WAITING, "only a submission that waits is granted")
-	s.move(row, api.Submission_RUNNING, func() {
+	s.transition(row, granted, func() {
 		row.Grant, row.Lease, row.LastUndo = s.log.Next(), taker.Lease, 0
 		row.Starts++
+		row.Schema = offerOf(taker, row.Name).GetSchema()
+		if row.Attempt == 0 { // an attempt that is adopted has won its race
+			row.Branches = offerOf(taker, row.Name).GetBranches()
+		}
 		row.RefusedBy = ""
 		row.ExpiresUs, row.Attempted = s.log.ClockUs+taker.TimeoutUs+releaseWithinUs, false
 	})

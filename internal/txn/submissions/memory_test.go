@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"sluice/api"
-	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/cluster"
 	"sluice/internal/txn/table"
@@ -23,7 +22,7 @@ func TestOneOwnersPausedWorkflowsFitInAReplicasMemory(t *testing.T) {
 	for i := range 40_000 {
 		submit := &wire.Submit{Request: &api.SubmitRequest{Workflow: fmt.Sprint("hog:", i), Name: "hog:job"}}
 		if s.Check(submit) == nil {
-			s.Pause(s.Add(submit), question, 0)
+			s.Pause(s.started(submit), question, 0)
 		}
 	}
 	var resident int64
@@ -52,7 +51,7 @@ func TestLargeStepsAndQuestionsLeaveMemory(t *testing.T) {
 	set := table.NewSet(store)
 	s := Load(set, cluster.Load(set), nobody{})
 	s.log.Settings.Level = 3
-	row := s.Add(&wire.Submit{Request: &api.SubmitRequest{Workflow: "w", Name: "job", InputJson: "1"}})
+	row := s.started(&wire.Submit{Request: &api.SubmitRequest{Workflow: "w", Name: "job", InputJson: "1"}})
 	result := strings.Repeat("1", 64<<10)
 	s.Record(row, []*api.RecordedStep{{Key: make([]byte, KeyBytes), ResultJson: result}})
 	s.Pause(row, &api.Question{Key: make([]byte, KeyBytes), ValueJson: result}, 0)
@@ -74,17 +73,38 @@ func TestLargeStepsAndQuestionsLeaveMemory(t *testing.T) {
 	}
 }
 
+func (s *Table) started(submit *wire.Submit) *Row {
+	row := s.Add(submit)
+	s.transition(row, granted, func() { row.Grant = s.log.Next() })
+	return row
+}
+
+func TestAGrantsLaterStepsAreDroppedWithItsFirst(t *testing.T) {
+	set := table.NewSet(table.Memory{})
+	s := Load(set, cluster.Load(set), nil)
+	s.log.Settings.Level, s.log.Settings.MaxKeptMib = wire.Level, 1
+	row := s.started(&wire.Submit{Request: &api.SubmitRequest{Workflow: "w", Name: "job"}})
+	record := func(name string) { s.Record(row, []*api.RecordedStep{{Key: fmt.Appendf(nil, "%16s", name)}}) }
+	s.log.CountKept("other", 2<<20)
+	record("events")
+	s.log.CountKept("other", -2<<20)
+	record("result")
+	s.Retry(row, "", 0)
+	s.transition(row, granted, func() { row.Grant = s.log.Next() })
+	record("next")
+	if got := strings.TrimSpace(string(row.StepKeys)); got != "next" {
+		t.Errorf("it has the steps %q", got)
+	}
+}
+
 type nobody struct{ Owner }
 
 func (nobody) Worker(uint64) string { return "" }
 
 func TestWorkflowsThatHaveStartedStayNearTheBound(t *testing.T) {
-	if knownbug.Open(t, "started-workflows-grow") {
-		return
-	}
 	set := table.NewSet(table.Memory{})
 	s := Load(set, cluster.Load(set), nil)
-	s.log.Settings.Level, s.log.Settings.MaxKeptMib = 3, 1
+	s.log.Settings.Level, s.log.Settings.MaxKeptMib = wire.Level, 1
 	var rows []*Row
 	for i := range 50 {
 		rows = append(rows, s.Add(&wire.Submit{Request: &api.SubmitRequest{Workflow: fmt.Sprint(i), Name: "job"}}))

@@ -4,13 +4,11 @@ import (
 	"maps"
 	"slices"
 	"strings"
-
-	"sluice/api"
 )
 
 // NoteRefusal remembers the bound that has turned a workflow away, if that is a submission whose next pause may be a slow one.
 func (s *Table) NoteRefusal(bound, workflow string) {
-	if row := s.Get(workflow); row.GetCompensated() >= slowAfterCompensated && row.State != api.Submission_WAITING {
+	if row := s.Get(workflow); row.GetCompensated() >= slowAfterCompensated && row.State != waiting {
 		s.rows.Edit(workflow).RefusedBy = strings.Clone(bound)
 	}
 }
@@ -23,8 +21,8 @@ func (s *Table) WakeRefused(hasEased func(bound string) bool) {
 			continue
 		}
 		for _, row := range slices.SortedFunc(maps.Keys(s.refused[bound]), byBirth) {
-			afterMs := min(row.DueMs-s.log.WallMs, jittered(row, maxRetryMs))
-			s.requeue(row, afterMs, func() { row.RefusedBy, row.Compensated = "", min(row.Compensated, slowAfterCompensated) })
+			afterMs := min(row.DueMs-s.nowMs(), jittered(row, maxRetryMs))
+			s.requeue(row, rescheduled, afterMs, func() { row.RefusedBy, row.Compensated = "", min(row.Compensated, slowAfterCompensated) })
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package submissions
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,14 +10,15 @@ import (
 	"sluice/internal/transport/wire"
 )
 
-// Resume has a submission wait for a worker, with no delay.
-func (s *Table) Resume(row *Row) { s.requeue(row, 0, func() { row.Retries = 0 }) }
+// Resume has a submission wait for a worker, once its approved seal has been sent back for repair.
+func (s *Table) Resume(row *Row) { s.transition(row, foundStale, func() { row.Retries = 0 }) }
 
-func (s *Table) requeue(row *Row, afterMs int64, change func()) {
-	s.move(row, api.Submission_WAITING, func() {
+// requeue is a transition after which the submission waits for a time.
+func (s *Table) requeue(row *Row, e event, afterMs int64, change func()) {
+	s.transition(row, e, func() {
 		// Without a delay it keeps its place, ahead of all that was submitted since.
 		if afterMs > 0 {
-			row.DueMs = s.log.WallMs + afterMs
+			row.DueMs = s.nowMs() + afterMs
 			row.DueSetMs, row.DueBeforeMs, row.DueOnceBelievedMs = s.log.WallMs, 0, 0
 		}
 		change()
@@ -30,10 +32,25 @@ func (s *Table) requeue(row *Row, afterMs int64, change func()) {
 func (s *Table) Retry(row *Row, reason string, afterMs int64) {
 	pause := min(int64(firstRetryMs)<<min(row.Retries, 20), maxRetryMs)
 	pause = max(pause, slowPauseMs(row))
-	s.requeue(row, afterMs+jittered(row, pause), func() {
+	s.requeue(row, interrupted, afterMs+jittered(row, pause), func() {
 		row.Retries++
 		row.Reason = reason
 	})
+}
+
+// pausesBetweenTriesMs has the pause after the first try, the second, and each later one.
+var pausesBetweenTriesMs = [...]int64{1000, 10_000, 100_000}
+
+// Raise counts a try of a running submission whose function has raised (W11). An exception may be a bug or a passing
+// fault, and nobody can tell which. So the workflow is neither failed nor run for ever.
+func (s *Table) Raise(row *Row, reason string) {
+	s.rows.Edit(row.Workflow).Raised++
+	if tries := cmp.Or(offerOf(s.takers.Get(row.Lease), row.Name).GetTries(), defaultTries); row.Raised >= tries {
+		s.Park(row, fmt.Sprintf("it raised in try %d of %d: %s", row.Raised, tries, reason))
+		return
+	}
+	pauseMs := pausesBetweenTriesMs[min(int(row.Raised), len(pausesBetweenTriesMs))-1]
+	s.requeue(row, interrupted, max(pauseMs, slowPauseMs(row)), func() { row.Reason, row.Retries = reason, 0 })
 }
 
 // jittered returns from half of a pause to all of it. That goes by the submission's position, since every replica must draw the same.
@@ -76,8 +93,8 @@ func (s *Table) Excuse(workflow string, grant uint64) {
 	case row == nil || grant == 0:
 	case row.Grant == grant:
 		s.rows.Edit(workflow).Excused = true
-	case row.TimedOut == grant && row.Lost == parkAfter && row.State == api.Submission_PARKED:
-		s.requeue(row, slowPauseMs(row), func() { row.Lost, row.TimedOut, row.Reason = parkAfter-1, 0, "it ran out of time"+keptWaiting })
+	case row.TimedOut == grant && row.Lost == parkAfter && row.State == parked:
+		s.requeue(row, unparked, slowPauseMs(row), func() { row.Lost, row.TimedOut, row.Reason = parkAfter-1, 0, "it ran out of time"+keptWaiting })
 	case row.TimedOut == grant && row.Lost > 0:
 		s.rows.Edit(workflow)
 		s.unindex(row)
@@ -90,7 +107,17 @@ func (s *Table) Excuse(workflow string, grant uint64) {
 func (s *Table) SetStalled(row *Row, stalled bool) { s.rows.Edit(row.Workflow).Stalled = stalled }
 
 // LoseToRecurrence counts an attempt that ended in a way in which all the next ones may end too.
-func (s *Table) LoseToRecurrence(row *Row, reason string) { s.lose(row, reason, "makes no progress") }
+// That of a branch is counted only if its race is lost: see LoseRace.
+func (s *Table) LoseToRecurrence(row *Row, reason string) {
+	if row.Branches > 1 {
+		s.rows.Edit(row.Workflow).LostBranch = reason
+		return
+	}
+	s.lose(row, reason, "makes no progress")
+}
+
+// LoseRace ends a grant that has a lost branch, and no other that has committed.
+func (s *Table) LoseRace(row *Row) { s.lose(row, row.LostBranch, "makes no progress") }
 
 func (s *Table) lose(row *Row, reason, suspicion string) {
 	lost := row.Lost + 1
@@ -98,11 +125,11 @@ func (s *Table) lose(row *Row, reason, suspicion string) {
 	switch {
 	case lost >= parkAfter:
 		reason = fmt.Sprintf("it has lost %d attempts, and %s. The last: %s", lost, suspicion, reason)
-		s.move(row, api.Submission_PARKED, change)
+		s.transition(row, gaveUp, change)
 	case lost >= suspectAfter:
-		s.requeue(row, max(firstLossMs<<(lost-suspectAfter), slowPauseMs(row)), change)
+		s.requeue(row, interrupted, max(firstLossMs<<(lost-suspectAfter), slowPauseMs(row)), change)
 	default:
-		s.requeue(row, slowPauseMs(row), change)
+		s.requeue(row, interrupted, slowPauseMs(row), change)
 	}
 }
 
@@ -139,40 +166,31 @@ func (s *Table) CountPause(row *Row, progress uint32) string {
 		"If a question quotes a step, also have the workflow's input parse as one value in every worker, or make the step pure", row.WastedAnswers)
 }
 
-// Park has a submission wait for an operator.
+// Park has a submission wait for an operator, whatever its state.
 func (s *Table) Park(row *Row, reason string) {
-	s.move(row, api.Submission_PARKED, func() { row.Reason = reason })
+	s.transition(row, gaveUp, func() { row.Reason = reason })
 }
 
-// Unpark takes an operator's word that a parked submission may run.
-func (s *Table) Unpark(row *Row) {
-	s.requeue(row, 0, func() { row.Lost, row.Retries, row.Outrun, row.Compensated, row.WastedAnswers = 0, 0, 0, 0, 0 })
-}
-
-// Hasten takes an operator's word that a submission which has been slowed down may run now.
-func (s *Table) Hasten(row *Row) {
-	if row.State == api.Submission_WAITING && row.Compensated > slowAfterCompensated {
-		s.requeue(row, 1, func() { row.Retries, row.Compensated = 0, 0 })
-	}
-}
-
-// ParkDue parks every submission whose time has come.
-func (s *Table) ParkDue(reason string) {
-	for _, row := range slices.SortedFunc(s.rows.All(), byBirth) {
-		if row.DueMs <= s.log.WallMs || row.Starts > 0 {
-			s.Park(row, reason)
-		}
+// RunNow takes an operator's word that a submission may run, if it is parked or has a long pause. Its counts start again.
+func (s *Table) RunNow(row *Row) {
+	switch {
+	case row.State == parked:
+		s.transition(row, unparked, func() {
+			row.Lost, row.Retries, row.Outrun, row.Compensated, row.WastedAnswers, row.Raised = 0, 0, 0, 0, 0, 0
+		})
+	case row.State == waiting && (row.Compensated > slowAfterCompensated || row.Raised > 0):
+		s.requeue(row, rescheduled, 1, func() { row.Retries, row.Compensated, row.Raised = 0, 0, 0 })
 	}
 }
 
 // AwaitApproval ends the grant of a submission whose attempt has asked for approval.
 // Like Pause, it clears the count of lost attempts, since the workflow has got this far without killing its worker.
 func (s *Table) AwaitApproval(row *Row, attempt uint32) {
-	s.move(row, api.Submission_AWAITING_APPROVAL, func() { row.Attempt, row.Lost = attempt, 0 })
+	s.transition(row, askedForYes, func() { row.Attempt, row.Lost = attempt, 0 })
 }
 
 // Approve notes that a submission's attempt has its yes.
-func (s *Table) Approve(row *Row) { s.move(row, api.Submission_APPROVED, func() {}) }
+func (s *Table) Approve(row *Row) { s.transition(row, gotYes, func() {}) }
 
 // Approved returns, oldest first, the submissions whose seals are being decided after a yes.
 func (s *Table) Approved() []*Row {
@@ -184,7 +202,7 @@ func (s *Table) Approved() []*Row {
 
 // Pause ends the grant of a submission that has a question. attempt is 0 if the log has not heard of its attempt.
 func (s *Table) Pause(row *Row, question *api.Question, attempt uint32) {
-	s.move(row, api.Submission_PAUSED, func() { row.Question, row.Attempt, row.Lost = s.storeQuestion(row, question), attempt, 0 })
+	s.transition(row, asked, func() { row.Question, row.Attempt, row.Lost = s.storeQuestion(row, question), attempt, 0 })
 }
 
 // OweUndo counts a new compensation, if its workflow is a submission. The undos of one attempt may end in any order,
@@ -213,7 +231,11 @@ func (s *Table) CountCompensated(row *Row) { s.rows.Edit(row.Workflow).Compensat
 func (s *Table) AttemptEnded(row *Row, id *wire.Attempt, lastUndo uint64) {
 	s.rows.Edit(row.Workflow)
 	row.LastUndo = max(row.LastUndo, lastUndo)
-	if id.Grant != 0 && id.Grant == row.Grant {
+	switch {
+	case id.Grant == 0 || id.Grant != row.Grant:
+	case row.Branches > 1: // the others may think until the same deadline, which an abort may lack
+		row.ExpiresUs = max(cmp.Or(id.DeadlineUs, row.ExpiresUs-releaseWithinUs), s.log.ClockUs) + releaseWithinUs
+	default:
 		row.ExpiresUs, row.Attempted = s.log.ClockUs+releaseWithinUs, true
 	}
 	if row.Attempt != id.Attempt {
@@ -224,7 +246,7 @@ func (s *Table) AttemptEnded(row *Row, id *wire.Attempt, lastUndo uint64) {
 		s.detached--
 	}
 	row.Attempt = 0
-	if row.State == api.Submission_AWAITING_APPROVAL || row.State == api.Submission_APPROVED {
+	if row.State == awaitingApproval || row.State == approved {
 		s.Retry(row, "its attempt aborted while it had no worker", 0)
 	}
 }

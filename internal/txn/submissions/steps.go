@@ -32,8 +32,13 @@ func blobKey(row *Row, step []byte) string {
 	return string(append(binary.BigEndian.AppendUint64(nil, row.Born), step...))
 }
 
-// Record keeps the steps of a submission for which it has room.
+// Record keeps the steps of a running submission for which it has room.
 func (s *Table) Record(row *Row, steps []*api.RecordedStep) {
+	// A grant's later steps go with one that is dropped. A result without the events that its step streamed would hide those from the next run.
+	if !s.log.MayGrow(row.Name) || row.Grant != 0 && row.DropsStepsOf == row.Grant {
+		s.rows.Edit(row.Workflow).DropsStepsOf = row.Grant
+		return
+	}
 	if len(steps) < indexFrom {
 		for _, step := range steps {
 			s.keep(row, step, hasStep(row, step.Key), 1)
@@ -90,13 +95,13 @@ func (s *Table) Answer(row *Row, answer *api.RecordedStep) *api.Error {
 	switch {
 	case hasStep(row, answer.Key) && s.blobs.Get(blobKey(row, answer.Key)).Text == answer.ResultJson:
 		return nil
-	case row.State != api.Submission_PAUSED || !bytes.Equal(row.Question.Key, answer.Key):
+	case row.State != paused || !bytes.Equal(row.Question.Key, answer.Key):
 		return api.Errorf(api.Error_NOT_FOUND, "workflow %q is not paused with that question: it has been answered, or asks another", row.Workflow)
 	case !s.keep(row, answer, hasStep(row, answer.Key), answerSlack):
 		return api.Errorf(api.Error_TOO_LARGE, "workflow %q has no room for another answer", row.Workflow)
 	}
 	row.AnswerDigests = cluster.KeepLast(row.AnswerDigests, AnswerDigest(answer.Key, answer.ResultJson), keptAnswers)
-	s.Resume(row)
+	s.transition(row, answered, func() { row.Retries = 0 })
 	return nil
 }
 

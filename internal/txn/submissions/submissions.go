@@ -21,6 +21,8 @@ const (
 	suspectAfter = 2
 	// parkAfter is the number of lost attempts at which a workflow is left for an operator.
 	parkAfter = 5
+	// defaultTries is how often a workflow may raise, unless its worker says otherwise.
+	defaultTries = 4
 
 	firstRetryMs = 50
 	// maxRetryMs is short because a workflow that stays away loses its turn: its place on a waiting list,
@@ -57,7 +59,8 @@ type Table struct {
 
 	limit int // maxSubmissions, but for tests
 
-	retold map[string]int // by owner, in the present entry: see maxRetold
+	retold     map[string]int // by owner, in the present entry: see maxRetold
+	endedRaces []Race         // likewise
 
 	// The rest are indexes.
 	queues   []*queue // by name
@@ -65,6 +68,7 @@ type Table struct {
 	approved map[*Row]bool
 	refused  map[string]map[*Row]bool // those that wait, by RefusedBy
 	parked   int
+	unfit    int
 	detached int
 	shares   wire.Shares
 
@@ -86,9 +90,8 @@ func Load(set *table.Set, log *cluster.State, owner Owner) *Table {
 	for row := range s.rows.All() {
 		s.index(row)
 	}
-	bySince := func(a, b *wire.TakerRow) int { return cmp.Compare(a.Since, b.Since) }
 	for _, taker := range slices.SortedFunc(s.takers.All(), bySince) {
-		s.countUsers(taker.Names, +1)
+		s.countTaker(taker, +1)
 		if taker.Waiter != nil {
 			s.joinQueues(taker)
 		}
@@ -99,13 +102,16 @@ func Load(set *table.Set, log *cluster.State, owner Owner) *Table {
 // Len counts the submissions.
 func (s *Table) Len() int { return s.rows.Len() }
 
-// CountParked counts those that need an operator.
-func (s *Table) CountParked() int { return s.parked }
+// CountParked counts those that Sluice has given up on.
+func (s *Table) CountParked() int { return s.parked + s.unfit }
+
+// CountUnfit counts those of the parked whose input no live worker can parse.
+func (s *Table) CountUnfit() int { return s.unfit }
 
 // CountDetached counts those that have an open attempt and no worker.
 func (s *Table) CountDetached() int { return s.detached }
 
-func detached(row *Row) bool { return row.Attempt != 0 && row.State != api.Submission_RUNNING }
+func detached(row *Row) bool { return row.Attempt != 0 && row.State != running }
 
 // Get returns an id's submission, or nil. It costs nothing while there are none.
 func (s *Table) Get(workflow string) *Row {
@@ -117,7 +123,7 @@ func (s *Table) Get(workflow string) *Row {
 
 // Holds returns an id's submission if a grant is its present one, and otherwise nil.
 func (s *Table) Holds(workflow string, grant uint64) *Row {
-	if row := s.Get(workflow); row.GetState() == api.Submission_RUNNING && row.Grant == grant {
+	if row := s.Get(workflow); row.GetState() == running && row.Grant == grant {
 		return row
 	}
 	return nil
@@ -161,7 +167,7 @@ func (s *Table) Add(submit *wire.Submit) *Row {
 	row := s.rows.Insert(r.Workflow)
 	*row = Row{
 		Workflow: strings.Clone(r.Workflow), Name: s.queue(r.Name).name, Digest: submit.Digest, Born: s.log.Next(),
-		State: api.Submission_WAITING, DueMs: max(r.AtMs, s.log.WallMs+r.DelayMs),
+		State: waiting, DueMs: s.nowMs() + max(r.AtMs, s.log.WallMs+r.DelayMs) - s.log.WallMs,
 	}
 	row.DueSetMs, row.AtMs = s.log.WallMs, r.AtMs
 	s.blobs.Insert(blobKey(row, nil)).Text = strings.Clone(r.InputJson)
@@ -184,27 +190,6 @@ func (s *Table) End(workflow string, outcome *api.Outcome) {
 	s.rows.Delete(workflow)
 }
 
-// move is the only way in which a submission changes its state. change may set any other field.
-func (s *Table) move(row *Row, state api.Submission_State, change func()) {
-	s.rows.Edit(row.Workflow)
-	s.unindex(row)
-	s.deleteQuestion(row)
-	row.State, row.Grant, row.Lease, row.Question = state, 0, 0, nil
-	row.Stalled, row.Excused = false, false
-	change()
-	s.index(row)
-	if needsPerson(row) {
-		for _, w := range row.Watchers {
-			s.owner.Tell(w, &wire.Reply{Submission: s.Describe(row)})
-		}
-		row.Watchers = nil
-	}
-}
-
-func needsPerson(row *Row) bool {
-	return row.State == api.Submission_PAUSED || row.State == api.Submission_PARKED
-}
-
 func (s *Table) index(row *Row) {
 	if detached(row) {
 		s.detached++
@@ -212,16 +197,19 @@ func (s *Table) index(row *Row) {
 	s.queue(row.Name).users++
 	s.shares.Count(wire.OwnerOf(row.Name), +1)
 	s.log.CountKept(row.Name, len(row.StepKeys))
-	switch row.State {
-	case api.Submission_WAITING:
+	switch stateOf(row) {
+	case waiting:
 		s.queue(row.Name).tree(row).ReplaceOrInsert(row)
 		s.indexRefused(row)
-	case api.Submission_RUNNING:
+	case running:
 		s.holding(row.Lease).add(row)
-	case api.Submission_APPROVED:
+	case approved:
 		s.approved[row] = true
-	case api.Submission_PARKED:
+	case parked:
 		s.parked++
+	case unfit:
+		s.unfit++
+		s.queue(row.Name).unfit[row] = true
 	}
 }
 
@@ -232,16 +220,19 @@ func (s *Table) unindex(row *Row) {
 	s.queue(row.Name).users--
 	s.shares.Count(wire.OwnerOf(row.Name), -1)
 	s.log.CountKept(row.Name, -len(row.StepKeys))
-	switch row.State {
-	case api.Submission_WAITING:
+	switch stateOf(row) {
+	case waiting:
 		s.queue(row.Name).tree(row).Delete(row)
 		s.unindexRefused(row)
-	case api.Submission_RUNNING:
+	case running:
 		s.holding(row.Lease).remove(row)
-	case api.Submission_APPROVED:
+	case approved:
 		delete(s.approved, row)
-	case api.Submission_PARKED:
+	case parked:
 		s.parked--
+	case unfit:
+		s.unfit--
+		delete(s.queue(row.Name).unfit, row)
 	}
 }
 
@@ -269,8 +260,9 @@ func same(a, b *wire.Waiter) bool { return a.Gateway == b.Gateway && a.Command =
 // Describe returns a submission as a caller sees it.
 func (s *Table) Describe(row *Row) *api.Submission {
 	return &api.Submission{
-		Workflow: row.Workflow, State: row.State, Name: row.Name, Position: row.Born, DueMs: row.DueMs, Worker: s.owner.Worker(row.Lease),
+		Workflow: row.Workflow, State: row.State, Name: row.Name, Position: row.Born, DueMs: s.dueWallMs(row, s.log.LastWallMs), Worker: s.owner.Worker(row.Lease),
 		Starts: row.Starts, Lost: row.Lost, Steps: uint32(len(row.StepKeys) / KeyBytes), Reason: row.Reason, Question: s.question(row),
+		Raised: row.Raised, Unfit: stateOf(row) == unfit,
 	}
 }
 
@@ -293,6 +285,8 @@ func (s *Table) List(r *api.ListSubmissionsRequest) (list []*api.Submission) {
 	}
 	return cluster.Cut(list)
 }
+
+func bySince(a, b *wire.TakerRow) int { return cmp.Compare(a.Since, b.Since) }
 
 func byBirth(a, b *Row) int { return cmp.Compare(a.Born, b.Born) }
 

@@ -2015,14 +2015,14 @@ export type SubmitRequest = Message<"sluice.v1.SubmitRequest"> & {
   inputJson: string;
 
   /**
-   * it starts no sooner than this Unix time by the leader's clock,
+   * it starts no sooner than this Unix time,
    *
    * @generated from field: int64 at_ms = 4;
    */
   atMs: bigint;
 
   /**
-   * or than this long from now
+   * or than this long from now. Either wait is longer by any time for which the cluster is down meanwhile
    *
    * @generated from field: int64 delay_ms = 5;
    */

@@ -12,5 +12,5 @@ $("parked-submissions").onchange = keep(async () => {
   $("submissions-count").textContent = submissions.length === pageSize ? `The oldest ${pageSize} are shown` : count(submissions.length);
   const note = (s) => span("long", s.question ? `asks ${JSON.stringify(s.question.value ?? null)}` : s.reason ?? "");
   table("submissions", ["Workflow", "Name", "State", "Due", "Worker", "Starts", "Steps", "Question, or last failure"], submissions.map((s) =>
-    [link(s.workflow), s.name, word(s.state), clock(s.due_ms), s.worker, s.starts, s.steps, note(s)]), "None is waiting or running.");
+    [link(s.workflow), s.name, s.unfit ? "parked: no worker can parse its input" : word(s.state), clock(s.due_ms), s.worker, s.starts, s.steps, note(s)]), "None is waiting or running.");
 });

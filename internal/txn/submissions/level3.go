@@ -1,6 +1,43 @@
 package submissions
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+
+	"sluice/internal/transport/wire"
+)
+
+// keepsOffers is false at level 3, where a replica of 0.2.0 would store a Take without them.
+func (s *Table) keepsOffers() bool { return s.log.Level() >= 4 }
+
+// goesByTimeOfDay is true at level 3, whose due times are times of day.
+func (s *Table) goesByTimeOfDay() bool { return s.log.Level() == 3 }
+
+// LeaveLevel3 has the due times go on from the present time of day, so that none need be rewritten.
+// It also ends the Takes that wait, whose offers were not kept. Their workers then ask again.
+func (s *Table) LeaveLevel3() {
+	s.log.DueOffsetMs = s.log.WallMs - s.log.ClockUs/1000
+	for _, taker := range slices.SortedFunc(s.takers.All(), bySince) {
+		if waiter := s.stopWaiting(taker); waiter != nil {
+			s.owner.Tell(waiter, &wire.Reply{})
+		}
+	}
+}
+
+// FollowTimeOfDay notices that most replicas' clocks have been stepped, by more than two leaders' may differ.
+// Between two leaders any time may really have passed.
+func (s *Table) FollowTimeOfDay(elapsedUs int64, sameLeader bool) {
+	switch stepMs := s.log.WallMs - s.log.LastWallMs - elapsedUs/1000; {
+	case !s.goesByTimeOfDay():
+	case s.log.WallMs < s.log.LastWallMs-1000:
+		s.followTimeBack()
+	case stepMs > 1000:
+		if sameLeader && s.log.LastWallMs != 0 {
+			s.doubtStep(stepMs)
+		}
+		s.followTimeOn(stepMs)
+	}
+}
 
 const (
 	// doubtedStepMs is the least step forward that is doubted. A shorter one is more likely a leader that was paused.
@@ -9,10 +46,10 @@ const (
 	believeAfterMs = 600_000
 )
 
-// DoubtStep takes a step forward of the time of day that one leader has seen, while its monotonic clock ran on as usual.
+// doubtStep takes a step forward of the time of day that one leader has seen, while its monotonic clock ran on as usual.
 // Either most clocks are wrong, or their machines were suspended. A late start is safe in both cases, and an early one is not.
 // So a submission whose time the step has skipped waits for the rest of its delay, or for believeAfterMs if that is less.
-func (s *Table) DoubtStep(stepMs int64) {
+func (s *Table) doubtStep(stepMs int64) {
 	if stepMs < doubtedStepMs {
 		return
 	}
@@ -27,9 +64,9 @@ func (s *Table) DoubtStep(stepMs int64) {
 	}
 }
 
-// FollowTimeBack follows a step back of the time of day. A delay that was counted from a time which is now in the future
+// followTimeBack follows a step back of the time of day. A delay that was counted from a time which is now in the future
 // is counted from now. Otherwise a workflow that was submitted while the clocks were two days ahead would wait for two days.
-func (s *Table) FollowTimeBack() {
+func (s *Table) followTimeBack() {
 	now := s.log.WallMs
 	for row := range s.rows.All() {
 		if leftMs := row.DueMs - s.log.LastWallMs; row.DueOnceBelievedMs != 0 && leftMs > 0 { // a doubted step was wrong
@@ -47,9 +84,9 @@ func (s *Table) FollowTimeBack() {
 	}
 }
 
-// FollowTimeOn follows a step forward, as far as that takes back what FollowTimeBack has done. Otherwise, if the clocks were
+// followTimeOn follows a step forward, as far as that takes back what followTimeBack has done. Otherwise, if the clocks were
 // two days behind for a moment, a workflow with a delay of a day would start as soon as they were right again.
-func (s *Table) FollowTimeOn(stepMs int64) {
+func (s *Table) followTimeOn(stepMs int64) {
 	if s.nonePutBack {
 		return
 	}

@@ -1,0 +1,20 @@
+package submissions
+
+// A grant may have several attempts side by side, which are the workflow's branches (W14). The log hears of a branch only when
+// that does something, so it cannot tell that all have ended. The end of one therefore leaves the grant to its worker. Otherwise:
+//
+//	branch 0 makes no progress, and aborts     the grant ends, while branch 1 is thinking and would have committed
+//	the same happens under each grant          the workflow is parked
+
+// Race is a grant that has branches.
+type Race struct {
+	Workflow string
+	Grant    uint64
+}
+
+// EndedRaces returns those that have ended since it was last called, which must be in the same entry.
+func (s *Table) EndedRaces() []Race {
+	ended := s.endedRaces
+	s.endedRaces = nil
+	return ended
+}
