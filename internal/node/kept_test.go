@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"sluice/api"
-	"sluice/internal/lab/knownbug"
 	"sluice/internal/replica"
 	"sluice/internal/transport/auth"
 )

@@ -1,5 +1,7 @@
 # Attempts that had begun were aborted for their token's share of memory
 
+**Closed by withdrawing the promise,** with rule W9: want of memory may abort an attempt that has begun. See [delays and memory](../delays-and-memory.md). The rest is as it stood at level 3.
+
 ## How it showed
 
 **Open in part.** A tester of recent fixes found it, with real processes. With the Compose file's memory, 600 workflows charged and then read 800 kB each. Thirty aborted as `OVERLOADED`, though the gateway had room, and an overload is promised to refuse only new work. Each was refunded, so nothing was lost.

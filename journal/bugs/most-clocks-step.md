@@ -1,5 +1,7 @@
 # A step of most replicas' clocks is believed
 
+**Closed by rule W13:** a delay is counted by the log's clock. An effect whose key may have expired is still parked, which is a condition of promise 2. See [delays and memory](../delays-and-memory.md). The rest is as it stood at level 3.
+
 **Open,** for the part that no runtime can fix. The history's order, and early starts after a short step, are fixed.
 
 ## How it showed

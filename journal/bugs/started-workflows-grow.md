@@ -1,5 +1,7 @@
 # started-workflows-grow: workflows that have started can outgrow `max_kept_mib`
 
+**Closed by rule W9:** at twice the bound only the oldest attempt grows. See [delays and memory](../delays-and-memory.md). The rest is as it stood at level 3.
+
 ## How it showed
 
 **Open.** It is what the fix of [paused-memory](paused-memory.md) leaves, and its author found it by reading. Tens of thousands of submitted workflows start while they keep little.
