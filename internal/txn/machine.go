@@ -41,6 +41,7 @@ type Machine struct {
 	configurations *table.Table[uint64, wire.Configuration, *wire.Configuration] // has one row
 	undoCounts     *table.Table[string, wire.UndoCountRow, *wire.UndoCountRow]   // by undoCountKey
 	traces         *table.Table[string, wire.TraceRow, *wire.TraceRow]           // by workflow
+	givenUp        *table.Table[string, wire.GivenUpRow, *wire.GivenUpRow]       // by workflow
 
 	recentWrites recentWrites
 
@@ -76,6 +77,7 @@ const (
 func Load(store table.Store) *Machine {
 	set := table.NewSet(store)
 	m := &Machine{Set: set, log: cluster.Load(set), configurations: table.Resident[uint64, wire.Configuration](set, 'f')}
+	m.givenUp = table.Resident[string, wire.GivenUpRow](set, '!')
 	m.undoCounts = table.Resident[string, wire.UndoCountRow](set, 'U')
 	m.traces = table.Resident[string, wire.TraceRow](set, 'V')
 	for row := range m.traces.All() {
@@ -118,7 +120,8 @@ func (m *Machine) Apply(e *wire.Entry, reply func(gateway uint64, r *wire.Reply)
 	m.log.ClockUs += max(0, e.ElapsedUs)
 	leadership := m.log.Leadership
 	m.noteLeadership(e.Leadership)
-	m.noteTimeOfDay(e.ElapsedUs, leadership == m.log.Leadership)
+	m.submissions.FollowTimeOfDay(e.ElapsedUs, leadership == m.log.Leadership)
+	m.log.LastWallMs = m.log.WallMs
 	m.scratch.commands = m.scratch.commands[:0]
 	for _, batch := range e.Batches {
 		for _, command := range batch.Commands {
@@ -218,28 +221,12 @@ func (m *Machine) answer(gateway uint64, command *wire.Command, r *wire.Reply) {
 	}
 }
 
-// noteTimeOfDay notices that most replicas' clocks have been stepped, by more than two leaders' may differ.
-// Between two leaders any time may really have passed.
-func (m *Machine) noteTimeOfDay(elapsedUs int64, sameLeader bool) {
-	if m.log.Level() == 0 {
-		return // no gateway has joined yet
-	}
-	if m.log.WallMs < m.log.LastWallMs-1000 {
-		m.submissions.FollowTimeBack()
-	} else if stepMs := m.log.WallMs - m.log.LastWallMs - elapsedUs/1000; stepMs > 1000 {
-		if sameLeader && m.log.LastWallMs != 0 {
-			m.submissions.DoubtStep(stepMs)
-		}
-		m.submissions.FollowTimeOn(stepMs)
-	}
-	m.log.LastWallMs = m.log.WallMs
-}
-
 func (m *Machine) passTime() {
 	m.fireTimers()
 	sweeps := m.log.ClockUs-m.log.SweptUs >= sweepEveryUs
 	if sweeps {
 		if m.log.SweptUs/grantSweepEveryUs != m.log.ClockUs/grantSweepEveryUs {
+			m.forgetOldGiveUps()
 			m.expireGrants()
 			m.submissions.WakeRefused(m.hasEased)
 		}
@@ -262,6 +249,7 @@ func (m *Machine) passTime() {
 		m.abortIdlers()
 	}
 	m.resumeApproved()
+	m.abortLosers()
 	if m.dispatch.Rewound() == nil {
 		m.submissions.Dispatch()
 	}
