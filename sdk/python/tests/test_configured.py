@@ -58,10 +58,11 @@ def test_a_model_goes_by_its_aliases_and_an_answer_gets_its_type(order):
     async def workflow(tx):
         await put(tx, order.id, Shelf(crateCount=3))
         answers = await asyncio.gather(get(tx, order.id), tx.call("get", order.key()))
-        await tx.call("put", order.key(value=10))  # since the shop stores only numbers
-        return answers
+        assert answers == [Shelf(crateCount=3), {"crateCount": 3}]
+        tx.abort("the shop stores only numbers")
 
-    assert asyncio.run(app.run_async(workflow)).value == [Shelf(crateCount=3), {"crateCount": 3}]
+    with pytest.raises(sluice.AbortedError, match="only numbers"):
+        asyncio.run(app.run_async(workflow))
 
 
 @pytest.mark.parametrize(("then", "words"), [(charge, "declare it with repeat=True"), (get, "does not fit")])

@@ -15,7 +15,7 @@ import pydantic
 import pytest
 import typing_extensions
 from pydantic.alias_generators import to_camel
-from support import app, unique  # noqa: F401
+from support import app, new_app, unique  # noqa: F401
 
 import sluice
 
@@ -183,7 +183,8 @@ def test_the_guides_program_renames_a_member_that_the_last_release_has_stored(ap
     app.run(lambda tx: [tx.call(f"{records.name}.put", {"key": str(key), "value": old}) for key in range(150)])
     page = (Path(__file__).parents[3] / "docs/python.md").read_text().partition("# Rename a member")[2]
     program = re.search(r"```py\n(.*?)```", page, re.DOTALL)[1].replace('"orders"', repr(records.name))
-    exec(program, {"app": app})
+    with new_app() as untyped:
+        exec(program, {"app": untyped})
     assert [each.crate_count for each in app.run(lambda tx: records.find(tx)).value.values()] == [3] * 150
     assert stored(app, records) == {"crateCount": 3, "unknown": 1}
 
