@@ -32,8 +32,9 @@ from ._errors import (
     UnknownOutcomeError,
 )
 from ._runs.submissions import Status
-from ._tx.handle import AsyncCall, AsyncTx, Call, Tx
+from ._tx.handle import AsyncTx, Tx
 from ._tx.provisional import Retraction
+from ._tx.started import AsyncCall, Call
 from ._types import TLS, Attempt, Change, Observer, Options, Outcome, Placeholder, Result, ServiceWait, Tool
 from ._worker.client import AsyncClient, Client
 from ._worker.server import Server

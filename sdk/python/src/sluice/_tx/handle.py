@@ -11,18 +11,18 @@ from .. import sluice_pb2 as pb
 from .._errors import AbortedError, Code, MissingTx, SluiceError
 from .._runs.assignment import digest
 from .._runs.attempt import AttemptState
-from .._runs.run import Entry
 from .._runs.submissions import Delay, Moment, submit_request
-from .._types import Attempt, Change, ServiceWait
+from .._types import Attempt, Change
 from .._values.codec import Codec, plain
 from .._values.json import decode, encode, encode_input, is_plain
 from .._values.unset import list_unset
-from .._wire.event import Event
 from .._wire.link import log
 from .._wire.style import AWAITING, BLOCKING, Job, Style, finish, on_own_thread
-from .calls import Asked, ToolCall, confirm_writes, only_reads, send_writes
+from .calls import Asked, ToolCall, only_reads
 from .frame import Frame, Layer
 from .provisional import later, stream_to
+from .scope import Scope
+from .started import AsyncCall, Call
 from .steps import Step
 
 P = ParamSpec("P")
@@ -261,11 +261,11 @@ class BaseTx:
 
         return self._do(f"step {name}", run)
 
-    def _open(self, name: str) -> "Scope":
+    def _open(self, name: str) -> Scope:
         """Lends the tx to something that happens whole or not at all. Use the result in `async with`."""
         return Scope(self, name)
 
-    def _scope(self, name: str, body: Callable[["Scope"], Awaitable[Any]]) -> Any:
+    def _scope(self, name: str, body: Callable[[Scope], Awaitable[Any]]) -> Any:
         """Runs `body` in a scope, in this tx's style."""
 
         async def run() -> Any:
@@ -313,170 +313,6 @@ class BaseTx:
             return values
 
         return self._scope("tx.all", body)
-
-
-class Scope:
-    """Something that has a tx to itself, and happens whole or not at all: a function, `tx.all` or an agent.
-
-    Any task or thread may call functions in it, each of which gets a tx of its own.
-    """
-
-    def __init__(self, tx: BaseTx, name: str):
-        tx._lend(name)
-        self._tx, self._name = tx, name
-        self._turn = Event()
-        self._running: list[Frame] = []
-        self._ended: list[tuple[str, Frame]] = []  # its branches, with their labels
-
-    async def __aenter__(self) -> Self:
-        tx = self._tx
-        try:
-            tx._require_usable(self._name, reads=False)
-            self._turn = await tx._frame.take_turn(tx._style)
-        except BaseException:
-            tx._take_back(self._name)
-            raise
-        self.frame = tx._frame.child(self._name, Layer(tx._layer))
-        return self
-
-    async def __aexit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
-        tx, caller, layer = self._tx, self._tx._frame, self.frame.layer
-        try:
-            with caller.lock:
-                for label, branch in self._ended:
-                    self._absorb(label, branch)
-                self.frame.ended = "raised" if error else "returned"
-                caller.hear(self._name, str(self.frame.told))
-                if error:
-                    return self._drop(error)
-                self._join()
-            if caller.layer.parent is None:
-                await confirm_writes(caller, send_writes(caller), tx._style, alone=not layer.has_acted())
-            with caller.lock:
-                caller.layer.written |= layer.written
-                caller.learn(self.frame.last_read)
-        finally:
-            self._turn.set()
-            tx._take_back(self._name)
-
-    async def branch(self, label: str, function: Callable[[Any], Any], kind: type[BaseTx]) -> Any:
-        """Calls a function beside the scope's others. It learns nothing from them, since they end in any order."""
-        frame = self._begin(label)
-        try:
-            return await kind._call_with_own(frame, function)
-        finally:
-            with frame.lock:
-                self._running.remove(frame)
-                self._ended.append((label, frame))
-
-    async def function(self, name: str, function: Callable[[Any], Any], kind: type[BaseTx]) -> Any:
-        """Calls a function whole or not at all, after those that came first, and with all that they have learnt."""
-        async with kind(self.frame)._open(name) as own:
-            self._running.append(own.frame)
-            try:
-                self.frame.check()
-                return await own.branch("", function, kind)
-            finally:
-                self._running.remove(own.frame)
-
-    def step(self, name: str, input: str, shown: Any = None) -> Step:
-        """Begins a pure step, which needs no tx."""
-        return Step(self.frame, name, input, True, shown)
-
-    def _begin(self, label: str) -> Frame:
-        with self.frame.lock:
-            self.frame.check()
-            frame = self.frame.child(f"function {label} of {self._name}" if label else self._name, self.frame.layer)
-            self._running.append(frame)
-        if label:
-            frame.lane += f"/{label}"
-            frame.hear("lane", frame.lane)
-        return frame
-
-    def _absorb(self, label: str, branch: Frame) -> None:
-        self.frame.hear(label, str(branch.told))
-        self.frame.learn(branch.last_read)
-
-    def _join(self) -> None:
-        caller, layer = self._tx._frame, self.frame.layer
-        if self._running:
-            caller.refuse(f"{self._name} returned while {self._running[0].name} was running")
-        try:
-            caller.check()
-        except Exception as error:
-            self._drop(error)
-            raise
-        caller.layer.kept |= layer.kept
-
-    def _drop(self, error: BaseException) -> None:
-        """Ends the workflow if that cannot take back all of it. Its mail would go out, and its order be dropped."""
-        run, layer = self.frame.run, self.frame.layer
-        layer.kept.clear()
-        if not (self._running or layer.has_acted()):
-            return
-        if isinstance(error, Exception) and run.abandoned is None:
-            run.declined = run.declined or error
-        else:
-            self.frame.abandon(f"a call of {self._name}")
-
-
-class BaseCall:
-    def __init__(self, tx: BaseTx, asked: Asked):
-        self._tx, self._call = tx, ToolCall(tx._frame, asked)
-        self._loan: tuple[str, bool] | None = f"a call of {asked.tool}", only_reads(tx._frame, asked.tool)
-        tx._lend(*self._loan)
-        self._call.send_unless_it_must_wait()
-
-    @property
-    def index(self) -> int:
-        """The call's place in its run, from 0."""
-        return self._entry().made.index
-
-    @property
-    def from_transcript(self) -> bool:
-        """Whether the SDK answered it, in a repair, without asking a gateway."""
-        return self._entry().from_transcript
-
-    @property
-    def waits(self) -> list[ServiceWait]:
-        """The requests to a service that the call waited for, once it is answered."""
-        answer = self._entry().answer
-        waits = answer.waits if answer and not self.from_transcript else ()
-        return [ServiceWait(wait.answered, wait.elapsed_us / 1e6, wait.service_us / 1e6) for wait in waits]
-
-    def _entry(self) -> Entry:
-        if self._call.entry is None:
-            raise SluiceError("this call waits for its turn in tx.all: read its result first", Code.INVALID)
-        return self._call.entry
-
-    async def _result(self) -> Any:
-        tx = self._tx
-        tx._state.link.check_process()
-        with tx._frame.lock:
-            if self._loan and not self._loan[1]:
-                tx._require_usable(*self._loan)
-            loan, self._loan = self._loan, None
-        try:
-            return await self._call.result(tx._style)
-        finally:
-            if loan:
-                tx._take_back(*loan)
-
-
-class Call(BaseCall):
-    """A call that has been started."""
-
-    def result(self) -> Any:
-        """Waits for the answer, as `Tx.call` does."""
-        return finish(self._result())
-
-
-class AsyncCall(BaseCall):
-    """A call that has been started."""
-
-    async def result(self) -> Any:
-        """Waits for the answer, as `AsyncTx.call` does."""
-        return await self._result()
 
 
 class Tx(BaseTx):
