@@ -64,7 +64,7 @@ def test_workflows_fail_while_every_gateway_refuses_the_token(committing, caplog
         for message in connection:
             for request in pb.WorkRequest.FromString(message).requests:
                 if request.HasField("heartbeat"):
-                    body = {"lease": {"id": 7, "clock_us": 1}}
+                    body = {"lease": {"id": 7, "clock_us": 1, "carries_unset": True}}
                 elif request.HasField("begin"):
                     body = {"begin": {"outcome": {"state": "OPEN"}}}
                 elif request.HasField("commit") and commits.is_set():
