@@ -34,11 +34,13 @@ type Call struct {
 	OrderingKey string       // the ordering key, or empty
 	// References are the placeholders in Arguments. The gateway checks that they are its workflow's.
 	References []placeholder.Placeholder
+	expected   string // the document that a put must find, or empty
 }
 
 // Bind checks a call's arguments, which are a JSON object or empty, and works
 // out what the call touches.
 func (t *Tool) Bind(arguments string) (*Call, *api.Error) {
+	arguments, expected := t.withoutExpected(arguments)
 	if len(arguments) > t.maxArguments {
 		return nil, &api.Error{
 			Code:    api.Error_TOO_LARGE,
@@ -50,6 +52,7 @@ func (t *Tool) Bind(arguments string) (*Call, *api.Error) {
 		message := fmt.Sprintf("tool %s: %.*s", t.Name, maxMessage, err)
 		return nil, &api.Error{Code: api.Error_INVALID, Message: strings.ToValidUTF8(message, "?")}
 	}
+	call.expected = expected
 	return call, nil
 }
 

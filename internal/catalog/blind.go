@@ -100,7 +100,9 @@ func (o *operation) guard(op *wire.Op) error {
 
 // Blind reports whether a call is one whose answer is known without asking anyone.
 // That is every call of a blind tool, apart from an add that is so large that it has been given a bound.
-func (c *Call) Blind() bool { return c.Tool.Blind() && (c.Op == nil || record.Blind(c.Op)) }
+func (c *Call) Blind() bool {
+	return c.Tool.Blind() && !c.Expects() && (c.Op == nil || record.Blind(c.Op))
+}
 
 // NeedsNoLoad reports whether a tool's blind calls can commit before their record has been loaded.
 func (t *Tool) NeedsNoLoad() bool { return t.takesEveryWrite() && t.Blind() }

@@ -105,11 +105,15 @@ func (t *Attempt) evaluateRecord(c *Call) (*api.Answer, need) {
 	}
 	if b != nil {
 		value := t.valueBefore(c, b)
-		switch _, isRefused := record.Apply(value, c.Op); {
+		_, isRefused := record.Apply(value, c.Op)
+		isRefused = isRefused || c.Unexpected(value)
+		switch {
 		case isRefused && !b.confirmed:
 			return nil, needConfirmedBase
 		case isRefused && t.restsOnAGuess(c), t.declinesOnAGuess(c), t.keepsMisguessing(c):
 			return nil, needRehearsal
+		case isRefused && c.Expects():
+			return refused(c.Tool.Records.Document(value), "%s is refused: %s is not as expected", c.Tool.Name, b.Resource), needNothing
 		case isRefused:
 			return refused([]byte("false"), "%s on %s is refused: the value is out of bounds", c.Tool.Name, b.Resource), needNothing
 		case c.Op.Kind == wire.Op_GET:

@@ -288,10 +288,10 @@ func (t *Attempt) step(seal *wire.Seal, c *Call) *wire.Step {
 	step := &wire.Step{Resource: c.Resources[0], Op: c.opAsTold()}
 	before := t.valueBefore(c, t.bases[step.Resource])
 	_, isInteger := record.Number(before, c.Op.Field)
-	switch c.Op.Kind {
-	case wire.Op_GET:
+	switch {
+	case c.Op.Kind == wire.Op_GET, c.Expects():
 		step.Exact, step.Before = true, before
-	case wire.Op_ADD, wire.Op_CHECK:
+	case !replaces(c.Op):
 		if !isInteger || strings.Contains(c.Op.Field, ".") {
 			step.Exact, step.Before = true, before
 			readExactly(seal, step.Resource)

@@ -125,7 +125,7 @@ func (t *Attempt) addDeclineDecider(seal *wire.Seal) (calls []*Call) {
 func (t *Attempt) addRehearsal(seal *wire.Seal) []*Call {
 	calls := t.deciderCalls()
 	answered := func(c *Call) bool {
-		return c.Op != nil && (c.Tool.Tier == catalog.Read || c.Op.Min != nil || c.Op.Max != nil || !c.stands()) || t.searchesAfterAWrite(c)
+		return c.Op != nil && (c.Tool.Tier == catalog.Read || c.Op.Min != nil || c.Op.Max != nil || c.Expects() || !c.stands()) || t.searchesAfterAWrite(c)
 	}
 	for len(calls) > 0 && !answered(calls[len(calls)-1]) {
 		calls = calls[:len(calls)-1]

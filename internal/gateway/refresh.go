@@ -168,6 +168,9 @@ func (t *Attempt) pinned() bool { return t.sealed || t.repair != nil || t.run > 
 func (t *Attempt) opsOn(resource string) (ops []*wire.Op) {
 	for _, c := range t.calls {
 		if c != nil && c.invalid == nil && c.Op != nil && c.Resources[0] == resource && c.told.kind() != failedTag && !c.refusedByService {
+			if c.Expects() && c.stands() {
+				ops = append(ops, &wire.Op{Kind: wire.Op_GET})
+			}
 			ops = append(ops, c.opAsTold())
 		}
 	}
@@ -175,5 +178,8 @@ func (t *Attempt) opsOn(resource string) (ops []*wire.Op) {
 }
 
 func (c *Call) opAsTold() *wire.Op {
+	if c.Expects() && !c.stands() {
+		return &wire.Op{Kind: wire.Op_GET} // which is all that it did
+	}
 	return &wire.Op{Kind: c.Op.Kind, Field: c.Op.Field, Value: c.Op.Value, Delta: c.Op.Delta, Min: c.Op.Min, Max: c.Op.Max, Refused: !c.stands()}
 }

@@ -50,9 +50,9 @@ const maxMisguesses = 2
 // keepsMisguessing reports whether a call must be rehearsed because the decider has corrected others like it.
 // A verdict shows only its first stale step, so an order that reads back twenty rounded prices would otherwise
 // need twenty repairs, and be taken for one that another program keeps disturbing. And what a verdict has shown
-// is of no use to the next run if a write has a fresh id in it. Only a put or a delete cannot be stale.
+// is of no use to the next run if a write has a fresh id in it. Only a plain put or a delete cannot be stale.
 func (t *Attempt) keepsMisguessing(c *Call) bool {
-	return t.verdicts.misguessed >= maxMisguesses && !replaces(c.Op) && t.restsOnAGuess(c)
+	return t.verdicts.misguessed >= maxMisguesses && (!replaces(c.Op) || c.Expects()) && t.restsOnAGuess(c)
 }
 
 // rehearsalOf returns the run's writes before c, and then a get of c's record.
