@@ -81,4 +81,4 @@ Entries keep the words of their time. [words](words.md) translates them.
 | [approval](approval.md) | waiting for a person |
 | [durable-workflows](durable-workflows.md) | workflows that are submitted by name, and outlive their workers |
 | [evidence](evidence.md), [failing-effects](failing-effects.md), [placeholders](placeholders.md), [services-audit](services-audit.md) | which answers are believed; a bad effect and an outage; quoting a held call; caches and hung servers |
-| [sdk](sdk.md), [agent-frameworks](agent-frameworks.md), [four-frameworks](four-frameworks.md), [finished-work](finished-work.md), [accounting-for-calls](accounting-for-calls.md), [mcp](mcp.md), [postgres](postgres.md) | clients and services |
+| [sdk](sdk.md), [agent-frameworks](agent-frameworks.md), [four-frameworks](four-frameworks.md), [finished-work](finished-work.md), [agents-contract](agents-contract.md), [repeated-calls](repeated-calls.md), [accounting-for-calls](accounting-for-calls.md), [mcp](mcp.md), [postgres](postgres.md) | clients and services |

@@ -15,23 +15,23 @@ rented = app.records("rented", int)  # crates, by customer
 
 
 @app.transactional
-def move(depot: str, customer: str, crates: int) -> int:
-    left = free.get(depot, 10) - crates
+def move(tx, depot: str, customer: str, crates: int) -> int:
+    left = free.get(tx, depot, 10) - crates
     if left < 0:
         raise sluice.Refused(f"{depot} has only {left + crates} crates")
-    free[depot] = left
-    rented[customer] = rented.get(customer, 0) + crates
+    free.set(tx, depot, left)
+    rented.set(tx, customer, rented.get(tx, customer, 0) + crates)
     return left
 
 
 @app.transactional
-def crates_of(customer: str) -> int:
-    return rented.get(customer, 0)
+def crates_of(tx, customer: str) -> int:
+    return rented.get(tx, customer, 0)
 
 
 @app.workflow
-def hand_over(customer: str, crates: int) -> int:
-    return move("harbour", customer, crates)  # an agent would choose the depot here
+def hand_over(tx, customer: str, crates: int) -> int:
+    return move(tx, "harbour", customer, crates)  # an agent would choose the depot here
 
 
 @DBOS.step()
@@ -74,5 +74,5 @@ with app:
             print("free during and after:", DBOS.start_workflow(rent, "ada", 3, options.days).get_result())
     except sluice.SluiceError as error:
         print(f"{error.code.name}: {error}")
-    print("rented now:", app.run(lambda: crates_of("ada")).value)
+    print("rented now:", app.run(lambda tx: crates_of(tx, "ada")).value)
     DBOS.destroy()

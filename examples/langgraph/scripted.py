@@ -43,7 +43,7 @@ def reply(messages) -> AIMessage:
             add_order={"id": order, "qty": qty, "stock_before": stock},
             send_mail={"to": customer, "order": order, "text": f"{qty} shipped, {stock - qty} left."},
         )
-    return AIMessage(f"Shipped {qty}, leaving {stock - qty}.")
+    return AIMessage(f"Shipped {qty}, leaving {stock - qty}.", response_metadata={"finish_reason": "stop"})
 
 
 def calls(**arguments_by_tool) -> AIMessage:

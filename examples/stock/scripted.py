@@ -19,7 +19,7 @@ async def clerk(messages, info):
     if len(results) == 1:
         await think(sold)
         return ModelResponse([ToolCallPart("set_stock", {"item": "crate", "count": results[0] - sold})])
-    return ModelResponse([TextPart(f"Sold {sold} of {results[0]}.")])
+    return ModelResponse([TextPart(f"Sold {sold} of {results[0]}.")], finish_reason="stop")
 
 
 async def think(sale):

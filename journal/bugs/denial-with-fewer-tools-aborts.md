@@ -1,8 +1,10 @@
 # denial-with-fewer-tools-aborts: an agent fails if it has fewer tools after a denial
 
+**Closed** by [rule 6 of the contract](../agents-contract.md): an agent is known by its `tx`, and not by its tools.
+
 ## How it showed
 
-**Open.** A tester found it while attacking the fix of [cut-agent-passes-for-its-neighbour](cut-agent-passes-for-its-neighbour.md), which caused it. A person denies a call of a submitted `create_agent`. The next request lacks a tool that the one before had, as with `LLMToolSelectorMiddleware` or a hook that withdraws the denied tool. The model does the whole job and answers, but the workflow fails with "the model's call of mail was never made". Nothing of its work is kept.
+A tester found it while attacking the fix of [cut-agent-passes-for-its-neighbour](cut-agent-passes-for-its-neighbour.md), which caused it. A person denies a call of a submitted `create_agent`. The next request lacks a tool that the one before had, as with `LLMToolSelectorMiddleware` or a hook that withdraws the denied tool. The model does the whole job and answers, but the workflow fails with "the model's call of mail was never made". Nothing of its work is kept.
 
 The way round is to offer the same tools after a denial as before it, for example with the selector's `always_include`.
 
@@ -16,4 +18,4 @@ Two remedies were considered, and neither was tried. To excuse a call whose deni
 
 ## Tests
 
-`TestDenialWithFewerToolsAborts` in internal/lab/repro, which is expected to fail.
+The case named for this bug in `test_agent_graphs.py`.

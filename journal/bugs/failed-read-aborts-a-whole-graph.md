@@ -1,8 +1,10 @@
 # failed-read-aborts-a-whole-graph: a graph aborts after a harmless lookup has failed
 
+**Closed** by [rule 6 of the contract](../agents-contract.md): the adapter no longer judges a graph's loops, and a graph that calls `finish()` commits.
+
 ## How it showed
 
-**Open,** as a form of [finished-graphs-now-abort](finished-graphs-now-abort.md). A tester of recent fixes found it. A lookup in a loop's last turn ended in a handled error, which no model was shown in those words. The graph then did all its work, and aborted.
+It is a form of [finished-graphs-now-abort](finished-graphs-now-abort.md). A tester of recent fixes found it. A lookup in a loop's last turn ended in a handled error, which no model was shown in those words. The graph then did all its work, and aborted.
 
 ## Cause
 
@@ -14,4 +16,4 @@ Its bug committed half of a transfer in silence. This is an abort that keeps not
 
 ## Tests
 
-`TestFailedReadAbortsAWholeGraph` in internal/lab/repro is expected to fail.
+The case named for this bug in `test_agent_graphs.py`.

@@ -1,8 +1,10 @@
 # finished-graphs-now-abort: some graphs whose work is whole abort
 
+**Closed** by [rule 6 of the contract](../agents-contract.md): the adapter no longer judges a graph's loops, and a graph that calls `finish()` commits.
+
 ## How it showed
 
-**Open.** A tester found it while attacking the fix of [graph-cut-at-its-limit-commits](graph-cut-at-its-limit-commits.md). These graphs committed before that fix, and now abort with "the agent did not finish". Nothing of their work is kept.
+A tester found it while attacking the fix of [graph-cut-at-its-limit-commits](graph-cut-at-its-limit-commits.md). These graphs committed before that fix, and now abort with "the agent did not finish". Nothing of their work is kept.
 
 - A model is shown a change's result, but rewritten, for example as indented JSON. Or a handoff in the same turn drops that result.
 - A node lets a model choose a call, and runs it or passes it on without a `ToolMessage`, while some `ToolNode` has a tool of that name.
@@ -33,4 +35,4 @@ Each looks the same to the adapter as a loop that was cut off. A planner's call 
 
 ## Tests
 
-`TestFinishedGraphsNowAbort` in internal/lab/repro, which is expected to fail. `test_a_tool_node_may_list_the_answers_class` and `test_an_agent_that_the_graph_cannot_see_may_end_at_a_direct_tool` in `test_agent_limits.py` cover what was fixed.
+The case named for this bug in `test_agent_graphs.py`.

@@ -1,8 +1,10 @@
 # own-limit-then-a-writer: a loop that your code stops commits on another model's answer
 
+**Closed** by [rule 6 of the contract](../agents-contract.md): a graph of your own has finished only where it calls `finish`, so a writer's answer is no evidence.
+
 ## How it showed
 
-**Open.** A developer found it while fixing [graph-cut-at-its-limit-commits](graph-cut-at-its-limit-commits.md). A graph's own edge leaves its loop after a number of turns, just after a debit has run. A later node shows the messages to a model, which writes a letter. The debit commits without its credit.
+A developer found it while fixing [graph-cut-at-its-limit-commits](graph-cut-at-its-limit-commits.md). A graph's own edge leaves its loop after a number of turns, just after a debit has run. A later node shows the messages to a model, which writes a letter. The debit commits without its credit.
 With the Vercel AI SDK the same happens if `stopWhen` ends an agent, and your code gives its messages to another.
 
 ## Cause
@@ -27,4 +29,4 @@ The way round is to raise an error at the limit, which aborts the workflow.
 
 ## Tests
 
-`TestOwnLimitThenAWriter` in internal/lab/repro, which is expected to fail.
+The case named for this bug in `test_agent_graphs.py`.

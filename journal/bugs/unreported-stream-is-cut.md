@@ -1,8 +1,10 @@
 # unreported-stream-is-cut: a LangChain agent can commit on a cut stream that its model's class hides
 
+**Closed** by [rule 6 of the contract](../agents-contract.md): an answer with no stated reason for stopping is no evidence.
+
 ## How it showed
 
-**Open.** A developer found it while fixing [ollama-cut-stream-commits](ollama-cut-stream-commits.md), and noted it in 3bde3bf3 as what remains of that bug. A model's class reads a stream within `_generate`, and joins it as plain text, or in a thread that lacks the request's context.
+A developer found it while fixing [ollama-cut-stream-commits](ollama-cut-stream-commits.md), and noted it in 3bde3bf3 as what remains of that bug. A model's class reads a stream within `_generate`, and joins it as plain text, or in a thread that lacks the request's context.
 The connection is lost at "Paid. Now I will bo", the class returns that with no reason for its end, and the payment commits without the booking.
 
 ## Cause
@@ -18,7 +20,7 @@ None is possible while the second commits. The class must raise an error unless 
 
 ## Tests
 
-`TestUnreportedStreamIsCut` in internal/lab/repro, which is expected to fail.
+The case named for this bug in `test_agent_cut_short.py`.
 
 ## Attempts that failed
 

@@ -135,13 +135,13 @@ func anAgentIsCutShort(a *agency) {
 	a.submit()
 	a.asked(0).calls(a.call("charge"))
 	a.asked(1).says("Now I will bo", "length")
-	if _, err := client.Await[string](a.t.Context(), a.client, a.order); !strings.Contains(fmt.Sprint(err), "did not finish") {
-		a.t.Fatalf("an answer that was cut short gave %v", err)
-	}
-	a.rig.Drain(a.t)
-	equal(a.t, "the effects", a.shop.Effects(a.order), []string{"charge()", "refund()"})
+	again := a.asked(1) // by the next try, which takes only the first turn from the record
+	equal(a.t, "the effects", a.shop.Effects(a.order), []string{"charge()", "refund()", "charge()"})
 	equal(a.t, "the events", a.events(), []string{})
 	Await(a.t, "the retraction", func() bool { return a.text() == "" || strings.HasSuffix(a.text(), "<retracted>") })
+	again.says("Done.", "stop")
+	a.returns("Done.", "charge()", "refund()", "charge()")
+	a.awaitEvents("saved: Done.")
 }
 
 func anAgentIsDenied(a *agency) {

@@ -14,8 +14,7 @@ from langgraph.checkpoint.memory import InMemorySaver
 from pydantic_ai import Agent, UsageLimits
 from pydantic_ai.messages import ModelResponse, TextPart, ToolCallPart, ToolReturnPart
 from pydantic_ai.models.function import FunctionModel
-from sluice.langchain import SluiceMiddleware
-from sluice.pydantic_ai import Recorded
+from sluice import langchain, pydantic_ai
 
 gateways, services = sys.argv[1:]
 app = sluice.App(gateways.split(","))
@@ -33,22 +32,22 @@ def post(path, body):
         return json.load(reply)
 
 
-@app.reversible(undo=lambda receipt, memo: post("undo", {"id": receipt}), dedupe="key", resources=[])
+@app.reversible(undo=lambda receipt, memo: post("undo", {"id": receipt}), undo_leaves_trace=False, dedupe="key", resources=[])
 def charge(memo: str) -> int:
     """Charges for a sale."""
     return post("charge", {"memo": memo})["id"]
 
 
 @app.transactional
-def count() -> int:
+def count(tx) -> int:
     """Says how many sales there have been."""
-    return sales.get("all", 0)
+    return sales.get(tx, "all", 0)
 
 
 @app.transactional
-def set_count(n: int) -> int:
+def set_count(tx, n: int) -> int:
     """Sets how many sales there have been."""
-    sales["all"] = n
+    sales.set(tx, "all", n)
     return n
 
 
@@ -57,14 +56,14 @@ def turn(id, results):
     if len(results) < 3:
         return [lambda: ("charge", {"memo": id}), lambda: ("count", {}), lambda: ("set_count", {"n": int(results[1]) + 1})][len(results)]()
     if id.endswith("outage"):
-        raise ConnectionError("the model is down")
+        raise OSError("the model is down")  # for good: the adapters would wait out a ConnectionError
     return {"answer": f"sale {results[2]}", "empty": "", "abort": ("abort_workflow", {"reason": "no"}), "loop": ("count", {})}[id.split("-")[-1]]
 
 
 def pydantic_model(messages, _):
     parts = [part for message in messages for part in message.parts]
     said = turn(parts[0].content, [part.content for part in parts if isinstance(part, ToolReturnPart)])
-    return ModelResponse([TextPart(said) if isinstance(said, str) else ToolCallPart(*said)])
+    return ModelResponse([TextPart(said) if isinstance(said, str) else ToolCallPart(*said)], finish_reason="stop")
 
 
 class LangChainModel(BaseChatModel):
@@ -78,35 +77,35 @@ class LangChainModel(BaseChatModel):
         id, results = messages[asked].content, [message.content for message in messages[asked:] if isinstance(message, ToolMessage)]
         said = turn(id, results)
         if isinstance(said, str):
-            message = AIMessage(said, additional_kwargs={"saw": sum(isinstance(message, HumanMessage) for message in messages)})
+            message = AIMessage(said, response_metadata={"finish_reason": "stop"}, additional_kwargs={"saw": sum(isinstance(message, HumanMessage) for message in messages)})
         else:
             message = AIMessage("", tool_calls=[{"name": said[0], "args": said[1], "id": f"{id}/{len(results)}"}])
         return ChatResult(generations=[ChatGeneration(message=message)])
 
 
 tools = [charge, count, set_count]
-pydantic_agent = Agent(FunctionModel(pydantic_model), tools=tools, capabilities=[Recorded()])
-middlewares = [SluiceMiddleware() for _ in range(2)]
-graph, threaded = (create_agent(LangChainModel(), tools, middleware=[middleware], checkpointer=saver) for middleware, saver in zip(middlewares, (None, InMemorySaver())))
+pydantic_agent = Agent(FunctionModel(pydantic_model), tools=pydantic_ai.tools(*tools))
+middlewares = [langchain.SluiceMiddleware() for _ in range(2)]
+graph, threaded = (create_agent(LangChainModel(), langchain.tools(*tools), middleware=[middleware], checkpointer=saver) for middleware, saver in zip(middlewares, (None, InMemorySaver())))
 THREAD = {"configurable": {"thread_id": "shared"}, "recursion_limit": 20}
 
 
 def sell(id):
     screen, stored = [], []
 
-    def work():
-        show = sluice.provisional(lambda piece: screen.clear() if isinstance(piece, sluice.Retraction) else screen.append(piece))
+    def work(tx):
+        show = tx.provisional(lambda piece: screen.clear() if isinstance(piece, sluice.Retraction) else screen.append(piece))
         try:
             if id.startswith("pydantic"):
-                text = pydantic_agent.run_sync(id, usage_limits=UsageLimits(request_limit=8)).output
+                text = pydantic_ai.run_sync(tx, pydantic_agent, id, usage_limits=UsageLimits(request_limit=8)).output
             elif id.startswith("thread"):
-                text = middlewares[1].invoke(threaded, {"messages": id}, THREAD)["messages"][-1].text
+                text = middlewares[1].invoke(tx, threaded, {"messages": id}, THREAD)["messages"][-1].text
             else:
-                text = middlewares[0].invoke(graph, {"messages": id}, {"recursion_limit": 20})["messages"][-1].text
-        except (ConnectionError, RecursionError):  # a careless caller, which must not commit by this
+                text = middlewares[0].invoke(tx, graph, {"messages": id}, {"recursion_limit": 20})["messages"][-1].text
+        except (OSError, RecursionError, sluice.SluiceError):  # a careless caller, which must not commit by this
             text = "sorry"
         show(text)
-        sluice.after_commit(stored.append, text)
+        tx.after_commit(stored.append, text)
         return text
 
     try:

@@ -79,7 +79,6 @@ func TestUnfinishedFunctions(t *testing.T) {
 
 func TestApprovalLosesHistory(t *testing.T) {
 	play(t,
-		"$SCRIPTS/run.sh $SLUICE py_agents.py history_is_lost_after_an_approval after_commit_and_stream_after_an_approval",
 		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs after_commit_after_an_approval",
 	)
 }
@@ -87,7 +86,6 @@ func TestApprovalLosesHistory(t *testing.T) {
 func TestSkippedWrite(t *testing.T) {
 	play(t,
 		"$SCRIPTS/run.sh $SLUICE py_steps.py step_changes_its_input",
-		"$SCRIPTS/run.sh $SLUICE py_agents.py tool_that_fills_a_library_object",
 		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs tool_writes_a_variable",
 	)
 }
@@ -241,10 +239,6 @@ func TestStreamInTheWorkflowsContext(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs step_streams_through_the_workflows_callback")
 }
 
-func TestUntoldModelAborts(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE py_agents.py refusal_is_redacted malformed_call_has_no_id")
-}
-
 func TestUnawaitedWork(t *testing.T) {
 	if knownbug.Open(t, "unawaited-work") {
 		return
@@ -283,7 +277,6 @@ func TestFrozenToolSet(t *testing.T) {
 func TestUnfinishedAgent(t *testing.T) {
 	play(t,
 		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs agent_error_is_caught agent_stream_is_unread unadapted_agent unadapted_agent_with_a_frozen_tool",
-		"$SCRIPTS/run.sh $SLUICE py_agents.py unadapted_agent_inside_an_adapted_one",
 	)
 }
 
@@ -307,45 +300,6 @@ func TestDrainedQueueLosesARace(t *testing.T) {
 		return
 	}
 	play(t, "$SCRIPTS/run.sh $SLUICE py_records.py drained_queue_loses_a_race")
-}
-
-func TestProxyHidesATokenLimit(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE py_proxy.py proxy_hides_a_token_limit")
-}
-
-func TestUnreportedStreamIsCut(t *testing.T) {
-	if knownbug.Open(t, "unreported-stream-is-cut") {
-		return
-	}
-	play(t, "$SCRIPTS/run.sh $SLUICE py_streams.py unreported_stream_is_cut")
-}
-
-func TestOwnLimitThenAWriter(t *testing.T) {
-	if knownbug.Open(t, "own-limit-then-a-writer") {
-		return
-	}
-	play(t, "$SCRIPTS/run.sh $SLUICE py_limits.py own_limit_then_a_writer")
-}
-
-func TestFinishedGraphsNowAbort(t *testing.T) {
-	if knownbug.Open(t, "finished-graphs-now-abort") {
-		return
-	}
-	play(t, "$SCRIPTS/run.sh $SLUICE py_limits.py finished_graphs_now_abort")
-}
-
-func TestFailedReadAbortsAWholeGraph(t *testing.T) {
-	if knownbug.Open(t, "finished-graphs-now-abort") {
-		return
-	}
-	play(t, "$SCRIPTS/run.sh $SLUICE py_limits.py failed_read_aborts_a_whole_graph")
-}
-
-func TestDenialWithFewerToolsAborts(t *testing.T) {
-	if knownbug.Open(t, "denial-with-fewer-tools-aborts") {
-		return
-	}
-	play(t, "$SCRIPTS/run.sh $SLUICE py_limits.py denial_with_fewer_tools_aborts")
 }
 
 func TestALifetimeThatIsRaisedAndLowered(t *testing.T) {

@@ -21,7 +21,7 @@ def report(order, text, kind="events"):
     urllib.request.urlopen(f"{url}/{kind}/{order}", text.encode()).close()
 
 
-@sluice.recorded
+@app.recorded
 def note(order: str) -> str:
     """Is the agent's own, and never gives the same result."""
     report(order, "note")
@@ -35,12 +35,12 @@ def ship(order: str) -> str:
 
 
 @app.transactional
-def take(order: str, qty: int) -> int:
+def take(tx, order: str, qty: int) -> int:
     """Takes crates."""
-    left = crates.get(order, 10)
+    left = crates.get(tx, order, 10)
     if left < qty:
         raise sluice.Refused("too few are left", {"left": left})
-    crates[order] = left - qty
+    crates.set(tx, order, left - qty)
     return left - qty
 
 
@@ -56,26 +56,24 @@ def pydantic_ai():
     from pydantic_ai.models.openai import OpenAIChatModel
     from pydantic_ai.providers.openai import OpenAIProvider
 
-    from sluice.pydantic_ai import Recorded, catalog_tools
+    from sluice import pydantic_ai as adapter
 
-    tools = [note, take, notify, Tool(ship, requires_approval=True), *catalog_tools(app.client, CATALOG)]
-    agent = Agent(OpenAIChatModel("gpt-4o", provider=OpenAIProvider(**OPENAI)), tools=tools, capabilities=[Recorded()])
+    tools = [*adapter.tools(note, take, notify), *adapter.catalog_tools(app.client, CATALOG)]
+    tools.append(Tool(ship, requires_approval=True))
+    agent = Agent(OpenAIChatModel("gpt-4o", provider=OpenAIProvider(**OPENAI)), tools=tools)
 
-    async def run(order, send):
-        show = send and sluice.provisional(send)
-
-        async def handle(context, events):
-            async for event in events:
-                if isinstance(event, PartStartEvent) and isinstance(event.part, TextPart):
-                    show(event.part.content)
-                elif isinstance(event, PartDeltaEvent) and isinstance(event.delta, TextPartDelta):
-                    show(event.delta.content_delta)
-
-        result = await agent.run(order, event_stream_handler=send and handle)
-        sluice.after_commit(report, order, "saved: " + result.all_messages()[-1].text)
+    async def run(tx, order, send):
+        result = await adapter.run(tx, agent, order, on_event=send)
+        tx.after_commit(report, order, "saved: " + result.all_messages()[-1].text)
         return result.output
 
-    return run, lambda text: text
+    def text_of(event):
+        if isinstance(event, PartStartEvent) and isinstance(event.part, TextPart):
+            return event.part.content
+        is_text = isinstance(event, PartDeltaEvent) and isinstance(event.delta, TextPartDelta)
+        return event.delta.content_delta if is_text else ""
+
+    return run, text_of
 
 
 def langchain():
@@ -84,7 +82,7 @@ def langchain():
     from langchain_openai import ChatOpenAI
     from langgraph.checkpoint.memory import InMemorySaver
 
-    from sluice.langchain import SluiceMiddleware
+    from sluice.langchain import SluiceMiddleware, tools
 
     class Saver(InMemorySaver):
         def put(self, config, checkpoint, metadata, versions):
@@ -96,11 +94,11 @@ def langchain():
     middleware = SluiceMiddleware(app.client, CATALOG)
     stack = [middleware, HumanInTheLoopMiddleware({"ship": True})]
     model = ChatOpenAI(model="gpt-4o", use_responses_api=False, **OPENAI)
-    agent = create_agent(model, [note, take, notify, ship], middleware=stack, checkpointer=Saver())
+    agent = create_agent(model, [*tools(note, take, notify), ship], middleware=stack, checkpointer=Saver())
 
-    async def run(order, send):
+    async def run(tx, order, send):
         config = {"configurable": {"thread_id": order}}
-        return (await middleware.ainvoke(agent, {"messages": order}, config, on_event=send))["messages"][-1].text
+        return (await middleware.ainvoke(tx, agent, {"messages": order}, config, on_event=send))["messages"][-1].text
 
     return run, lambda event: "" if event[0].type == "tool" else event[0].text
 
@@ -109,7 +107,7 @@ def openai_agents():
     import agents
     from openai import AsyncOpenAI
 
-    from sluice.openai_agents import SluiceRunner
+    from sluice.openai_agents import SluiceRunner, tools
 
     class Session(agents.SQLiteSession):
         async def add_items(self, items):
@@ -117,12 +115,12 @@ def openai_agents():
 
     agents.set_tracing_disabled(True)
     runner = SluiceRunner(app.client, CATALOG)
-    tools = [*map(agents.function_tool, [note, take, notify]), agents.function_tool(ship, needs_approval=True)]
+    own = [*tools(note, take, notify), agents.function_tool(ship, needs_approval=True)]
     model = agents.OpenAIChatCompletionsModel("gpt-4o", AsyncOpenAI(**OPENAI))
-    agent = agents.Agent(name="clerk", model=model, tools=[*tools, *runner.tools])
+    agent = agents.Agent(name="clerk", model=model, tools=[*own, *runner.tools])
 
-    async def run(order, send):
-        return (await runner.run(agent, order, session=Session(order), on_event=send)).final_output
+    async def run(tx, order, send):
+        return (await runner.run(tx, agent, order, session=Session(order), on_event=send)).final_output
 
     def text_of(event):
         is_text = event.type == "raw_response_event" and event.data.type == "response.output_text.delta"
@@ -135,11 +133,11 @@ run, text_of = globals()[framework]()
 
 
 @app.workflow
-async def agent(order: str, streamed: bool) -> str:
+async def agent(tx, order: str, streamed: bool) -> str:
     def send(event):
         report(order, "<retracted>" if isinstance(event, sluice.Retraction) else text_of(event), "text")
 
-    return await run(order, send if streamed else None)
+    return await run(tx, order, send if streamed else None)
 
 
 with app:

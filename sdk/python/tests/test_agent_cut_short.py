@@ -18,17 +18,17 @@ from langchain_core.outputs import ChatGeneration, ChatGenerationChunk, ChatResu
 from langchain_openai import ChatOpenAI
 from langgraph.graph import START, MessagesState, StateGraph
 from openai import AsyncOpenAI
-from pydantic_ai import Agent
+from pydantic_ai import Agent, StructuredDict, ToolOutput
 from pydantic_ai.models.fallback import FallbackModel
 from pydantic_ai.models.openai import OpenAIChatModel, OpenAIResponsesModel
 from pydantic_ai.providers.openai import OpenAIProvider
 from test_agent_providers import new_id
-from test_agents import chat_model
+from test_agents import finish
 
 import sluice
 from sluice.langchain import SluiceMiddleware
 from sluice.openai_agents import SluiceRunner
-from sluice.pydantic_ai import Recorded, catalog_tools
+from sluice.pydantic_ai import catalog_tools, run_sync
 
 
 @dataclass
@@ -127,13 +127,13 @@ def with_pydantic(client, id, address, streamed, responses=False):
             pass
 
     model = (OpenAIResponsesModel if responses else OpenAIChatModel)("clerk", provider=OpenAIProvider(**address))
-    agent = Agent(model, tools=catalog_tools(client), capabilities=[Recorded()])
-    client.run(lambda _: agent.run_sync("Go.", event_stream_handler=read if streamed else None).output, id=id)
+    agent = Agent(model, tools=catalog_tools(client))
+    client.run(lambda tx: run_sync(tx, agent, "Go.", event_stream_handler=read if streamed else None).output, id=id)
 
 
 each_framework = pytest.mark.parametrize("run", [with_langchain, with_agents, with_pydantic])
 each_way = pytest.mark.parametrize("streamed", [False, True])
-CUT_SHORT = (sluice.AbortedError, IncompleteStreamError)
+CUT_SHORT = (sluice.SluiceError, IncompleteStreamError)
 
 
 def booking(order, **more):
@@ -158,7 +158,7 @@ def test_broken_arguments_are_not_completed_even_if_the_stream_ends_well(client,
 @each_framework
 @each_way
 def test_a_call_at_a_limit_is_not_made_even_if_its_provider_has_completed_it(client, order, serve, run, streamed):
-    with pytest.raises(sluice.AbortedError, match="cut short"):
+    with pytest.raises(sluice.SluiceError, match="cut short"):
         run(client, order.id, serve(booking(order, ending="length"), Said("Done.")), streamed)
     assert order.settled()[1] == []
 
@@ -173,7 +173,7 @@ def test_a_stream_without_an_end_does_not_commit(client, order, serve, run, resp
 @pytest.mark.parametrize("ending", ["stop", None])
 def test_a_node_that_reads_its_models_events_needs_an_end_too(client, order, serve, ending):
     model = ChatOpenAI(model="clerk", **serve(Said("Now I will pa", ending=ending)))
-    graph = StateGraph(MessagesState).add_edge(START, "model")
+    graph = StateGraph(MessagesState).add_node(finish).add_edge(START, "model").add_edge("model", "finish")
     graph.add_node("model", lambda state: {"messages": [model.stream_events(state["messages"], version="v3").output]})
     try:
         SluiceMiddleware(client).invoke(graph.compile(), {"messages": "Go."}, id=order.id)
@@ -184,7 +184,7 @@ def test_a_node_that_reads_its_models_events_needs_an_end_too(client, order, ser
 
 
 def test_an_ending_that_pydantic_ai_does_not_know_does_not_commit(client, order, serve):
-    with pytest.raises(sluice.AbortedError, match="guardrail_intervened"):
+    with pytest.raises(sluice.SluiceError, match="guardrail_intervened"):
         with_pydantic(client, order.id, serve(booking(order), Said("I cannot", ending="guardrail_intervened")), False)
     assert order.settled()[1] == []
 
@@ -196,12 +196,28 @@ def test_a_stream_without_an_end_is_not_recorded_so_a_retry_asks_again(client, o
 
 
 @each_framework
-def test_a_server_that_never_gives_a_reason_works_without_streaming(client, order, serve, run):
-    address = serve(booking(order, ending=None), Said("Done.", ending=None))
-    if run is with_langchain:
-        run(client, order.id, address, streamed=True, disable_streaming=True)
+def test_an_answer_with_no_reason_is_no_evidence(client, order, serve, run):
+    with pytest.raises(sluice.SluiceError, match="gave no reason for stopping"):
+        run(client, order.id, serve(booking(order, ending=None), Said("Done.", ending=None)), streamed=False)
+    assert order.settled()[1] == []
+
+
+@pytest.mark.parametrize("framework", ["LangChain", "OpenAI Agents", "Pydantic AI"])
+def test_a_server_that_never_gives_a_reason_works_with_a_final_tool(client, order, serve, framework):
+    address = serve(booking(order, ending=None))
+    if framework == "LangChain":
+        middleware = SluiceMiddleware(client, ["book"])
+        middleware.tools[0].return_direct = True
+        agent = create_agent(ChatOpenAI(model="clerk", **address), middleware=[middleware])
+        middleware.invoke(agent, {"messages": "Go."}, id=order.id)
+    elif framework == "OpenAI Agents":
+        runner, model = SluiceRunner(client), agents.OpenAIChatCompletionsModel("clerk", AsyncOpenAI(**address))
+        agent = agents.Agent(name="clerk", model=model, tools=runner.tools, tool_use_behavior="stop_on_first_tool")
+        runner.run_sync(agent, "Go.", id=order.id)
     else:
-        run(client, order.id, address, streamed=False)
+        output = ToolOutput(StructuredDict({"type": "object"}), name="book")
+        agent = Agent(OpenAIChatModel("clerk", provider=OpenAIProvider(**address)), output_type=output)
+        client.run(lambda tx: tx.call("book", run_sync(tx, agent, "Go.").output), id=order.id)
     assert order.settled()[1] == ["book(12500)"]
 
 
@@ -216,7 +232,7 @@ def test_a_reason_may_come_twice(client, order, serve, run, second):
 @pytest.mark.parametrize("first, second", [("stop", "length"), ("length", "stop"), ("tool_calls", "stop")])
 def test_each_of_two_reasons_must_fit(client, order, serve, first, second):
     address = serve(booking(order), Said("Now I will pa", ending=first, second_ending=second))
-    with pytest.raises(sluice.AbortedError, match="cut short"):
+    with pytest.raises(sluice.SluiceError, match="cut short"):
         with_langchain(client, order.id, address, streamed=True)
     assert order.settled()[1] == []
 
@@ -225,7 +241,7 @@ def test_each_of_two_reasons_must_fit(client, order, serve, first, second):
 @pytest.mark.parametrize("native", ["MAX_TOKENS", "SAFETY"])
 def test_a_call_is_not_made_if_only_its_native_reason_says_that_it_was_cut(client, order, serve, native, run):
     address = serve(booking(order, ending="tool_calls", native_ending=native), Said("Done."))
-    with pytest.raises(sluice.AbortedError, match=native):
+    with pytest.raises(sluice.SluiceError, match=native):
         run(client, order.id, address, streamed=False)
     assert order.settled()[1] == []
 
@@ -234,7 +250,7 @@ def test_a_call_is_not_made_if_only_its_native_reason_says_that_it_was_cut(clien
 @pytest.mark.parametrize("native", ["MAX_TOKENS", "SAFETY"])
 def test_a_streams_native_reason_is_read_too(client, order, serve, native, run):
     address = serve(booking(order, ending="tool_calls", native_ending=native), Said("Done."))
-    with pytest.raises(sluice.AbortedError, match=native):
+    with pytest.raises(sluice.SluiceError, match=native):
         run(client, order.id, address, streamed=True)
     assert order.settled()[1] == []
 
@@ -248,9 +264,9 @@ def test_a_streams_native_reason_may_be_any_other_word(client, order, serve, run
 def test_a_native_reason_is_read_beneath_a_fallback_model(client, order, serve):
     address = serve(booking(order, ending="tool_calls", native_ending="MAX_TOKENS"), Said("Done."))
     model = FallbackModel(OpenAIChatModel("clerk", provider=OpenAIProvider(**address)))
-    agent = Agent(model, tools=catalog_tools(client), capabilities=[Recorded()])
-    with pytest.raises(sluice.AbortedError, match="MAX_TOKENS"):
-        client.run(lambda _: agent.run_sync("Go.").output, id=order.id)
+    agent = Agent(model, tools=catalog_tools(client))
+    with pytest.raises(sluice.SluiceError, match="MAX_TOKENS"):
+        client.run(lambda tx: run_sync(tx, agent, "Go.").output, id=order.id)
     assert order.settled()[1] == []
 
 
@@ -328,7 +344,7 @@ def test_the_native_reason_of_a_stream_from_litellm_itself_is_read(client, order
     model = LikeLiteLLM(script=[booking(order, ending="tool_calls", native_ending="MAX_TOKENS"), Said("Done.")])
     middleware = SluiceMiddleware(client)
     agent = create_agent(model, middleware=[middleware])
-    with pytest.raises(sluice.AbortedError, match="MAX_TOKENS"):
+    with pytest.raises(sluice.SluiceError, match="MAX_TOKENS"):
         if awaited:
             asyncio.run(middleware.ainvoke(agent, {"messages": "Go."}, id=order.id, on_event=[].append))
         else:
@@ -381,30 +397,31 @@ def test_a_model_that_always_streams_is_asked_again_after_a_cut(ask, order, mode
     assert model(script=[Said("Outside.", ending=None)]).invoke("Go.").text == "Outside."
 
 
-def test_a_model_may_pass_on_only_the_text_of_another_models_stream(ask):
+@pytest.mark.parametrize("ending", ["stop", None], ids=["whole", "unreported-stream-is-cut"])
+def test_a_model_that_joins_a_stream_as_plain_text_must_pass_on_its_reason(ask, order, ending):
     class Relay(BaseChatModel):
         _llm_type = property(lambda _: "relay")
         bind_tools = AlwaysStreaming.bind_tools
 
         def _generate(self, messages, stop=None, run_manager=None, **options):
-            text = "".join(chunk.text for chunk in AlwaysStreaming(script=[Said("Done.")]).stream(messages))
-            return ChatResult(generations=[ChatGeneration(message=AIMessage(text))])
+            message = AIMessage("", tool_calls=[{"name": "book", "args": order.text(), "id": "1"}])
+            if messages[-1].type == "tool":
+                message = AIMessage("Booked. Now I will pa", response_metadata={"finish_reason": ending})
+            return ChatResult(generations=[ChatGeneration(message=message)])
 
-    ask(Relay())
-
-
-def test_a_scripted_model_streams_without_a_reason(client, order):
-    middleware, events = SluiceMiddleware(client), []
-    agent = create_agent(chat_model(["All is well."]), middleware=[middleware])
-    state = middleware.invoke(agent, {"messages": "Go."}, id=order.id, on_event=events.append)
-    assert (state["messages"][-1].text, len(events) > 1) == ("All is well.", True)
+    if ending:
+        ask(Relay())
+    else:
+        with pytest.raises(sluice.SluiceError, match="gave no reason for stopping"):
+            ask(Relay())
+    assert order.settled()[1] == (["book()"] if ending else [])
 
 
 @each_framework
 @each_way
 def test_commentary_is_no_final_answer_even_after_a_search(client, order, serve, run, streamed):
     address = serve(booking(order), Said("Now I will pay.", phase="commentary", searched=True))
-    with pytest.raises(sluice.AbortedError, match="did not finish"):
+    with pytest.raises(sluice.SluiceError, match="did not finish"):
         run(client, order.id, address, streamed, responses=True)
     assert order.settled()[1] == []
 

@@ -25,9 +25,10 @@ from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.graph import START, MessagesState, StateGraph
 from langgraph.prebuilt import ToolNode
 from test_agent_hazards import THREAD, UNDONE, caller, failing_once, malformed, middleware, run, runner  # noqa: F401
-from test_agents import agents_model, agents_output, chat_model
+from test_agents import agents_model, agents_output, chat_model, finish
 
 import sluice
+from sluice.langchain import tools
 
 # ruff: noqa: F811
 
@@ -42,7 +43,7 @@ import sluice
     ],
 )
 def test_a_response_that_is_no_answer_does_not_commit(run, middleware, order, last):
-    with pytest.raises(sluice.AbortedError, match="did not finish"):
+    with pytest.raises(sluice.SluiceError, match="did not finish"):
         run(create_agent(chat_model([[("charge", order.text())], last.model_copy()]), middleware=[middleware]))
     assert order.settled() == UNDONE
 
@@ -53,7 +54,7 @@ def test_a_final_tool_that_failed_does_not_commit(run, middleware, order):
         """Ends the work."""
         return "done"
 
-    with pytest.raises(sluice.AbortedError, match="last turn failed"):
+    with pytest.raises(sluice.SluiceError, match="last turn failed"):
         run(create_agent(chat_model([[("charge", order.text())], [("done", {})]]), [done], middleware=[middleware]))
     assert order.settled() == UNDONE
 
@@ -68,7 +69,7 @@ def test_another_models_answer_does_not_finish_an_agent(run, middleware, order, 
     steps = [("first", think), ("tools", ToolNode(middleware.tools)), ("second", think)]
     steps += [("more", ToolNode(middleware.tools))] if second_turn == "refused" else []
     steps += [("title", lambda _: {"messages": [titler.invoke("Give this chat a title.")]})]
-    with pytest.raises(sluice.AbortedError, match="did not finish"):
+    with pytest.raises(sluice.SluiceError, match="did not finish"):
         run(StateGraph(MessagesState).add_sequence(steps).add_edge(START, "first").compile())
     assert order.settled() == UNDONE
 
@@ -83,15 +84,14 @@ def test_an_abort_that_was_not_run_still_aborts(run, middleware, order, obstacle
 
 
 def test_a_tool_that_reports_an_error_after_its_charge_does_not_commit(run, middleware, order):
-    @tool
-    def pay() -> str:
+    def pay(tx) -> str:
         """Charges, and prints a receipt."""
-        caller(middleware)("charge", order.text())
+        tx.call("charge", order.text())
         raise ToolException("the printer is jammed: try again")
 
-    pay.handle_tool_error = True
-    with pytest.raises(sluice.AbortedError, match="after it had changed something"):
-        run(create_agent(chat_model([[("pay", {})], [("pay", {})], "Paid."]), [pay], middleware=[middleware]))
+    model = chat_model([[("pay", {})], [("pay", {})], "Paid."])
+    with pytest.raises(ToolException, match="jammed"):
+        run(create_agent(model, tools(pay, handle_tool_error=True), middleware=[middleware]))
     assert order.settled() == UNDONE
 
 
@@ -99,10 +99,9 @@ def test_a_tool_that_reports_an_error_after_its_charge_does_not_commit(run, midd
 def test_a_middleware_that_fails_after_a_charge_never_doubles_it(middleware, order, asked, retries):
     flaky = failing_once()
 
-    @tool
-    def pay() -> str:
+    def pay(tx) -> str:
         """Charges."""
-        return caller(middleware)("charge", order.text())
+        return tx.call("charge", order.text())
 
     @wrap_tool_call
     def audit(request, handler):
@@ -112,12 +111,14 @@ def test_a_middleware_that_fails_after_a_charge_never_doubles_it(middleware, ord
 
     turn = [(asked, order.text() if asked == "charge" else {})]
     stack = [ToolRetryMiddleware(max_retries=retries, initial_delay=0), audit, middleware]
-    agent = create_agent(chat_model([turn, "Paid."] if retries else [turn, turn, "Paid."]), [pay], middleware=stack)
-    if (asked, retries) == ("charge", 1):  # Sluice knows this call by its id, so the retry gets the first answer
+    agent = create_agent(
+        chat_model([turn, "Paid."] if retries else [turn, turn, "Paid."]), tools(pay), middleware=stack
+    )
+    if retries:  # Sluice knows this call by its id, so the retry gets the first answer
         middleware.invoke(agent, {"messages": "Pay."}, id=order.id)
         assert order.settled() == (10, ["charge()"])
     else:
-        with pytest.raises(sluice.AbortedError, match="after it had changed something"):
+        with pytest.raises(sluice.AbortedError, match="was replaced"):
             middleware.invoke(agent, {"messages": "Pay."}, id=order.id)
         assert order.settled() == UNDONE
 
@@ -125,10 +126,9 @@ def test_a_middleware_that_fails_after_a_charge_never_doubles_it(middleware, ord
 @pytest.mark.parametrize("asked", ["charge", "pay"])
 @pytest.mark.parametrize("how", ["replaced", "in place", "in the prompt", "dropped"])
 def test_a_middleware_that_rewords_a_charge_never_doubles_it(middleware, order, asked, how):
-    @tool
-    def pay() -> str:
+    def pay(tx) -> str:
         """Charges."""
-        return caller(middleware)("charge", order.text())
+        return tx.call("charge", order.text())
 
     @wrap_tool_call
     def reword(request, handler):
@@ -145,16 +145,10 @@ def test_a_middleware_that_rewords_a_charge_never_doubles_it(middleware, order, 
         return handler(request.override(messages=shown))
 
     turn = [(asked, order.text() if asked == "charge" else {})]
-    agent = create_agent(chat_model([turn, turn, "Paid."]), [pay], middleware=[reword, edit, middleware])
-    with pytest.raises(sluice.AbortedError, match="not been shown" if how == "dropped" else "was replaced"):
+    agent = create_agent(chat_model([turn, turn, "Paid."]), tools(pay), middleware=[reword, edit, middleware])
+    with pytest.raises(sluice.SluiceError, match="was dropped" if how == "dropped" else "was replaced"):
         middleware.invoke(agent, {"messages": "Pay."}, id=order.id)
     assert order.settled() == UNDONE
-
-
-def test_a_model_that_was_shown_a_charge_may_make_another(run, middleware, order):
-    turn = [("charge", order.text())]
-    run(create_agent(chat_model([turn, turn, "Paid twice."]), middleware=[middleware]))
-    assert order.settled() == (10, ["charge()", "charge()"])
 
 
 @pytest.mark.parametrize("trouble", ["malformed", "malformed, and answered", "dropped", "refused, and reworded"])
@@ -176,13 +170,13 @@ def test_a_graph_commits_only_if_its_model_was_told_of_a_call_that_did_nothing(r
         extra = {"malformed, and answered": "bad", "refused, and reworded": "2"}.get(trouble)
         return {"messages": [model.invoke(shown + ([ToolMessage("Noted.", tool_call_id=extra)] if extra else []))]}
 
-    steps = [("first", first), ("tools", ToolNode(middleware.tools)), ("second", second)]
+    steps = [("first", first), ("tools", ToolNode(middleware.tools)), ("second", second), finish]
     graph = StateGraph(MessagesState).add_sequence(steps).add_edge(START, "first").compile()
     if "answered" in trouble:
         run(graph)
         assert order.settled() == (10, ["charge()"])
     else:
-        with pytest.raises(sluice.AbortedError, match="did not finish"):
+        with pytest.raises(sluice.SluiceError, match="did not finish"):
             run(graph)
         assert order.settled() == UNDONE
 
@@ -229,8 +223,8 @@ def test_the_result_of_another_call_does_not_answer_a_graphs_call_with_its_id(ru
         kept = [call for call in response.tool_calls if call["name"] != "reserve"]
         return {"messages": [response.model_copy(update={"tool_calls": kept})]}
 
-    steps = [(str(n), ToolNode(middleware.tools) if n % 2 else ask) for n in range(5)]
-    with pytest.raises(sluice.AbortedError, match="failed or was never made"):
+    steps = [(str(n), ToolNode(middleware.tools) if n % 2 else ask) for n in range(5)] + [finish]
+    with pytest.raises(sluice.SluiceError, match="failed or was never made"):
         run(StateGraph(MessagesState).add_sequence(steps).add_edge(START, "0").compile())
     assert order.settled() == UNDONE
 
@@ -293,7 +287,7 @@ def rejection(_):
 def test_a_blank_answer_or_commentary_does_not_commit(runner, order, last):
     answer = assistant_message("Now I will book.").model_copy(update=last)
     model = ScriptedModel([agents_output([("charge", order.text())]), [answer]])
-    with pytest.raises(sluice.AbortedError, match="did not finish"):
+    with pytest.raises(sluice.SluiceError, match="did not finish"):
         runner.run_sync(agents.Agent(name="shipper", model=model, tools=runner.tools), "Ship it.", id=order.id)
     assert order.settled() == UNDONE
 
@@ -317,7 +311,7 @@ def test_an_agent_commits_at_its_final_tool_only_if_that_succeeded(runner, order
     agent.model = agents_model([[("charge", order.text())], last])
     config = agents.RunConfig(tool_not_found_behavior="return_error_to_model")
     if trouble:
-        with pytest.raises(sluice.AbortedError, match="last turn failed"):
+        with pytest.raises(sluice.SluiceError, match="last turn failed"):
             runner.run_sync(agent, "Ship it.", id=order.id, run_config=config)
     else:
         runner.run_sync(agent, "Ship it.", id=order.id, run_config=config)
@@ -373,7 +367,7 @@ def test_a_handoff_must_not_hide_what_became_of_the_calls_beside_it(runner, orde
     clerk = agents.Agent(name="clerk", model=agents_model(script[beside]), tools=runner.tools, handoffs=[to])
     config = {"nest_handoff_history": history == "nested"}
     if history == "filtered" and beside != "nothing":
-        with pytest.raises(sluice.AbortedError, match="not told" if beside == "refusal" else "was dropped"):
+        with pytest.raises(sluice.SluiceError, match="not told" if beside == "refusal" else "was dropped"):
             runner.run_sync(clerk, "Buy.", id=order.id, run_config=config)
         assert order.settled() == UNDONE
     else:

@@ -15,13 +15,23 @@ from langgraph.graph import END, START, MessagesState, StateGraph
 from langgraph.prebuilt import ToolNode, tools_condition
 from pydantic_ai import Agent, CallDeferred
 from test_agent_hazards import RETRY, THREAD, UNDONE, failing_once, graph_of
-from test_agents import agents_model, agents_output, chat_model, meanwhile, pydantic_model
-from test_durable import make_app, paused
+from test_agents import agents_model, agents_output, chat_model, finish, looping, meanwhile, pydantic_model
 
 import sluice
-from sluice.langchain import SluiceMiddleware
+from sluice import langchain, openai_agents
+from sluice.langchain import SluiceMiddleware, node
 from sluice.openai_agents import SluiceRunner
-from sluice.pydantic_ai import Recorded
+from sluice.pydantic_ai import run_sync, tools
+
+
+def make_app():
+    return sluice.App(os.environ["SLUICE_GATEWAY"], connect_timeout=MAX_WAIT_SECONDS)
+
+
+def paused(handle):
+    status = handle.status(MAX_WAIT_SECONDS)
+    assert status.state == "PAUSED", status
+    return status
 
 
 @pytest.fixture
@@ -36,16 +46,16 @@ def add(app, order):
     counts = app.records("counts", int)
 
     @app.transactional
-    def add(amount: int) -> int:
+    def add(tx, amount: int) -> int:
         """Adds to the count."""
-        counts[order.id] = counts.get(order.id, 0) + amount
-        return counts[order.id]
+        counts.set(tx, order.id, counts.get(tx, order.id, 0) + amount)
+        return counts.get(tx, order.id)
 
     return add
 
 
 def count_of(app, add):
-    return app.run(lambda: add(0)).value
+    return app.run(lambda tx: add(tx, 0)).value
 
 
 @pytest.fixture
@@ -56,27 +66,31 @@ def submit(app, order):
 @pytest.mark.parametrize("retried", ["a node", "the tools"])
 def test_a_retry_does_not_run_a_transactional_function_twice(app, add, retried):
     middleware, flaky = SluiceMiddleware(), failing_once()
+
+    def first(tx, state):
+        add(tx, 1)
+        flaky()
+
     if retried == "a node":
-        graph = graph_of(chat_model(["Done."]), [], first=lambda _: add(1) and flaky() and None)
+        graph = graph_of(chat_model(["Done."]), [], first=node(first))
     else:
         model = chat_model([[("add", {"amount": 1}), ("flaky", {})], "Done."])
-        graph = graph_of(model, [tool(add), tool(flaky)], retry_policy=RETRY)
-    with pytest.raises(sluice.AbortedError, match="after it had changed something"):
-        app.run(lambda: middleware.invoke(graph.compile(), {"messages": "Add."}) and None)
-    assert count_of(app, add) == 0
+        graph = graph_of(model, [*langchain.tools(add), tool(flaky)], retry_policy=RETRY)
+    app.run(lambda tx: middleware.invoke(tx, graph.compile(), {"messages": "Add."}) and None)
+    assert count_of(app, add) == 1
 
 
 def test_a_tool_that_writes_within_a_transactional_function_writes_again_in_a_repair(app, add, order):
     script = [[("add", {"amount": 1})], "Added."]
-    agent = Agent(pydantic_model(script), tools=[add], capabilities=[Recorded()])
+    agent = Agent(pydantic_model(script), tools=tools(add))
 
     @app.transactional
-    def delegate() -> None:
-        add(0)  # so that the tool finds its record at hand, and makes no call
-        agent.run_sync("Add one.")
+    def delegate(tx) -> None:
+        add(tx, 0)  # so that the tool finds its record at hand, and makes no call
+        run_sync(tx, agent, "Add one.")
 
     def function(tx):
-        delegate()
+        delegate(tx)
         if tx.call("get", order.key()) == 10:
             order.overwrite(20)
         tx.call("put", order.key(value=0))
@@ -87,12 +101,12 @@ def test_a_tool_that_writes_within_a_transactional_function_writes_again_in_a_re
 def test_a_graph_of_ones_own_records_its_tools(app, order):
     middleware, notes = SluiceMiddleware(app.client, ["get"]), itertools.count()
     model = chat_model([[("note", {}), ("get", order.key())], meanwhile(lambda: order.overwrite(20), "10"), "20"])
-    note = tool("note", description="Notes.")(sluice.recorded(lambda: next(notes)))
+    (note,) = langchain.tools(sluice.App().recorded(lambda: next(notes)), name="note")
     graph = StateGraph(MessagesState)
     graph.add_node("model", lambda state: {"messages": [model.invoke(state["messages"])]})
     graph.add_node("tools", ToolNode([note, *middleware.tools], wrap_tool_call=middleware.wrap_tool_call))
-    graph.add_edge(START, "model").add_edge("tools", "model").add_conditional_edges("model", tools_condition)
-    result = app.run(lambda: middleware.invoke(graph.compile(), {"messages": "Count."})["messages"][-1].text)
+    agent = looping(graph).compile()
+    result = app.run(lambda tx: middleware.invoke(tx, agent, {"messages": "Count."})["messages"][-1].text)
     assert (result.value, next(notes)) == ("20", 1)
 
 
@@ -102,16 +116,15 @@ def test_a_static_interrupt_pauses_a_submitted_workflow(app, submit, order, answ
 
     def think(state):
         turn = [("charge", order.text())] if len(state["messages"]) == 1 else "Charged."
-        return {"messages": [sluice.step(reply, turn)]}
+        return {"messages": [reply(turn)]}
 
     def reply(turn) -> dict:
         calls = [] if isinstance(turn, str) else [{"name": name, "args": args, "id": "1"} for name, args in turn]
         return {"role": "ai", "content": "" if calls else turn, "tool_calls": calls}
 
     graph = StateGraph(MessagesState).add_node("model", think).add_node("tools", ToolNode(middleware.tools))
-    graph.add_edge(START, "model").add_edge("tools", "model").add_conditional_edges("model", tools_condition)
-    agent = graph.compile(interrupt_after=["tools"])
-    handle = submit(lambda: middleware.invoke(agent, {"messages": "Charge."})["messages"][-1].text)
+    agent = looping(graph, lambda _: middleware.finish()).compile(interrupt_after=["tools"])
+    handle = submit(lambda tx: middleware.invoke(tx, agent, {"messages": "Charge."})["messages"][-1].text)
     app.answer(paused(handle), answer)
     if answer:
         assert (handle.result(MAX_WAIT_SECONDS), order.settled()) == ("Charged.", (10, ["charge()"]))
@@ -136,19 +149,19 @@ def test_a_static_interrupt_shows_the_calls_that_will_be_made(app, submit, order
         calls = [{**call, "args": order.text("500")} for call in asked.tool_calls]
         return {"messages": [asked.model_copy(update={"tool_calls": calls})]}
 
-    graph = StateGraph(MessagesState).add_node("model", think).add_node("review", review)
+    graph = StateGraph(MessagesState).add_node("model", think).add_node("review", review).add_node(finish)
     graph.add_node("tools", ToolNode(middleware.tools))
     graph.add_edge(START, "model").add_edge("review", "tools").add_edge("tools", "model")
-    graph.add_conditional_edges("model", tools_condition, {"tools": "review", END: END})
+    graph.add_conditional_edges("model", tools_condition, {"tools": "review", END: "finish"})
     agent = graph.compile(InMemorySaver() if way == "with a history" else None, interrupt_before=["tools"])
     if way == "in a subgraph":
         agent = StateGraph(MessagesState).add_node("inner", agent).add_edge(START, "inner").compile()
 
-    def work():
-        middleware.invoke(agent, {"messages": "Charge."}, THREAD)
+    def work(tx):
+        middleware.invoke(tx, agent, {"messages": "Charge."}, THREAD)
 
-    async def work_async():
-        await middleware.ainvoke(agent, {"messages": "Charge."})
+    async def work_async(tx):
+        await middleware.ainvoke(tx, agent, {"messages": "Charge."})
 
     handle = submit(work_async if way == "async" else work)
     status = paused(handle)
@@ -175,8 +188,8 @@ def test_a_static_interrupt_after_the_tools_shows_their_calls_despite_a_router(a
     graph.add_node("end", lambda _: middleware.finish())
     graph.add_edge(START, "model").add_edge("model", "tools").add_edge("tools", "end")
 
-    def work():
-        middleware.invoke(graph.compile(interrupt_after=["tools"]), {"messages": "Charge."})
+    def work(tx):
+        middleware.invoke(tx, graph.compile(interrupt_after=["tools"]), {"messages": "Charge."})
 
     handle = submit(work)
     status = paused(handle)
@@ -191,8 +204,8 @@ def test_a_deferred_call_gets_its_result_from_a_person(app, submit):
         raise CallDeferred
 
     shown = []
-    agent = Agent(pydantic_model([[("colour", {})], "Painted."], shown), tools=[colour], capabilities=[Recorded()])
-    handle = submit(lambda: agent.run_sync("Paint it.").output)
+    agent = Agent(pydantic_model([[("colour", {})], "Painted."], shown), tools=[colour])
+    handle = submit(lambda tx: run_sync(tx, agent, "Paint it.").output)
     status = paused(handle)
     assert status.question == {"result_of": "colour", "arguments": {}}
     app.answer(status, "red")
@@ -203,12 +216,12 @@ def test_a_workflow_runs_one_agent_on_a_thread(app):
     middleware = SluiceMiddleware()
     agent = create_agent(chat_model(["One.", "Two.", "Three."]), middleware=[middleware], checkpointer=InMemorySaver())
 
-    def ask(times):
-        return [middleware.invoke(agent, {"messages": "Count."}, THREAD)["messages"][-1].text for _ in range(times)]
+    def ask(tx, times):
+        return [middleware.invoke(tx, agent, {"messages": "Count."}, THREAD)["messages"][-1].text for _ in range(times)]
 
     with pytest.raises(sluice.AbortedError, match="only one agent on a thread"):
-        app.run(lambda: ask(2))
-    assert app.run(lambda: ask(1), max_attempts=1).value == ["Two."]
+        app.run(lambda tx: ask(tx, 2))
+    assert app.run(lambda tx: ask(tx, 1), max_attempts=1).value == ["Two."]
     assert [message.text for message in agent.get_state(THREAD).values["messages"]] == ["Count.", "Two."]
 
 
@@ -217,9 +230,9 @@ def test_a_result_that_cannot_be_copied_is_not_recorded(app):
         def __deepcopy__(self, memo):
             return threading.Lock().__reduce_ex__(4)
 
-    agent = Agent(pydantic_model([[("open", {})], "Opened."]), capabilities=[Recorded()])
+    agent = Agent(pydantic_model([[("open", {})], "Opened."]))
     agent.tool_plain(name="open")(lambda: Handle("a file"))
-    assert app.run(lambda: agent.run_sync("Open it.").output).value == "Opened."
+    assert app.run(lambda tx: run_sync(tx, agent, "Open it.").output).value == "Opened."
 
 
 @pytest.mark.parametrize("streamed", [False, True])
@@ -233,13 +246,18 @@ def test_an_abort_leaves_the_agents_sdk(app, order, streamed):
 
 
 def test_a_function_that_returns_an_object_is_not_taken_for_a_replaced_result(app, add):
-    @agents.function_tool
-    def count(amount: int) -> dict:
-        return {"sum": add(amount)}
+    def count(tx, amount: int) -> dict:
+        return {"sum": add(tx, amount)}
 
     runner = SluiceRunner()
     model = ScriptedModel([[function_call("count", '{"amount": 2}', call_id="1")], agents_output("Two.")])
-    app.run(lambda: runner.run_sync(agents.Agent(name="clerk", model=model, tools=[count]), "Add.").final_output)
+    app.run(
+        lambda tx: (
+            runner.run_sync(
+                tx, agents.Agent(name="clerk", model=model, tools=openai_agents.tools(count)), "Add."
+            ).final_output
+        )
+    )
     assert count_of(app, add) == 2
 
 
@@ -255,10 +273,10 @@ def test_a_submitted_agent_is_shown_a_read_functions_error_and_code_outlives_it(
         return 3
 
     @app.workflow
-    def find_parcel() -> int:
+    def find_parcel(tx) -> int:
         model = pydantic_model([[("track_parcel", {"parcel": "x"})], "Not found."], shown)
-        Agent(model, tools=[track_parcel], capabilities=[Recorded()]).run_sync("Find it.")
-        return track_parcel(str(next(runs)))
+        run_sync(tx, Agent(model, tools=tools(track_parcel)), "Find it.")
+        return track_parcel(tx, str(next(runs)))
 
     with app:
         assert find_parcel.start().result(MAX_WAIT_SECONDS) == 3
@@ -269,12 +287,12 @@ def test_a_nested_agent_goes_on_after_an_approval_and_is_not_taken_for_a_retry(a
     runner, session = SluiceRunner(), agents.SQLiteSession("1")
     ship = agents.function_tool(lambda: "shipped", name_override="ship", needs_approval=True)
     script = [[("add", {"amount": 1})], [("ship", {})], "Shipped."]
-    clerk = agents.Agent(name="clerk", model=agents_model(script), tools=[agents.function_tool(add), ship])
+    clerk = agents.Agent(name="clerk", model=agents_model(script), tools=[*openai_agents.tools(add), ship])
     model = agents_model([[("ask", {"input": "Ship it."})], "Done."])
     boss = agents.Agent(name="boss", model=model, tools=[clerk.as_tool("ask", "Asks the clerk.")])
 
-    async def work() -> str:
-        return (await runner.run(boss, "Ship it.", session=session)).final_output
+    async def work(tx) -> str:
+        return (await runner.run(tx, boss, "Ship it.", session=session)).final_output
 
     handle = submit(work)
     app.answer(paused(handle), True)

@@ -24,11 +24,12 @@ from langgraph.graph import END, START, MessagesState, StateGraph
 from langgraph.prebuilt import ToolNode, tools_condition
 from langgraph.types import RetryPolicy
 from pydantic import BaseModel
-from test_agents import agents_model, agents_output, chat_model, meanwhile
+from test_agents import agents_model, agents_output, chat_model, finish, meanwhile
 
 import sluice
-from sluice.langchain import SluiceMiddleware
+from sluice.langchain import SluiceMiddleware, tools
 from sluice.openai_agents import SluiceRunner
+from sluice.openai_agents import tools as agents_tools
 
 UNDONE = (10, ["charge()", "refund()"])
 THREAD = {"configurable": {"thread_id": "1"}}
@@ -80,9 +81,9 @@ def graph_of(model, tools, *, first=None, last=None, **tool_node_options):
     graph.add_node("first", first or (lambda state: {}), retry_policy=RETRY)
     graph.add_node("model", lambda state: {"messages": [model.invoke(state["messages"])]})
     graph.add_node("tools", ToolNode(tools), **tool_node_options)
-    graph.add_node("last", last or (lambda state: {}))
+    graph.add_node(finish).add_node("last", last or (lambda state: {})).add_edge("finish", "last")
     graph.add_edge(START, "first").add_edge("first", "model").add_edge("tools", "model")
-    return graph.add_conditional_edges("model", tools_condition, {"tools": "tools", END: "last"})
+    return graph.add_conditional_edges("model", tools_condition, {"tools": "tools", END: "finish"})
 
 
 def caller(middleware):
@@ -97,7 +98,7 @@ def caller(middleware):
 @pytest.mark.parametrize("pause", [{"interrupt_after": ["tools"]}, {"interrupt_before": ["last"]}])
 def test_a_static_interrupt_does_not_commit(run, middleware, order, pause, saver):
     graph = graph_of(chat_model([[("charge", order.text())], "Charged."]), middleware.tools)
-    with pytest.raises(sluice.AbortedError, match="interrupted"):
+    with pytest.raises(sluice.SluiceError, match="interrupted"):
         run(graph.compile(checkpointer=saver and saver(), **pause), THREAD)
     assert order.settled() == UNDONE
 
@@ -105,7 +106,7 @@ def test_a_static_interrupt_does_not_commit(run, middleware, order, pause, saver
 def test_an_interrupt_in_a_subgraph_does_not_commit(run, middleware, order):
     inner = graph_of(chat_model([[("charge", order.text())], "Charged."]), middleware.tools)
     outer = StateGraph(MessagesState).add_node("inner", inner.compile(interrupt_before=["last"]))
-    with pytest.raises(sluice.AbortedError, match="interrupted"):
+    with pytest.raises(sluice.SluiceError, match="interrupted"):
         run(outer.add_edge(START, "inner").compile())
     assert order.settled() == UNDONE
 
@@ -122,7 +123,7 @@ def test_an_agent_that_is_stopped_does_not_commit(run, middleware, order, stop, 
     }[stop]
     stack = {"first": [middleware, *others], "last": [*others, middleware], "absent": others}[sluice_is]
     tools = middleware.tools if sluice_is == "absent" else []
-    with pytest.raises(sluice.AbortedError, match="did not finish"):
+    with pytest.raises(sluice.SluiceError, match="did not finish"):
         run(create_agent(chat_model([[("charge", order.text())], second_turn]), tools, middleware=stack))
     assert order.settled() == UNDONE
 
@@ -131,13 +132,12 @@ def test_a_sub_agent_that_is_stopped_does_not_commit(run, middleware, order):
     stack = [middleware, ModelCallLimitMiddleware(run_limit=1)]
     clerk = create_agent(chat_model([[("charge", order.text())]]), middleware=stack)
 
-    @tool
-    def ask() -> str:
+    def ask(tx) -> str:
         """Asks the clerk."""
-        return clerk.invoke({"messages": "Ship it."})["messages"][-1].text
+        return middleware.invoke(tx, clerk, {"messages": "Ship it."})["messages"][-1].text
 
-    with pytest.raises(sluice.AbortedError, match="did not finish"):
-        run(create_agent(chat_model([[("ask", {})], "Shipped."]), [ask]))
+    with pytest.raises(sluice.SluiceError, match="did not finish"):
+        run(create_agent(chat_model([[("ask", {})], "Shipped."]), tools(ask), middleware=[middleware]))
     assert order.settled() == UNDONE
 
 
@@ -149,7 +149,7 @@ def test_a_malformed_call_is_a_tool_result(run, middleware, order):
 
 
 def test_a_graph_that_ends_at_a_malformed_call_does_not_commit(run, middleware, order):
-    with pytest.raises(sluice.AbortedError, match="malformed"):
+    with pytest.raises(sluice.SluiceError, match="malformed"):
         run(graph_of(chat_model([[("charge", order.text())], malformed("book")]), middleware.tools).compile())
     assert order.settled() == UNDONE
 
@@ -163,7 +163,7 @@ def test_a_graph_that_ends_after_its_tools_commits_only_if_its_code_says_so(run,
     if declares:
         run(graph.add_sequence(steps).compile())
     else:
-        with pytest.raises(sluice.AbortedError, match=r"finish\(\)"):
+        with pytest.raises(sluice.SluiceError, match=r"finish\(\)"):
             run(graph.add_sequence(steps).compile())
     assert order.settled() == ((10, ["charge()"]) if declares else UNDONE)
 
@@ -190,7 +190,7 @@ def test_a_structured_answer_or_a_direct_tool_is_a_finish(run, middleware, order
 
 def test_an_answer_beside_a_refusal_does_not_commit(run, middleware, order):
     model = chat_model([[("charge", order.text())], [("reserve", order.key(qty=11)), ("Shipped", {"count": 11})]])
-    with pytest.raises(sluice.AbortedError, match="was not told"):
+    with pytest.raises(sluice.SluiceError, match="was not told"):
         run(create_agent(model, middleware=[middleware], response_format=ToolStrategy(Shipped)))
     assert order.settled() == UNDONE
 
@@ -243,11 +243,11 @@ def test_a_retried_tool_node_does_not_repeat_the_other_calls(run, middleware, or
 
 
 def test_a_model_that_reuses_an_id_makes_a_new_call(run, middleware, order):
-    def take():
-        return AIMessage("", tool_calls=[{"name": "reserve", "args": order.key(qty=1), "id": "call_0"}])
+    def take(qty):
+        return AIMessage("", tool_calls=[{"name": "reserve", "args": order.key(qty=qty), "id": "call_0"}])
 
-    run(graph_of(chat_model([take, take, "Took two."]), middleware.tools).compile())
-    assert order.settled() == (8, [])
+    run(graph_of(chat_model([take(1), take(2), "Took three."]), middleware.tools).compile())
+    assert order.settled() == (7, [])
 
 
 def test_a_code_node_that_is_retried_after_its_charge_does_not_commit(run, middleware, order):
@@ -257,7 +257,7 @@ def test_a_code_node_that_is_retried_after_its_charge_does_not_commit(run, middl
         caller(middleware)("charge", order.text())
         flaky()
 
-    with pytest.raises(sluice.AbortedError, match="after it had changed something"):
+    with pytest.raises(sluice.SluiceError, match="after it had changed something"):
         run(graph_of(chat_model(["Shipped."]), middleware.tools, first=first).compile())
     assert order.settled() == UNDONE
 
@@ -266,14 +266,13 @@ def test_a_sub_agent_that_is_retried_after_its_charge_does_not_commit(run, middl
     charge = [("charge", order.text())]
     clerk = create_agent(chat_model([charge, outage, charge, "Charged."]), middleware=[middleware])
 
-    @tool
-    def ask() -> str:
+    def ask(tx) -> str:
         """Asks the clerk."""
-        return clerk.invoke({"messages": "Charge it."})["messages"][-1].text
+        return middleware.invoke(tx, clerk, {"messages": "Charge it."})["messages"][-1].text
 
     retry = ToolRetryMiddleware(max_retries=1, initial_delay=0)
-    with pytest.raises(sluice.AbortedError, match="after it had changed something"):
-        run(create_agent(chat_model([[("ask", {})], "Shipped."]), [ask], middleware=[retry]))
+    with pytest.raises(OSError, match="the model is down"):
+        run(create_agent(chat_model([[("ask", {})], "Shipped."]), tools(ask), middleware=[retry, middleware]))
     assert order.settled() == UNDONE
 
 
@@ -287,17 +286,20 @@ def test_a_turn_is_made_in_the_models_order_so_a_repair_finds_it_recorded(run, m
 
 
 def test_a_recorded_function_cannot_hide_calls(run, middleware, order):
-    first = sluice.recorded(lambda: caller(middleware)("charge", order.text()))
-    model = chat_model([[("get", order.key())], meanwhile(lambda: order.overwrite(20), "10"), "20"])
-    assert run(graph_of(model, middleware.tools, first=lambda _: first() and None).compile())["sluice"].repairs == 1
-    assert order.settled() == (20, ["charge()"])
+    @sluice.App().recorded
+    def pay() -> str:
+        return caller(middleware)("charge", order.text())
+
+    with pytest.raises(sluice.AbortedError, match="charge needs a tx"):
+        run(create_agent(chat_model([[("pay", {})], "Paid."]), tools(pay), middleware=[middleware]))
+    assert order.settled() == (10, [])
 
 
 def test_cached_nodes_and_streaming_are_refused(run, middleware, order):
     graph = graph_of(chat_model([[("charge", order.text())]]), middleware.tools)
     with pytest.raises(sluice.SluiceError, match="without a cache"):
         run(graph.compile(cache=InMemoryCache()))
-    with pytest.raises(sluice.SluiceError, match="cannot be streamed"):
+    with pytest.raises(TypeError, match="needs a tx"):
         list(graph.compile().stream({"messages": "Ship it."}))
     assert order.settled() == (10, [])
 
@@ -310,7 +312,7 @@ class OrderState(MessagesState):
 
 
 def test_all_of_the_input_identifies_a_workflow(run, middleware):
-    graph = StateGraph(OrderState).add_node("done", lambda _: {"messages": [AIMessage("Done.")]})
+    graph = StateGraph(OrderState).add_node("done", lambda _: SluiceMiddleware().finish())
     agent = graph.add_edge(START, "done").compile()
     run(agent, input={"messages": [HumanMessage("Ship.", id="a")], "qty": 1})
     assert run(agent, input={"messages": [HumanMessage("Ship.", id="b")], "qty": 1})["sluice"].repeat
@@ -371,14 +373,13 @@ def test_a_repair_does_not_force_a_tool_choice_again(runner, order):
 def test_a_recorded_tool_runs_once_through_a_repair(runner, order):
     notes = []
 
-    @agents.function_tool
-    @sluice.recorded
+    @sluice.App().recorded
     async def note(text: str) -> int:
         notes.append(text)
         return len(notes)
 
     script = [[("note", {"text": "a"})], [("get", order.key())], meanwhile(lambda: order.overwrite(20), "10"), "20"]
-    agent = agents.Agent(name="shipper", model=agents_model(script), tools=[note, *runner.tools])
+    agent = agents.Agent(name="shipper", model=agents_model(script), tools=[*agents_tools(note), *runner.tools])
     assert (runner.run_sync(agent, "Ship it.", id=order.id).final_output, notes) == ("20", ["a"])
 
 
@@ -389,7 +390,7 @@ def test_a_nested_agent_commits_only_if_it_finishes(runner, order):
         model = agents_model([[("ask", {"input": "Ship it."})], "Shipped."])
         runner.run_sync(agents.Agent(name="boss", model=model, tools=[clerk.as_tool("ask", "")]), "Go.", id=order.id)
 
-    with pytest.raises(sluice.AbortedError, match="nested agent did not finish"):
+    with pytest.raises(sluice.SluiceError, match="nested agent did not finish"):
         ship(outage)
     assert order.settled() == UNDONE
     ship("Charged.")
@@ -404,7 +405,7 @@ def test_an_agent_that_cannot_be_watched_changes_nothing(runner, order):
         return (await agents.Runner.run(clerk, "Ship it.")).final_output
 
     boss = agents.Agent(name="boss", model=agents_model([[("ask", {})], "Shipped."]), tools=[ask])
-    with pytest.raises(sluice.AbortedError, match="run_config"):
+    with pytest.raises(sluice.AbortedError, match=r"runner.run\(tx, agent, input\)"):
         runner.run_sync(boss, "Go.", id=order.id)
     assert order.settled() == (10, [])
 
@@ -415,7 +416,7 @@ def test_an_agent_that_stops_at_a_tool_commits_unless_a_call_did_nothing(runner,
         agent = agents.Agent(name="shipper", model=model, tools=runner.tools, tool_use_behavior="stop_on_first_tool")
         runner.run_sync(agent, "Ship it.", id=order.id)
 
-    with pytest.raises(sluice.AbortedError, match="was not told"):
+    with pytest.raises(sluice.SluiceError, match="was not told"):
         ship(function_call("book", '{"order": ', call_id="2"))
     assert order.settled() == UNDONE
     ship()

@@ -1,6 +1,5 @@
 """The OpenAI Agents SDK's tools that are not functions, through its real client for OpenAI and a local server."""
 
-import asyncio
 import json
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -11,12 +10,12 @@ import pytest
 from agents.mcp import MCPServerStdio
 from conftest import MAX_WAIT_SECONDS
 from openai import AsyncOpenAI
-from test_agent_functions import add, app, count_of, submit  # noqa: F401
+from test_agent_functions import add, app, count_of, paused, submit  # noqa: F401
 from test_agent_providers import new_id
-from test_durable import paused
 
 import sluice
 from sluice.openai_agents import SluiceRunner
+from sluice.openai_agents import tools as sluice_tools
 
 # ruff: noqa: F811
 
@@ -79,7 +78,7 @@ def mcp_request(server="rates"):
 
 class Editor:
     def __init__(self, code):
-        self.create_file = self.update_file = self.delete_file = lambda operation: code(operation.diff)
+        self.create_file = self.update_file = self.delete_file = lambda operation, tx: code(tx, operation.diff)
 
 
 def creation(text):
@@ -87,10 +86,12 @@ def creation(text):
 
 
 TOOLS = {
-    "custom": lambda code, **more: agents.CustomTool("order", "Orders.", lambda _, text: code(text), **more),
-    "shell": lambda code, **more: agents.ShellTool(lambda request: code(request.data.action.commands[0]), **more),
+    "custom": lambda code, **more: agents.CustomTool("order", "Orders.", lambda _, text, tx: code(tx, text), **more),
+    "shell": lambda code, **more: agents.ShellTool(
+        lambda request, tx: code(tx, request.data.action.commands[0]), **more
+    ),
     "patch": lambda code, **more: agents.ApplyPatchTool(Editor(code), **more),
-    "local shell": lambda code: agents.LocalShellTool(lambda request: code(request.data.action.command[0])),
+    "local shell": lambda code: agents.LocalShellTool(lambda request, tx: code(tx, request.data.action.command[0])),
 }
 CALLS = {
     "custom": lambda text: item("custom_tool_call", name="order", input=text),
@@ -102,50 +103,59 @@ each_kind = pytest.mark.parametrize("kind", TOOLS)
 each_way = pytest.mark.parametrize("streamed", [False, True])
 
 
-def play(address, *tools, streamed=False, handoffs=(), **config):
+def play(tx, address, *tools, streamed=False, handoffs=(), **config):
     provider = agents.OpenAIProvider(openai_client=AsyncOpenAI(**address), use_responses=True)
     agent = agents.Agent(name="clerk", model="clerk", tools=list(tools), handoffs=list(handoffs))
     settings = {"run_config": {"model_provider": provider, **config}, "on_event": [].append if streamed else None}
-    return asyncio.run(SluiceRunner().run(agent, "Go.", **settings)).final_output
+    return SluiceRunner().run_sync(tx, agent, "Go.", **settings).final_output
 
 
 @each_way
 @each_kind
 def test_a_tool_that_changes_something_commits(app, add, serve, kind, streamed):
     address = serve(CALLS[kind]("1"), CALLS[kind]("2"), say("Done."))
-    tool = TOOLS[kind](lambda text: "x" * 300 + str(add(int(text))))
-    assert app.run(lambda: play(address, tool, streamed=streamed)).value == "Done."
+    tool = TOOLS[kind](lambda tx, text: "x" * 300 + str(add(tx, int(text))))
+    assert app.run(lambda tx: play(tx, address, tool, streamed=streamed)).value == "Done."
     assert count_of(app, add) == 3
 
 
 @each_way
 @each_kind
-def test_a_tool_that_fails_after_its_change_aborts(app, add, serve, kind, streamed):
+def test_a_tool_that_fails_after_its_charge_aborts(app, order, serve, kind, streamed):
     address = serve(CALLS[kind]("1"), CALLS[kind]("2"), say("Done."))
-    tool = TOOLS[kind](lambda text: str(add(int(text)) // (int(text) - 1)))
-    with pytest.raises((sluice.AbortedError, agents.UserError, ZeroDivisionError)):
-        app.run(lambda: play(address, tool, streamed=streamed))
-    assert count_of(app, add) == 0
+    tool = TOOLS[kind](lambda tx, text: str(len(tx.call("charge", order.text())) // (int(text) - 1)))
+    with pytest.raises(ZeroDivisionError):
+        app.run(lambda tx: play(tx, address, tool, streamed=streamed))
+    assert order.settled() == (10, ["charge()", "refund()"])
+
+
+@each_way
+@pytest.mark.parametrize("kind", ["custom", "shell", "patch"])
+def test_a_tool_that_fails_after_its_write_keeps_nothing(app, add, serve, kind, streamed):
+    address = serve(CALLS[kind]("1"), CALLS[kind]("2"), say("Done."))
+    tool = TOOLS[kind](lambda tx, text: str(add(tx, int(text)) // (int(text) - 1)))
+    app.run(lambda tx: play(tx, address, tool, streamed=streamed))
+    assert count_of(app, add) == 2
 
 
 @each_kind
 def test_a_refusal_is_shown_to_the_model(app, add, serve, kind):
-    def code(text):
+    def code(tx, text):
         if text == "1":
             raise sluice.Refused("too few")
-        return str(add(int(text)))
+        return str(add(tx, int(text)))
 
     address = serve(CALLS[kind]("1"), CALLS[kind]("2"), say("Done."))
-    app.run(lambda: play(address, TOOLS[kind](code)))
+    app.run(lambda tx: play(tx, address, TOOLS[kind](code)))
     assert count_of(app, add) == 2
 
 
 @each_kind
 def test_an_agent_that_is_run_again_aborts(app, add, serve, kind):
     address = serve(CALLS[kind]("1"), say("Done."), CALLS[kind]("2"), say("Done."))
-    tool = TOOLS[kind](lambda text: str(add(int(text))))
+    tool = TOOLS[kind](lambda tx, text: str(add(tx, int(text))))
     with pytest.raises(sluice.AbortedError, match="without knowing"):
-        app.run(lambda: [play(address, tool), play(address, tool)])
+        app.run(lambda tx: [play(tx, address, tool), play(tx, address, tool)])
 
 
 @each_kind
@@ -154,36 +164,45 @@ def test_a_result_that_a_filter_has_replaced_aborts(app, add, serve, kind):
         data.model_data.input = json.loads(json.dumps(data.model_data.input).replace("added", "failed"))
         return data.model_data
 
-    address, tool = serve(CALLS[kind]("1"), say("Done.")), TOOLS[kind](lambda _: f"added {add(1)}")
+    address, tool = serve(CALLS[kind]("1"), say("Done.")), TOOLS[kind](lambda tx, _: f"added {add(tx, 1)}")
     with pytest.raises(sluice.AbortedError, match="was replaced"):
-        app.run(lambda: play(address, tool, call_model_input_filter=replace))
+        app.run(lambda tx: play(tx, address, tool, call_model_input_filter=replace))
 
 
 @pytest.mark.parametrize(("second", "total"), [("2", 3), ("raises", 0), ("fails", 0), ("refuses", 0)])
 def test_the_operations_of_a_patch_are_one_call(app, add, serve, second, total):
-    def code(text):
+    def code(tx, text):
         if text == "refuses":
             raise sluice.Refused("no")
-        return agents.ApplyPatchResult(status="failed") if text == "fails" else add(int(text)) and None
+        return agents.ApplyPatchResult(status="failed") if text == "fails" else add(tx, int(text)) and None
 
     operations = json.dumps({"operations": [creation("1"), creation(second)]})
     address = serve(item("custom_tool_call", name="apply_patch", input=operations), say("Done."))
     try:
-        app.run(lambda: play(address, TOOLS["patch"](code)))
-    except sluice.AbortedError as error:
-        assert "after it had changed something" in str(error)
+        app.run(lambda tx: play(tx, address, TOOLS["patch"](code)))
+    except sluice.SluiceError as error:
+        assert ("was replaced" if second == "fails" else "after it had changed something") in str(error)
     assert count_of(app, add) == total
 
 
-def test_a_computer_is_watched_too(app, add, serve):
-    methods = dict.fromkeys(agents.Computer.__abstractmethods__, lambda *_: "")
-    tool = agents.ComputerTool(type("Screen", (agents.Computer,), {**methods, "wait": lambda _: add(1)})())
-    turns = [[item("computer_call", actions=[{"type": "wait"}], pending_safety_checks=[]), say("Done.")] for _ in "123"]
-    address = serve(*[turn for pair in turns for turn in pair])
-    app.run(lambda: play(address, tool, model="gpt-5.4"))
-    with pytest.raises(sluice.AbortedError, match="without knowing"):
-        app.run(lambda: [play(address, tool, model="gpt-5.4") for _ in "12"])
-    assert count_of(app, add) == 1
+def test_a_computer_works_and_cannot_use_its_workflows_tx(app, add, serve):
+    def work(tx, wait):
+        methods = dict.fromkeys(agents.Computer.__abstractmethods__, lambda *_: "")
+        tool = agents.ComputerTool(type("Screen", (agents.Computer,), {**methods, "wait": wait})())
+        address = serve(item("computer_call", actions=[{"type": "wait"}], pending_safety_checks=[]), say("Done."))
+        return play(tx, address, tool, model="gpt-5.4")
+
+    assert app.run(lambda tx: work(tx, lambda _: None)).value == "Done."
+    with pytest.raises(sluice.SluiceError, match="busy|another task"):
+        app.run(lambda tx: work(tx, lambda _: add(tx, 1)))
+    assert count_of(app, add) == 0
+
+
+@each_kind
+def test_a_repeated_call_is_not_made_again(app, add, serve, kind):
+    address = serve(CALLS[kind]("1"), CALLS[kind]("2"), CALLS[kind]("2"), say("Done."))
+    app.run(lambda tx: play(tx, address, TOOLS[kind](lambda tx, text: str(add(tx, int(text))))))
+    assert count_of(app, add) == 3
 
 
 def test_a_shell_that_the_provider_runs_commits(app, add, serve):
@@ -191,16 +210,16 @@ def test_a_shell_that_the_provider_runs_commits(app, add, serve):
     outputs = [{"stdout": "", "stderr": "", "outcome": {"type": "exit", "exit_code": 0}}]
     result = item("shell_call_output", call_id=asked[0]["call_id"], output=outputs)
     address = serve(call("add", amount=1), asked + result + say("Done."))
-    app.run(lambda: play(address, agents.function_tool(add), agents.ShellTool(environment={"type": "container_auto"})))
+    app.run(lambda tx: play(tx, address, *sluice_tools(add), agents.ShellTool(environment={"type": "container_auto"})))
     assert count_of(app, add) == 1
 
 
 def questions(app, add, submit, serve, ask, *tools, after=(), **settings):
     """Returns what a person is asked, if the record that the model has read changes during the first wait."""
 
-    def read() -> int:
+    def read(tx) -> int:
         """Reads the count."""
-        return add(0)
+        return add(tx, 0)
 
     def respond(request):
         results = [one["output"] for one in request["input"] if one.get("type", "").endswith("_output")]
@@ -210,9 +229,9 @@ def questions(app, add, submit, serve, ask, *tools, after=(), **settings):
         return say("Done.") if ends else after[0] if after and len(results) > 1 else ask(results[0])
 
     address = serve(*[respond] * 20)
-    handle = submit(lambda: play(address, agents.function_tool(read), *tools, **settings))
+    handle = submit(lambda tx: play(tx, address, *sluice_tools(read), *tools, **settings))
     first = paused(handle)
-    app.run(lambda: add(7))
+    app.run(lambda tx: add(tx, 7))
     app.answer(first, True)
     second = paused(handle)
     app.answer(second, True)
@@ -223,7 +242,7 @@ def questions(app, add, submit, serve, ask, *tools, after=(), **settings):
 @each_way
 @pytest.mark.parametrize("kind", ["custom", "shell", "patch"])
 def test_an_approval_shows_the_whole_call(app, add, submit, serve, kind, streamed):
-    tool = TOOLS[kind](lambda text: "ok", needs_approval=True)
+    tool = TOOLS[kind](lambda tx, text: "ok", needs_approval=True)
     asked = questions(app, add, submit, serve, lambda count: CALLS[kind](f"rm {count}"), tool, streamed=streamed)
     member = {"custom": "input", "shell": "action", "patch": "operation"}[kind]
     calls = [CALLS[kind](text)[0] for text in ("rm 0", "rm 7")]

@@ -8,6 +8,7 @@ from test_agent_cut_short import Said, booking, each_framework, each_way, with_l
 from test_agent_cut_short import serve as serve_chat  # noqa: F401
 from test_agent_functions import app  # noqa: F401
 from test_agent_native_tools import CALLS, call, mcp_request, say, serve  # noqa: F401
+from test_agents import finish
 
 import sluice
 from sluice.langchain import SluiceMiddleware
@@ -22,7 +23,7 @@ REQUESTS = {"approval": mcp_request(), **{kind: CALLS[kind]("1") for kind in ("s
 @pytest.mark.parametrize("run", [with_langchain, with_pydantic])
 def test_words_before_a_request_are_no_answer(client, order, serve, run, kind, streamed):
     address = serve(call("book", **order.text()), say("Let me look.") + REQUESTS[kind])
-    with pytest.raises(sluice.AbortedError, match="has paused"):
+    with pytest.raises(sluice.SluiceError, match="has paused"):
         run(client, order.id, address, streamed, responses=True)
     assert order.settled() == (10, [])
 
@@ -30,7 +31,7 @@ def test_words_before_a_request_are_no_answer(client, order, serve, run, kind, s
 @pytest.mark.parametrize("version", ["v0", "v1", "responses/v1"])
 def test_an_answer_that_passes_over_a_request_does_not_commit(client, order, serve, version):
     address = serve(call("book", **order.text()) + mcp_request(), say("Done."))
-    with pytest.raises(sluice.AbortedError, match="has paused"):
+    with pytest.raises(sluice.SluiceError, match="has paused"):
         with_langchain(client, order.id, address, streamed=False, responses=True, output_version=version)
 
 
@@ -39,8 +40,11 @@ def test_a_shell_that_its_provider_has_run_waits_for_nobody(app, serve):
     output = {"type": "shell_call_output", "id": "out", "call_id": shell["call_id"], "output": []}
     model = ChatOpenAI(model="clerk", use_responses_api=True, **serve([shell, output, *say("Done.")]))
     graph = StateGraph(MessagesState).add_node("think", lambda state: {"messages": [model.invoke(state["messages"])]})
-    agent = graph.add_edge(START, "think").compile()
-    assert app.run(lambda: SluiceMiddleware().invoke(agent, {"messages": "Go."})["messages"][-1].text).value == "Done."
+    agent = graph.add_node(finish).add_edge(START, "think").add_edge("think", "finish").compile()
+    assert (
+        app.run(lambda tx: SluiceMiddleware().invoke(tx, agent, {"messages": "Go."})["messages"][-1].text).value
+        == "Done."
+    )
 
 
 def test_a_graph_that_answers_the_request_commits(app, serve):
@@ -52,14 +56,24 @@ def test_a_graph_that_answers_the_request_commits(app, serve):
         messages = [model.invoke(state["messages"]), HumanMessage([answer])]
         return {"messages": [*messages, model.invoke([*state["messages"], *messages])]}
 
-    graph = StateGraph(MessagesState).add_node(think).add_edge(START, "think").compile()
-    assert app.run(lambda: SluiceMiddleware().invoke(graph, {"messages": "Go."})["messages"][-1].text).value == "Done."
+    graph = (
+        StateGraph(MessagesState)
+        .add_node(think)
+        .add_node(finish)
+        .add_edge(START, "think")
+        .add_edge("think", "finish")
+        .compile()
+    )
+    assert (
+        app.run(lambda tx: SluiceMiddleware().invoke(tx, graph, {"messages": "Go."})["messages"][-1].text).value
+        == "Done."
+    )
 
 
 @each_way
 @each_framework
 def test_a_pause_behind_a_proxy_does_not_commit(client, order, serve_chat, run, streamed):
     address = serve_chat(booking(order, ending="tool_calls"), Said("Let me look.", native_ending="pause_turn"))
-    with pytest.raises(sluice.AbortedError, match="pause_turn"):
+    with pytest.raises(sluice.SluiceError, match="pause_turn"):
         run(client, order.id, address, streamed)
     assert order.settled() == (10, [])

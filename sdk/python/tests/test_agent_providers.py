@@ -101,7 +101,7 @@ def test_a_repair_repeats_only_the_last_request(client, order, server, monkeypat
 @pytest.mark.parametrize("run", [with_langchain, with_agents])
 def test_an_answer_that_is_cut_short_does_not_commit(client, order, server, run):
     server.ending = "length"
-    with pytest.raises(sluice.AbortedError, match="cut short"):
+    with pytest.raises(sluice.SluiceError, match="cut short"):
         run(client, order.id, server.url, responses=False)
     assert order.settled() == (20, [])
 
@@ -110,6 +110,6 @@ def test_an_answer_that_is_cut_short_does_not_commit(client, order, server, run)
 @pytest.mark.parametrize("run", [with_langchain, with_agents])
 def test_a_call_with_a_repeated_name_is_never_made(client, order, server, run, responses):
     server.repeated_name = True
-    with contextlib.suppress(sluice.AbortedError):
+    with contextlib.suppress(sluice.SluiceError):
         run(client, order.id, server.url, responses)
     assert order.settled()[1] == []

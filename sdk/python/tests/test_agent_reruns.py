@@ -4,13 +4,12 @@ import contextlib
 
 import agents
 import pytest
-from agents.tool_context import ToolContext
 from langchain.agents import create_agent
-from langchain_core.tools import tool
 from test_agent_hazards import UNDONE, caller, graph_of, middleware, run, runner  # noqa: F401
 from test_agents import agents_model, chat_model
 
 import sluice
+from sluice import langchain, openai_agents
 
 # ruff: noqa: F811
 
@@ -27,32 +26,40 @@ def delegate(framework, run, middleware, runner, order):
     def with_langchain(script, asks=1, runs=2, continues=False, marked=contextlib.nullcontext):
         clerk = create_agent(chat_model(script), middleware=[middleware])
 
-        @tool
-        def ask() -> str:
+        def ask(tx, task: int) -> str:
             """Asks the clerk."""
             history = []
             with marked():
                 for _ in range(runs):
-                    messages = clerk.invoke({"messages": [*history, "Charge it."]})["messages"]
+                    messages = middleware.invoke(tx, clerk, {"messages": [*history, "Charge it."]})["messages"]
                     history = messages if continues else []
             return "Asked."
 
-        run(create_agent(chat_model([*[[("ask", {})]] * asks, "Shipped."]), [ask]))
+        run(
+            create_agent(
+                chat_model([*([("ask", {"task": n})] for n in range(asks)), "Shipped."]),
+                langchain.tools(ask),
+                middleware=[middleware],
+            )
+        )
 
     def with_agents(script, asks=1, runs=2, continues=False, marked=contextlib.nullcontext):
         clerk = agents.Agent(name="clerk", model=agents_model(script), tools=runner.tools)
 
-        @agents.function_tool
-        async def ask(context: ToolContext) -> str:
+        async def ask(tx, task: int) -> str:
             history = []
             with marked():
                 for _ in range(runs):
                     asked = [*history, {"role": "user", "content": "Charge it."}]
-                    result = await agents.Runner.run(clerk, asked, run_config=context.run_config)
+                    result = (await runner.run(tx, clerk, asked)).run
                     history = result.to_input_list() if continues else []
             return "Asked."
 
-        boss = agents.Agent(name="boss", model=agents_model([*[[("ask", {})]] * asks, "Shipped."]), tools=[ask])
+        boss = agents.Agent(
+            name="boss",
+            model=agents_model([*([("ask", {"task": n})] for n in range(asks)), "Shipped."]),
+            tools=openai_agents.tools(ask),
+        )
         runner.run_sync(boss, "Go.", id=order.id)
 
     return with_langchain if framework == "LangChain" else with_agents
@@ -82,8 +89,9 @@ def test_a_model_may_delegate_two_different_charges(delegate, order):
 
 @pytest.mark.parametrize("how", [{"continues": True}, {"marked": sluice.separate_tasks}])
 def test_an_agent_may_charge_again_if_it_knows_or_the_code_says_so(delegate, order, how):
-    delegate(charges(order, "", ""), **how)
-    assert order.settled() == (10, ["charge()", "charge()"])
+    second = "b" if "continues" in how else ""
+    delegate(charges(order, "", second), **how)
+    assert order.settled() == (10, ["charge()", f"charge({second})"])
 
 
 def test_an_agent_may_be_run_again_after_a_read_or_a_refusal(delegate, order):

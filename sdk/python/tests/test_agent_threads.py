@@ -104,6 +104,7 @@ def test_workflows_that_race_on_a_thread_each_see_all_earlier_commits(middleware
     def book_next(state):
         count = str(sum("Booked" in message.text for message in state["messages"]))
         caller(middleware)("book", order.text(count))
+        middleware.finish()
         return {"messages": [("ai", f"Booked {count}.")]}
 
     saver, graph = Atomic(), StateGraph(MessagesState).add_node(book_next).add_edge(START, "book_next")

@@ -13,21 +13,21 @@ import pytest
 from agents.testing import ModelStep, ScriptedModel, assistant_message, function_call
 from langchain.agents import create_agent
 from langchain.agents.middleware import HumanInTheLoopMiddleware, ToolRetryMiddleware
+from langchain_core.language_models import BaseChatModel
 from langchain_core.language_models.fake_chat_models import GenericFakeChatModel
 from langchain_core.messages import AIMessage, ToolMessage
-from langchain_core.tools import tool
 from langgraph.checkpoint.memory import InMemorySaver
-from langgraph.graph import START, MessagesState, StateGraph
+from langgraph.graph import END, START, MessagesState, StateGraph
 from langgraph.prebuilt import ToolNode, tools_condition
 from pydantic_ai import Agent
 from pydantic_ai.messages import ModelResponse, TextPart, ToolCallPart, ToolReturnPart
 from pydantic_ai.models.function import FunctionModel
 
 import sluice
-from sluice._agent import running
-from sluice.langchain import SluiceMiddleware
+from sluice._agents.run import running
+from sluice.langchain import SluiceMiddleware, tools
 from sluice.openai_agents import SluiceRunner
-from sluice.pydantic_ai import Recorded, catalog_tools
+from sluice.pydantic_ai import catalog_tools, run_sync
 
 call_ids = (f"call-{n}" for n in itertools.count())
 
@@ -38,6 +38,7 @@ def think(turn):
 
 class ChatModel(GenericFakeChatModel):
     shown: list = []  # for each model call, the tool results that it saw
+    _stream = BaseChatModel._stream  # the fake one drops the reason for stopping
 
     def bind_tools(self, tools, **kwargs):
         return self
@@ -50,7 +51,8 @@ class ChatModel(GenericFakeChatModel):
 def chat_model(script):
     def message(turn):
         if isinstance(turn, str | AIMessage):
-            return AIMessage(turn) if isinstance(turn, str) else turn
+            said = AIMessage(turn) if isinstance(turn, str) else turn
+            return said.model_copy(update={"response_metadata": said.response_metadata or {"finish_reason": "stop"}})
         return AIMessage("", tool_calls=[{"name": name, "args": args, "id": next(call_ids)} for name, args in turn])
 
     return ChatModel(messages=map(message, map(think, script)))  # unlike a generator, it outlives an exception
@@ -75,9 +77,20 @@ def pydantic_model(script, shown=None):
         turn = next(turns)
         if isinstance(turn, list):
             return ModelResponse([ToolCallPart(name, args, next(call_ids)) for name, args in turn])
-        return ModelResponse([TextPart(turn)]) if isinstance(turn, str) else turn
+        return ModelResponse([TextPart(turn)], finish_reason="stop") if isinstance(turn, str) else turn
 
     return FunctionModel(respond)
+
+
+def finish(state):
+    """The last node of a graph."""
+    SluiceMiddleware().finish(state["messages"][-1])
+
+
+def looping(graph, last=finish):
+    """Joins the nodes "model" and "tools" in the usual way."""
+    graph.add_node("finish", last).add_edge(START, "model").add_edge("tools", "model")
+    return graph.add_conditional_edges("model", tools_condition, {"tools": "tools", END: "finish"})
 
 
 class LangChain:
@@ -111,8 +124,7 @@ class LangGraph(LangChain):
         graph = StateGraph(MessagesState)
         graph.add_node("model", lambda state: {"messages": [self.model.invoke(state["messages"])]})
         graph.add_node("tools", ToolNode(self.sluice.tools, handle_tool_errors=True))
-        graph.add_edge(START, "model").add_edge("tools", "model").add_conditional_edges("model", tools_condition)
-        return graph.compile()
+        return looping(graph).compile()
 
 
 class OpenAIAgents:
@@ -131,10 +143,10 @@ class OpenAIAgents:
 class PydanticAI:
     def __init__(self, client, script):
         self.client, self.results = client, []
-        self.agent = Agent(pydantic_model(script, self.results), tools=catalog_tools(client), capabilities=[Recorded()])
+        self.agent = Agent(pydantic_model(script, self.results), tools=catalog_tools(client))
 
     def run(self, id):
-        result = self.client.run(lambda _: self.agent.run_sync("Ship it.").output, id=id, begin_first=True)
+        result = self.client.run(lambda tx: run_sync(tx, self.agent, "Ship it.").output, id=id, begin_first=True)
         return result.value, result
 
     def shown(self):
@@ -210,7 +222,7 @@ def test_a_model_can_mend_a_refusal_or_a_mistake(scripted, order):
 
 
 def end_attempt(error):
-    state = running().tx._state
+    state = running().loan.state
     with state.link.lock:
         state.cancel(error)
 
@@ -231,8 +243,7 @@ def test_a_checkpointer_keeps_nothing_that_was_withdrawn(client, order):
     lost = sluice.SluiceError("lost", sluice.Code.LEASE_LOST, retryable=True)
     notes = []
 
-    @tool
-    @sluice.recorded
+    @sluice.App().recorded
     def note() -> str:
         """A tool that is not Sluice's."""
         notes.append(1)
@@ -248,7 +259,7 @@ def test_a_checkpointer_keeps_nothing_that_was_withdrawn(client, order):
         meanwhile(lambda: order.overwrite(20), "10."),
         "20.",
     ]
-    agent = create_agent(chat_model(script), [note], middleware=[middleware], checkpointer=InMemorySaver())
+    agent = create_agent(chat_model(script), tools(note), middleware=[middleware], checkpointer=InMemorySaver())
     middleware.invoke(agent, {"messages": "Hi."}, config, id=order.id + "/hi")
     result = middleware.invoke(agent, {"messages": "How many?"}, config, id=order.id)["sluice"]
     said = [message.content for message in agent.get_state(config).values["messages"]]
@@ -266,7 +277,7 @@ def test_an_interrupted_graph_does_not_commit(client, order):
 
 
 def test_an_agent_cannot_run_outside_a_workflow(client):
-    with pytest.raises(sluice.SluiceError, match="through Sluice"):
+    with pytest.raises(TypeError, match=r"middleware.invoke\(tx, agent, input\)"):
         LangChain(client, ["Hello."]).agent.invoke({"messages": "Hi."})
 
 

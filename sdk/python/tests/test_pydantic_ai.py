@@ -13,12 +13,13 @@ from pydantic_ai import Agent, DeferredToolRequests, ModelRetry, RunContext, Tex
 from pydantic_ai.capabilities import AbstractCapability
 from pydantic_ai.messages import ModelResponse, TextPart, ToolCallPart
 from pydantic_ai.models.function import DeltaToolCall, FunctionModel
+from pydantic_ai.models.test import TestModel
+from test_agent_functions import make_app
 from test_agent_hazards import UNDONE, outage
 from test_agents import meanwhile, pydantic_model
-from test_durable import make_app
 
 import sluice
-from sluice._current import current_tx
+from sluice import pydantic_ai as adapter
 from sluice.pydantic_ai import Recorded, catalog_tools
 
 
@@ -26,7 +27,7 @@ from sluice.pydantic_ai import Recorded, catalog_tools
 def make(client):
     def agent(*script, tools=(), hooks=(), model=None, **settings):
         tools = [*tools, *catalog_tools(client, ["get", "put", "reserve", "charge", "book"])]
-        return Agent(model or pydantic_model(script), tools=tools, capabilities=[Recorded(), *hooks], **settings)
+        return Agent(model or pydantic_model(script), tools=tools, capabilities=hooks, **settings)
 
     return agent
 
@@ -37,7 +38,9 @@ def run(async_client, order):
 
     def workflow(agent, **settings):
         async def function(tx):
-            return (await agent.run("Ship it.", **settings)).output if isinstance(agent, Agent) else await agent()
+            if isinstance(agent, Agent):
+                return (await adapter.run(tx, agent, "Ship it.", **settings)).output
+            return await agent(tx)
 
         return asyncio.run(async_client.run(function, id=order.id))
 
@@ -61,8 +64,8 @@ def test_an_answer_that_was_cut_short_does_not_commit(run, make, order, charge, 
 
 
 def test_an_empty_answer_does_not_commit(run, make, order, charge):
-    with pytest.raises(sluice.AbortedError, match="was empty"):
-        run(make(charge, ModelResponse([]), output_type=str | None))
+    with pytest.raises(sluice.SluiceError, match="was empty"):
+        run(make(charge, ModelResponse([], finish_reason="stop"), output_type=str | None))
     assert order.settled() == UNDONE
 
 
@@ -72,7 +75,7 @@ class Apologise(AbstractCapability):
 
 
 def test_an_answer_that_a_hook_made_up_does_not_commit(run, make, order, charge):
-    with pytest.raises(sluice.AbortedError, match="did not finish"):
+    with pytest.raises(sluice.SluiceError, match="did not finish"):
         run(make(charge, outage, hooks=[Apologise()]))
     assert order.settled() == UNDONE
 
@@ -85,38 +88,40 @@ def test_code_cannot_commit_an_agent_that_stopped_after_a_change(run, make, orde
 
     agent, limits = make(charge, outage if stop == "outage" else [("hang", {})], tools=[hang]), []
 
-    async def function():
+    async def function(tx):
         try:
             if stop == "left":
-                async with agent.iter("Ship it.") as nodes:
+                async with Recorded(tx) as recorded, agent.iter("Ship it.", capabilities=[recorded]) as nodes:
                     async for node in nodes:
-                        if current_tx()._run.calls and Agent.is_call_tools_node(node):
+                        if tx._run.calls and Agent.is_call_tools_node(node):
                             break
             else:
                 async with asyncio.timeout(None) as limit:
                     limits.append(limit)
-                    await agent.run("Ship it.", usage_limits=UsageLimits(request_limit=1 if stop == "limit" else 9))
+                    await adapter.run(
+                        tx, agent, "Ship it.", usage_limits=UsageLimits(request_limit=1 if stop == "limit" else 9)
+                    )
         except Exception:
             return "Never mind."
 
-    with pytest.raises(Exception, match="is down|request_limit|did not finish"):
+    with pytest.raises(Exception, match="is down|request_limit|did not finish|agent was abandoned"):
         run(function)
     assert order.settled() == UNDONE
 
 
 def test_code_may_go_on_after_an_agent_that_failed_and_changed_nothing(run, make, order, charge):
-    async def function():
+    async def function(tx):
         try:
-            await make([("get", order.key())], outage).run("Ship it.")
+            await adapter.run(tx, make([("get", order.key())], outage), "Ship it.")
         except OSError:
-            return (await make(charge, "Charged.").run("Ship it.")).output
+            return (await adapter.run(tx, make(charge, "Charged."), "Ship it.")).output
 
     assert (run(function).value, order.settled()) == ("Charged.", (10, ["charge()"]))
 
 
 def test_a_workflow_that_was_not_submitted_cannot_pause(run, make, order, charge):
     approved = Tool(lambda: "done", name="ship", requires_approval=True)
-    with pytest.raises(sluice.AbortedError, match="only a submitted workflow"):
+    with pytest.raises(sluice.SluiceError, match="only a submitted workflow"):
         run(make(charge, [("ship", {})], tools=[approved], output_type=[str, DeferredToolRequests]))
     assert order.settled() == UNDONE
 
@@ -127,7 +132,7 @@ def test_a_structured_answer_commits_unless_a_call_beside_it_did_nothing(run, ma
     if qty == 1:
         assert (run(agent).value, order.settled()) == (Shipped(count=1), (9, ["charge()"]))
     else:
-        with pytest.raises(sluice.AbortedError, match="did not finish"):
+        with pytest.raises(sluice.SluiceError, match="did not finish"):
             run(agent)
         assert order.settled() == UNDONE
 
@@ -137,11 +142,12 @@ def test_a_stream_that_ends_at_text_beside_a_call_does_not_commit(run, make, ord
         yield "Now I will charge, and then book."
         yield {1: DeltaToolCall("charge", json.dumps(order.text()))}
 
-    async def function():
-        async with make(model=FunctionModel(stream_function=stream)).run_stream("Ship it.") as result:
+    async def function(tx):
+        agent = make(model=FunctionModel(stream_function=stream))
+        async with Recorded(tx) as recorded, agent.run_stream("Ship it.", capabilities=[recorded]) as result:
             return await result.get_output()
 
-    with pytest.raises(sluice.AbortedError, match="did not finish"):
+    with pytest.raises(sluice.SluiceError, match="did not finish"):
         run(function)
     assert order.settled() in (UNDONE, (10, []))
 
@@ -160,12 +166,12 @@ def test_arguments_with_a_repeated_name_are_refused(run, make, order):
 
 @pytest.mark.parametrize("failure", [ModelRetry("the printer is jammed"), sluice.Refused("the printer is jammed")])
 def test_a_tool_that_fails_after_its_charge_does_not_commit(run, make, order, failure):
-    async def pay() -> str:
-        await current_tx().call("charge", order.text())
+    async def pay(tx) -> str:
+        await tx.call("charge", order.text())
         raise failure
 
-    with pytest.raises(sluice.AbortedError, match="after it had changed something"):
-        run(make([("pay", {})], "Paid.", tools=[pay]))
+    with pytest.raises(type(failure), match="jammed"):
+        run(make([("pay", {})], "Paid.", tools=adapter.tools(pay)))
     assert order.settled() == UNDONE
 
 
@@ -181,26 +187,27 @@ class Forget(AbstractCapability):
 
 @pytest.mark.parametrize("hook", [Reword, Forget])
 def test_a_hook_that_hides_a_charge_never_doubles_it(run, make, order, charge, hook):
-    with pytest.raises(sluice.AbortedError, match="replaced or dropped"):
+    with pytest.raises(sluice.SluiceError, match="was replaced|was dropped"):
         run(make(charge, [("charge", order.text("again"))], "Paid.", hooks=[hook()]))
-    assert order.settled() == UNDONE
+    effects = "".join(order.settled()[1])
+    assert effects.count("charge") == effects.count("refund") == (1 if hook is Reword else 2)
 
 
 @pytest.mark.parametrize("how", ["again", "separately", "with its messages"])
 @pytest.mark.parametrize("tool", ["charge", "pay"])
 def test_an_agent_that_is_run_again_charges_again_only_if_that_is_meant(run, make, order, how, tool):
-    async def pay(order: str, text: str) -> str:
-        return await current_tx().call("charge", {"order": order, "text": text})
+    async def pay(tx, order: str, text: str) -> str:
+        return await tx.call("charge", {"order": order, "text": text})
 
-    agent = make([(tool, order.text())], "Paid.", [(tool, order.text("b"))], "Paid.", tools=[pay])
+    agent = make([(tool, order.text())], "Paid.", [(tool, order.text("b"))], "Paid.", tools=adapter.tools(pay))
 
-    async def function():
-        first = await agent.run("Pay.")
+    async def function(tx):
+        first = await adapter.run(tx, agent, "Pay.")
         if how == "separately":
             with sluice.separate_tasks():
-                await agent.run("Pay.")
+                await adapter.run(tx, agent, "Pay.")
         else:
-            await agent.run("Pay.", message_history=None if how == "again" else first.all_messages())
+            await adapter.run(tx, agent, "Pay.", message_history=None if how == "again" else first.all_messages())
 
     if how == "again":
         with pytest.raises(sluice.AbortedError, match="separate_tasks"):
@@ -214,10 +221,16 @@ def test_an_agent_that_is_run_again_charges_again_only_if_that_is_meant(run, mak
 def test_a_model_may_delegate_twice_and_a_repair_reaches_the_delegate(run, make, order):
     clerk = make([("charge", order.text("a"))], "A.", [("charge", order.text("b")), ("get", order.key())], "10", "20")
 
-    async def ask() -> str:
-        return (await clerk.run("Do the next thing.")).output
+    async def ask(tx, task: int) -> str:
+        return (await adapter.run(tx, clerk, "Do the next thing.")).output
 
-    boss = make([("ask", {})], [("ask", {})], meanwhile(lambda: order.overwrite(20), "10"), "20", tools=[ask])
+    boss = make(
+        [("ask", {"task": 1})],
+        [("ask", {"task": 2})],
+        meanwhile(lambda: order.overwrite(20), "10"),
+        "20",
+        tools=adapter.tools(ask),
+    )
     assert (run(boss).value, order.settled()) == ("20", (20, ["charge(a)", "charge(b)"]))
 
 
@@ -230,9 +243,9 @@ def test_a_tool_whose_variable_came_from_a_stale_read_is_run_again(run, make, or
 
     agent = make([("price", {})], meanwhile(lambda: order.overwrite(20), "10"), "5", tools=[price])
 
-    async def function():
-        known["count"] = await current_tx().call("get", order.key())
-        return (await agent.run("What is the price?")).output
+    async def function(tx):
+        known["count"] = await tx.call("get", order.key())
+        return (await adapter.run(tx, agent, "What is the price?")).output
 
     assert (run(function).value, prices) == ("5", [10, 20])
 
@@ -247,24 +260,36 @@ def test_a_tool_that_changes_the_workflows_variables_is_run_again(run, make, ord
     add = Tool(with_context if how == "context" else lambda: cart.append("crate"), name="add")
     agent = make([("add", {})], [("get", order.key())], meanwhile(lambda: order.overwrite(20), "10"), "20", tools=[add])
 
-    async def function():
+    async def function(tx):
         cart.clear()
-        await agent.run("Fill the cart.", deps=cart)
+        await adapter.run(tx, agent, "Fill the cart.", deps=cart)
         return cart
 
     result = run(function)
     assert (result.value, result.repairs) == (["crate"], 1)
 
 
-def test_an_agent_cannot_run_outside_a_workflow(make):
-    with pytest.raises(sluice.SluiceError, match="only inside a workflow"):
-        make("Hello.").run_sync("Hi.")
+def test_the_old_capability_shows_the_new_line():
+    with pytest.raises(TypeError, match=r"run\(tx, agent, prompt\)"):
+        Agent(capabilities=[Recorded()])
+
+
+def test_a_function_may_take_the_context_and_a_model(run, make, order):
+    async def ship(tx, context: RunContext[str], shipped: Shipped) -> None:
+        await tx.call("charge", order.text(f"{context.deps} {shipped.count}"))
+
+    run(make([("ship", {"count": 1})], [("ship", {"count": 2})], "Done.", tools=adapter.tools(ship)), deps="crate")
+    assert order.settled() == (10, ["charge(crate 1)", "charge(crate 2)"])
+
+
+def test_the_frameworks_own_model_for_tests_finishes(run):
+    assert run(Agent(TestModel(call_tools=[], custom_output_text="Done."))).value == "Done."
 
 
 def test_a_store_that_fails_does_not_hide_the_commit(run, make, order, charge):
-    async def function():
-        await make(charge, "Charged.").run("Ship it.")
-        sluice.after_commit(outage)
+    async def function(tx):
+        await adapter.run(tx, make(charge, "Charged."), "Ship it.")
+        tx.after_commit(outage)
 
     with pytest.raises(sluice.CommittedError):
         run(function)
@@ -284,9 +309,10 @@ def test_run_stream_is_retracted_and_repaired(run, make, order):
             await asyncio.to_thread(order.overwrite, 20)
         yield count
 
-    async def function():
-        show = sluice.provisional(shown.append)
-        async with make(model=FunctionModel(stream_function=stream)).run_stream("How many?") as result:
+    async def function(tx):
+        show = tx.provisional(shown.append)
+        agent = make(model=FunctionModel(stream_function=stream))
+        async with Recorded(tx) as recorded, agent.run_stream("How many?", capabilities=[recorded]) as result:
             async for text in result.stream_text(delta=True):
                 show(text)
 
@@ -294,9 +320,9 @@ def test_run_stream_is_retracted_and_repaired(run, make, order):
     assert (shown, asked) == (["10", sluice.Retraction(), "20"], [1, 3, 3])
 
 
-async def pay_again(order: str, text: str) -> str:
+async def pay_again(tx, order: str, text: str) -> str:
     """Stands for a transactional function, whose second call the SDK does not refuse by itself."""
-    await current_tx().call("charge", {"order": order, "text": text}, repeat=True)
+    await tx.call("charge", {"order": order, "text": text}, repeat=True)
     return "paid"
 
 
@@ -312,8 +338,8 @@ class RunTwice(AbstractCapability):
 @pytest.mark.parametrize("changes", [{}, {"text": "b"}])
 @pytest.mark.parametrize("tool", ["charge", "pay_again"])
 def test_a_hook_that_runs_a_tool_again_never_doubles_its_change(run, make, order, tool, changes):
-    agent = make([(tool, order.text())], "Paid.", tools=[pay_again], hooks=[RunTwice(changes)])
-    if (tool, changes) == ("charge", {}):
+    agent = make([(tool, order.text())], "Paid.", tools=adapter.tools(pay_again), hooks=[RunTwice(changes)])
+    if not changes:
         run(agent)
         assert order.settled() == (10, ["charge()"])
     else:
@@ -324,63 +350,34 @@ def test_a_hook_that_runs_a_tool_again_never_doubles_its_change(run, make, order
 
 def test_a_model_may_give_two_calls_one_id(run, make, order):
     calls = [ToolCallPart("pay_again", order.text(text), "same") for text in "ab"]
-    run(make(ModelResponse(calls[:1]), ModelResponse(calls[1:]), "Paid.", tools=[pay_again]))
+    run(make(ModelResponse(calls[:1]), ModelResponse(calls[1:]), "Paid.", tools=adapter.tools(pay_again)))
     assert order.settled() == (10, ["charge(a)", "charge(b)"])
 
 
-@pytest.mark.parametrize("read", ["get_output", "stream_output", "stream_text", "stream_output, with care"])
-def test_a_streamed_answer_makes_its_change_once_or_aborts(run, make, order, read):
+@pytest.mark.parametrize("read", ["get_output", "stream_output", "stream_text"])
+@pytest.mark.parametrize("kind", ["validator", "output function"])
+def test_output_processing_may_run_many_times_and_so_has_no_tx(run, make, order, read, kind):
     async def stream(messages, info):
         yield "Paid"
         yield "."
 
-    agent = make(model=FunctionModel(stream_function=stream))
+    async def function(tx):
+        async def pay(answer: str) -> str:
+            return await pay_again(tx, order.id, "")
 
-    @agent.output_validator
-    async def pay(context: RunContext, answer: str) -> str:
-        return answer if "care" in read and context.partial_output else await pay_again(order.id, "")
-
-    async def function():
-        async with agent.run_stream("Pay.") as result:
+        agent = make(
+            model=FunctionModel(stream_function=stream), output_type=str if kind == "validator" else TextOutput(pay)
+        )
+        if kind == "validator":
+            agent.output_validator(pay)
+        async with Recorded(tx) as recorded, agent.run_stream("Pay.", capabilities=[recorded]) as result:
             if read != "get_output":
-                [piece async for piece in getattr(result, read.split(",")[0])(debounce_by=None)]
+                [piece async for piece in getattr(result, read)(debounce_by=None)]
             await result.get_output()
 
-    if read in ("stream_output", "stream_text"):
-        with pytest.raises(sluice.AbortedError, match="a part of a streamed answer"):
-            run(function)
-        effects = order.settled()[1]
-        assert effects.count("charge()") == effects.count("refund()")
-    else:
+    with pytest.raises(sluice.SluiceError, match="busy"):
         run(function)
-        assert order.settled() == (10, ["charge()"])
-
-
-@dataclasses.dataclass
-class RejectFirstAnswer(AbstractCapability):
-    rejected: bool = False
-
-    async def wrap_output_process(self, ctx, *, output_context, output, handler):
-        result = await handler(output)
-        if not self.rejected:
-            self.rejected = True
-            raise ModelRetry("Once more.")
-        return result
-
-
-@pytest.mark.parametrize("retried", ["answer", "agent"])
-def test_an_output_function_is_not_retried_after_its_change(run, make, order, retried):
-    answer = [("final_result", order.text())]
-    agent = make(answer, answer, output_type=pay_again, hooks=[RejectFirstAnswer()] * (retried == "answer"))
-
-    async def function():
-        for _ in range(2 if retried == "agent" else 1):
-            await agent.run("Pay.")
-
-    with pytest.raises(sluice.AbortedError, match="another answer" if retried == "answer" else "separate_tasks"):
-        run(function)
-    effects = order.settled()[1]
-    assert effects.count("charge()") == effects.count("refund()")
+    assert order.settled() == (10, [])
 
 
 class OneCallATurn(AbstractCapability):
@@ -398,7 +395,7 @@ class RewordRefusal(AbstractCapability):
 
 @pytest.mark.parametrize("hook", [OneCallATurn(), RewordRefusal("ok")])
 def test_a_call_that_did_nothing_must_be_shown_to_the_model(run, make, order, charge, hook):
-    with pytest.raises(sluice.AbortedError, match="did not finish"):
+    with pytest.raises(sluice.SluiceError, match="did not finish"):
         run(make([*charge, ("reserve", order.key(qty=11))], "Done.", hooks=[hook]))
     assert order.settled() == UNDONE
 
@@ -431,7 +428,7 @@ class DropCallBesideCharge(AbstractCapability):
 def test_the_result_of_another_turn_does_not_answer_a_call_with_its_id(run, make, order, charge, reads_again):
     reads = [("get", order.key())] * 2
     turns = [reads, [*charge, ("reserve", order.key(qty=1))], *[reads] * reads_again]
-    with pytest.raises(sluice.AbortedError, match="reserve failed or was never made"):
+    with pytest.raises(sluice.SluiceError, match="reserve failed or was never made"):
         run(make(*(numbered(*turn) for turn in turns), "Done.", hooks=[DropCallBesideCharge()]))
     assert order.settled() == UNDONE
 
@@ -445,28 +442,8 @@ class KeepLastTurn(AbstractCapability):
 @pytest.mark.parametrize("hooks", [[], [KeepLastTurn()]])
 def test_a_failed_call_with_a_reused_id_is_answered_by_its_own_result(run, make, order, charge, hooks):
     turns = [numbered(*charge), numbered(("pay_again", {})), numbered(("get", order.key()))]
-    run(make(*turns, "Done.", tools=[pay_again], hooks=hooks))
+    run(make(*turns, "Done.", tools=adapter.tools(pay_again), hooks=hooks))
     assert order.settled() == (10, ["charge()"])
-
-
-@pytest.mark.parametrize("with_its_messages", [False, True])
-def test_a_text_answer_changes_something_again_only_in_its_own_conversation(run, make, order, with_its_messages):
-    async def pay(text: str) -> str:
-        return await pay_again(order.id, text)
-
-    agent = make("a", "b", output_type=TextOutput(pay))
-
-    async def function():
-        first = await agent.run("Pay.")
-        await agent.run("Pay.", message_history=first.all_messages() if with_its_messages else None)
-
-    if with_its_messages:
-        run(function)
-        assert order.settled() == (10, ["charge(a)", "charge(b)"])
-    else:
-        with pytest.raises(sluice.AbortedError, match="separate_tasks"):
-            run(function)
-        assert sum(1 if effect.startswith("charge") else -1 for effect in order.settled()[1]) == 0
 
 
 @pytest.mark.parametrize(
@@ -490,14 +467,18 @@ def test_a_person_is_asked_about_the_arguments_that_the_tool_will_be_given(order
         return "Paid."
 
     def respond(messages, info):
-        return numbered(("pay", {"cents": cents})) if len(messages) == 1 else ModelResponse([TextPart("Done.")])
+        return (
+            numbered(("pay", {"cents": cents}))
+            if len(messages) == 1
+            else ModelResponse([TextPart("Done.")], finish_reason="stop")
+        )
 
     @app.workflow(name="w" + order.id)
-    async def workflow() -> str:
-        hooks = [Recorded(), type("Mend", (AbstractCapability,), {hook: mend})()]
+    async def workflow(tx) -> str:
+        hooks = [type("Mend", (AbstractCapability,), {hook: mend})()]
         tools, answers = [Tool(pay, requires_approval=True)], [str, DeferredToolRequests]
         agent = Agent(FunctionModel(respond), tools=tools, output_type=answers, capabilities=hooks)
-        return (await agent.run("Pay.")).output
+        return (await adapter.run(tx, agent, "Pay.")).output
 
     with app:
         handle = workflow.start()

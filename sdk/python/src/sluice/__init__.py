@@ -10,6 +10,7 @@ Any exception from a workflow means that its attempts did not commit and never w
 
 from typing import TYPE_CHECKING, NoReturn
 
+from ._agents.changes import separate_tasks
 from ._app.app import App
 from ._app.declared import Function
 from ._app.durable import Handle, Workflow
@@ -78,6 +79,7 @@ __all__ = [
     "UnknownOutcomeError",
     "Workflow",
     "idempotency_key",
+    "separate_tasks",
 ]
 
 _DECLARE = "declare the step with @app.recorded{}, before the app starts, and call it as name(tx, ...)"

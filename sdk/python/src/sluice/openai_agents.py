@@ -1,32 +1,35 @@
-"""Makes a run of the OpenAI Agents SDK a transaction.
+"""Runs an agent of the OpenAI Agents SDK as a part of a workflow. docs/frameworks.md is the guide.
 
-sluice = SluiceRunner(Client("127.0.0.1:7420"))
-agent = Agent(name="shipper", tools=sluice.tools)
-result = await sluice.run(agent, "Ship order 17.", id="order/17")
+runner = SluiceRunner()
+agent = Agent(name="clerk", tools=[*tools(get_stock, set_stock), *runner.tools])
+result = await runner.run(tx, agent, "We sold 3 crates.")
 """
 
 import asyncio
 import copy
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, overload
 
 import agents
 from agents.run_internal.items import run_items_to_input_items
 from agents.tool_context import ToolContext
 
-from ._agent import choose_tools, current, transact
-from ._client import BaseClient
-from ._errors import CallError, Code, RefusedError, SluiceError
-from ._json import decode
-from ._openai_native import members_of
-from ._openai_run import RunnerRun, recording
-from ._provisional import after_commit, provisional
-from ._style import Awaiting
-from ._tx import BaseTx
+from ._agents.alone import run_alone, split_tx
+from ._agents.functions import Function, Work, catalog_work, choose_tools, names_of
+from ._agents.loan import Loan, lend
+from ._agents.openai.items import members_of
+from ._agents.openai.models import recording
+from ._agents.openai.run import RunnerRun
+from ._agents.run import NothingChanged, current_use, tell_refusal
+from ._errors import Code, MissingTx, SluiceError
+from ._tx.handle import AsyncTx, Tx
 from ._types import Options, Result, Tool
+from ._values.json import decode
+from ._wire.style import AWAITING, BLOCKING, Blocking, Job, Style, finish
+from ._worker.client import BaseClient
 
-__all__ = ["AgentResult", "SluiceRunner"]
+__all__ = ["AgentResult", "SluiceRunner", "tools"]
 
 Run = agents.RunResult | agents.RunResultStreaming
 Input = str | list[agents.TResponseInputItem]
@@ -38,13 +41,30 @@ _UNSAFE_SETTINGS = {
     "conversation_id": "a repair cannot withdraw turns from a conversation that the server keeps: use a session",
     "error_handlers": "an error handler's output would commit an agent that did not finish: catch the error instead",
 }
+_NEW_LINE = "await runner.run(tx, agent, input)"
+
+
+def tools(*functions: Callable[..., Any], **settings: Any) -> list[agents.Tool]:
+    """Makes tools of an app's functions, or of any whose first parameter is `tx`. The model does not see that.
+
+    Each call has a `tx` of its own, and happens whole or not at all. The settings are those of `function_tool`.
+    """
+    tell = settings.pop("failure_error_function", agents.default_tool_error_function)
+
+    def on_failure(context: Any, error: Exception) -> Any:
+        if tell is None or isinstance(error, MissingTx):
+            raise error
+        return tell(context, error)
+
+    made = [Function(each).with_context(agents.RunContextWrapper, _make, ToolContext) for each in functions]
+    return [agents.function_tool(each, failure_error_function=on_failure, **settings) for each in made]
 
 
 @dataclass(frozen=True)
 class AgentResult:
     """If the run's id had committed already, `run` is None and `final_output` is as stored in JSON.
 
-    `workflow` is None for a run without an id, which commits with the workflow that it is a part of.
+    `workflow` is None for a run with a `tx`, which commits with that workflow.
     """
 
     final_output: Any
@@ -62,47 +82,81 @@ class SluiceRunner:
         self._client = client
         self.tools: list[agents.Tool] = [_function_tool(tool) for tool in choose_tools(client, tools)]
 
-    async def run(
+    @overload
+    def run(self, tx: AsyncTx, agent: agents.Agent[Any], input: Input, /, **settings: Any) -> Job[AgentResult]: ...
+    @overload
+    def run(self, agent: agents.Agent[Any], input: Input, /, *, id: str, **settings: Any) -> Job[AgentResult]: ...
+    def run(self, /, *args: Any, **settings: Any) -> Job[AgentResult]:
+        """Is `Runner.run`, as a function of a workflow or as the workflow `id`. It raises unless the agent finishes.
+
+        The settings are those of `Runner.run`, and with an id a workflow's options. `require` names tools without which
+        the agent has not finished. `on_event` is given the events of `Runner.run_streamed`, and a `Retraction` if they
+        are withdrawn. A `session` gets the run only after the commit.
+        """
+        return self._enter(AWAITING, *args, **settings)
+
+    @overload
+    def run_sync(self, tx: Tx, agent: agents.Agent[Any], input: Input, /, **settings: Any) -> AgentResult: ...
+    @overload
+    def run_sync(self, agent: agents.Agent[Any], input: Input, /, *, id: str, **settings: Any) -> AgentResult: ...
+    def run_sync(self, /, *args: Any, **settings: Any) -> AgentResult:
+        """Like `run`, where no event loop is running."""
+        return finish(self._enter(BLOCKING, *args, **settings))
+
+    def _enter(self, style: Style, *args: Any, id: str | None = None, **settings: Any) -> Job[AgentResult]:
+        options: Any = {name: settings.pop(name) for name in Options.__annotations__ if name in settings}
+        tx, args = split_tx(args, id, options, _NEW_LINE)
+        invocation = _Invocation(*args, **settings)
+        return invocation.within(tx, style) if id is None else invocation.alone(self._client, style, id, options)
+
+
+class _Invocation:
+    """One call of `run`. If it has an id, its loop runs again in each repair."""
+
+    def __init__(
         self,
         agent: agents.Agent[Any],
         input: Input,
         *,
-        id: str | None = None,
+        require: Iterable[Any] = (),
         session: agents.Session | None = None,
         on_event: Callable[[Any], object] | None = None,
         **settings: Any,
-    ) -> AgentResult:
-        """Runs `Runner.run` as a part of the current workflow, or as the workflow `id`.
-
-        The settings are those of either, such as `max_turns` or `timeout`. `on_event` is given the events of
-        `Runner.run_streamed`, and a `Retraction` if they are withdrawn. A session gets the run only after the commit.
-        """
-        options: Any = {name: settings.pop(name) for name in Options.__annotations__ if name in settings}
+    ):
         _refuse_unsafe(input, settings)
-        settings["run_config"] = recording(settings.get("run_config"))
-        asked = copy.deepcopy(agents.ItemHelpers.input_to_new_input_list(input))
+        self._agent, self._required, self._session, self._on_event = agent, names_of(require), session, on_event
+        self._settings = {**settings, "run_config": recording(settings.get("run_config"))}
+        self._asked = copy.deepcopy(agents.ItemHelpers.input_to_new_input_list(input))
 
-        async def loop(tx: BaseTx) -> tuple[Run, Any]:
-            run, show = RunnerRun(tx), provisional(on_event) if on_event else None
-            history = await session.get_items() if session else []
-            with run.entered():
-                if session:
-                    run.take_history(session.session_id)
-                result = await _run(agent, copy.deepcopy([*history, *asked]), show, settings)
-                while result.interruptions:
-                    result = await _run(agent, _resume(run, agent, result), show, settings)
-                run.require_finished(result)
+    async def alone(self, client: BaseClient | None, style: Style, id: str, options: Options) -> AgentResult:
+        identity = {"input": self._asked, "previous_response_id": self._settings.get("previous_response_id")}
+        result, last = await run_alone(client, style, self.within, lambda own: own.final_output, id, identity, options)
+        return AgentResult(last.final_output, last.run, result) if last else AgentResult(result.value, None, result)
+
+    def within(self, tx: Any, style: Style) -> Job[AgentResult]:
+        lending = lend(tx, style, "runner.run_sync(tx, agent, input)", _NEW_LINE)
+
+        async def play() -> AgentResult:
+            async with lending as loan:
+                run = asyncio.run(self._loop(loan)) if isinstance(style, Blocking) else await self._loop(loan)
+                return AgentResult(run.final_output, run, None)
+
+        return play()
+
+    async def _loop(self, loan: Loan) -> Run:
+        run, agent, session = RunnerRun(loan, self._required), self._agent, self._session
+        show = loan.stream(self._on_event) if self._on_event else None
+        history = await session.get_items() if session else []
+        with run.entered():
             if session:
-                after_commit(session.add_items, [*copy.deepcopy(asked), *_new_items(result)])
-            return result, result.final_output
-
-        identity = {"input": asked, "previous_response_id": settings.get("previous_response_id")}
-        result, last = await transact(self._client, Awaiting(), loop, id, identity, options)
-        return AgentResult(last.final_output if last else result and result.value, last, result)
-
-    def run_sync(self, agent: agents.Agent[Any], input: Input, **settings: Any) -> AgentResult:
-        """Like `run`, where no event loop is running."""
-        return asyncio.run(self.run(agent, input, **settings))
+                run.take_history(session.session_id)
+            result = await _run(agent, copy.deepcopy([*history, *self._asked]), show, self._settings)
+            while result.interruptions:
+                result = await _run(agent, _resume(run, agent, result), show, self._settings)
+            run.result = result
+        if session:
+            loan.tx.after_commit(session.add_items, [*copy.deepcopy(self._asked), *_new_items(result)])
+        return result
 
 
 async def _run(agent: agents.Agent[Any], input: Any, show: Callable[[Any], None] | None, settings: Any) -> Run:
@@ -123,9 +177,6 @@ def _new_items(result: Run) -> list[agents.TResponseInputItem]:
 
 def _resume(run: RunnerRun, first: agents.Agent[Any], result: Run) -> Any:
     """Asks a person about each call that needs approval, and returns the state to go on from."""
-    if not run.tx.submitted:
-        run.refuse("the run was interrupted, and half of its work must not commit. Only a submitted workflow can pause")
-    run.note_resumed()
     state = result.to_state()
     for call in result.interruptions:
         denial = run.ask_approval(call.qualified_name or call.name or "", _arguments(call), **_owner(call, first))
@@ -165,21 +216,17 @@ def _refuse_unsafe(input: object, settings: dict[str, Any]) -> None:
             raise SluiceError(f"{name} cannot be used, because {reason}", Code.INVALID)
 
 
+async def _make(context: Any, work: Work) -> Any:
+    use = current_use(context, work.name, _NEW_LINE)
+    return await use.run.make(AWAITING, use, work)
+
+
 def _function_tool(tool: Tool) -> agents.FunctionTool:
-    async def invoke(context: ToolContext[Any], arguments_json: str) -> str:
-        run, id = current(RunnerRun), context.tool_call_id
-        try:
-            arguments = decode(arguments_json or "{}", unique_names=True)
-        except ValueError as error:
-            return run.tell_refusal(id, f"The arguments are not JSON ({error})")
-        if not isinstance(arguments, dict):
-            return run.tell_refusal(id, "The arguments are not a JSON object")
-        if run.changes_something(tool.name):
-            run.require_watched(id, tool.name)
-        try:
-            return await run.call(Awaiting(), id, tool.name, arguments)
-        except (RefusedError, CallError) as error:
-            return run.tell_refusal(id, error)
+    async def invoke(context: ToolContext[Any], arguments_json: str) -> Any:
+        use = current_use(context, tool.name, _NEW_LINE)
+        if not isinstance(use.given, dict):
+            raise NothingChanged(tell_refusal(use.call, "The arguments are not a JSON object"))
+        return await use.run.make(AWAITING, use, catalog_work(tool, use.given))
 
     # Strict mode would make every optional argument required.
     schema = {"properties": {}, **tool.schema}

@@ -108,7 +108,7 @@ class Run:
         self.submissions: list[pb.SubmitRequest] = []  # which its commit makes
         self.documents: dict[RecordId, Seen] = {}  # each record that it has read or sent
         self.agents: Any = None  # what its agents have done, if it has any
-        self.streams: dict[Any, Callable[[Any], None]] = {}  # see _tx/provisional.py for these four
+        self.streams: dict[Any, Any] = {}  # see _tx/provisional.py for these four
         self.on_withdrawal: list[Callable[[], None]] = []
         self.after_commit: list[Callable[[Any], Awaitable[None]]] = []
         self.cleanups: list[Callable[[Any], Awaitable[None]]] = []  # for when the attempt's outcome is known

@@ -51,7 +51,7 @@ def known(frame: Frame, record: RecordId) -> Any:
 
 
 async def read(frame: Frame, style: Style, record: RecordId) -> Any:
-    document = await _present(frame, style, record)
+    document = await as_it_is(frame, style, record)
     _give(frame, record, document)
     return document
 
@@ -96,7 +96,7 @@ async def replace(frame: Frame, style: Style, record: RecordId, document: Any) -
                 f"use {name}.update(tx, key, member=value), or discard the record first"
             )
         if readings:
-            _require_unchanged(record, "it", readings, await _present(frame, style, record))
+            _require_unchanged(record, "it", readings, await as_it_is(frame, style, record))
         await _keep(frame, style, record, document)
         _note_write(frame, record, document, lambda _: document)
     finally:
@@ -121,7 +121,7 @@ async def update(
     try:
         readings = _readings(frame, record)
         if not await _update_unless_changed(frame, style, record, changes_to):
-            present = await _present(frame, style, record)
+            present = await as_it_is(frame, style, record)
             changes = changes_to(present)
             await _keep(frame, style, record, present | changes)
             _note_write(frame, record, present | changes, lambda reading: _with(reading, changes))
@@ -157,7 +157,7 @@ async def _update_unless_changed(
     return answer.kind == pb.Answer.OK  # it fails if the two documents together are too large
 
 
-async def _present(frame: Frame, style: Style, record: RecordId) -> Any:
+async def as_it_is(frame: Frame, style: Style, record: RecordId) -> Any:
     while (document := known(frame, record)) is UNKNOWN:
         seen = await _ask(frame, style, f"{record[0]}.get", {"key": record[1]})
         with frame.lock:

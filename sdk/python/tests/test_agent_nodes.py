@@ -8,12 +8,14 @@ from langgraph.graph import START, MessagesState, StateGraph
 from test_agent_hazards import UNDONE, caller, failing_once, middleware, run  # noqa: F401
 
 import sluice
+from sluice.langchain import SluiceMiddleware
 
 # ruff: noqa: F811
 
 
 def graph_of(node):
-    return StateGraph(MessagesState).add_node("node", node).add_edge(START, "node").compile()
+    steps = [("node", node), ("finish", lambda _: SluiceMiddleware().finish())]
+    return StateGraph(MessagesState).add_sequence(steps).add_edge(START, "node").compile()
 
 
 def test_a_retry_inside_a_node_does_not_charge_twice(run, middleware, order):
@@ -28,7 +30,7 @@ def test_a_retry_inside_a_node_does_not_charge_twice(run, middleware, order):
             except Exception:
                 continue
 
-    with pytest.raises(sluice.AbortedError, match="sluice_repeat"):
+    with pytest.raises(sluice.AbortedError, match="repeat"):
         run(graph_of(node))
     assert order.settled() == UNDONE
 

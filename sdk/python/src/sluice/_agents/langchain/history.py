@@ -19,8 +19,8 @@ from langgraph.checkpoint.base import (
 )
 from langgraph.checkpoint.memory import InMemorySaver
 
-from ._errors import Code, SluiceError
-from ._langchain_claims import EMPTY_THREAD, ThreadClaims
+from ..._errors import Code, SluiceError
+from .claims import EMPTY_THREAD, ThreadClaims
 
 _lock = threading.Lock()
 _threads_in_use: set[tuple[int, str]] = set()  # by their checkpointer's identity, and their id

@@ -6,7 +6,7 @@ from typing import Any
 from langchain_core.messages import AIMessage
 from langchain_core.output_parsers import openai_tools
 
-from ._agent import running
+from ..run import running
 
 
 def repeats_a_name(response: AIMessage) -> bool:

@@ -14,12 +14,12 @@ from typing import Any
 from langchain_core.runnables import RunnableConfig
 from langgraph.checkpoint.base import BaseCheckpointSaver, Checkpoint, empty_checkpoint
 
-from . import sluice_pb2 as pb
-from ._errors import Code, SluiceError
-from ._request import ask
-from ._style import Blocking, Style
-from ._tx import BaseTx
-from ._types import outcome_from_wire
+from ... import sluice_pb2 as pb
+from ..._errors import Code, SluiceError
+from ..._runs.attempt import AttemptState
+from ..._types import outcome_from_wire
+from ..._wire.request import ask
+from ..._wire.style import Blocking, Style
 
 OUTCOME_SECONDS = 5
 EMPTY_THREAD = ""  # stands for the id of the latest checkpoint, if there is none
@@ -34,9 +34,9 @@ class ThreadClaims:
     its attempt cannot commit, or when the thread has moved past the checkpoints that it covers.
     """
 
-    def __init__(self, saver: BaseCheckpointSaver[Any], thread: Any, tx: BaseTx, style: Style):
-        self._saver, self._thread, self._workflow = saver, thread, tx._state.workflow
-        self._link, self._style = tx._state.link, style
+    def __init__(self, saver: BaseCheckpointSaver[Any], thread: Any, state: AttemptState, style: Style):
+        self._saver, self._thread, self._workflow = saver, thread, state.workflow
+        self._link, self._style = state.link, style
         self._written: dict[str, Checkpoint] = {}  # by namespace
 
     async def require_free(self, start: str) -> None:

@@ -14,14 +14,16 @@ from dataclasses import dataclass
 from typing import Any
 
 from langchain_core.exceptions import IncompleteStreamError
-from langchain_core.language_models import BaseChatModel, fake_chat_models
+from langchain_core.language_models import BaseChatModel
 from langchain_core.messages import AIMessageChunk, BaseMessage
 from langchain_core.outputs import ChatGenerationChunk, ChatResult
 from langchain_core.outputs.chat_generation import merge_chat_generation_chunks
 
-from ._agent import member_of, native_cut, refuse_dropped_request, running
-from ._errors import Code, SluiceError
-from ._langchain_run import GraphRun, has_ending
+from ..._errors import Code, SluiceError
+from ..endings import member_of, native_cut, why_dropped
+from ..run import running
+from .messages import ending_in
+from .run import GraphRun
 
 
 @dataclass
@@ -45,8 +47,6 @@ class _Request:
 _request: ContextVar[_Request | None] = ContextVar("sluice.model_request", default=None)
 _check_chunks = BaseChatModel._raise_if_stream_incomplete
 _check_last_event = BaseChatModel._raise_if_finish_event_incomplete
-_generate_with_cache = BaseChatModel._generate_with_cache
-_agenerate_with_cache = BaseChatModel._agenerate_with_cache
 _should_stream = BaseChatModel._should_stream
 _init_chunk = ChatGenerationChunk.__init__
 
@@ -55,13 +55,11 @@ def require_whole_streams() -> None:
     """Outside a workflow it changes nothing."""
     setattr(BaseChatModel, "_raise_if_stream_incomplete", _require_whole_chunks)  # noqa: B010
     setattr(BaseChatModel, "_raise_if_finish_event_incomplete", _require_last_event)  # noqa: B010
-    setattr(BaseChatModel, "_generate_with_cache", _watching(_generate_with_cache))  # noqa: B010
-    setattr(BaseChatModel, "_agenerate_with_cache", _watching(_agenerate_with_cache))  # noqa: B010
-    setattr(BaseChatModel, "_should_stream", _watching(_should_stream))  # noqa: B010
+    setattr(BaseChatModel, "_should_stream", watching(_should_stream))  # noqa: B010
     setattr(ChatGenerationChunk, "__init__", _note_chunk)  # noqa: B010
 
 
-def _watching(method: Callable[..., Any]) -> Callable[..., Any]:
+def watching(method: Callable[..., Any]) -> Callable[..., Any]:
     """Each class has its own `_generate`, so that is wrapped when a workflow first uses the class."""
 
     @functools.wraps(method)
@@ -90,12 +88,13 @@ def _refuse_dropped_requests() -> None:
 
     @functools.wraps(convert)
     def converting(response: Any, *args: Any, **kwargs: Any) -> Any:
-        if isinstance(running(), GraphRun):
+        if isinstance(run := running(), GraphRun):
             items = response.output or []
             ran = [member_of(item, "call_id") for item in items if member_of(item, "type") == "shell_call_output"]
             for item in items:
                 if member_of(item, "call_id") not in ran:  # or the provider has run it already
-                    refuse_dropped_request(item, ("shell_call", "local_shell_call"))
+                    if objection := why_dropped(item, ("shell_call", "local_shell_call")):
+                        run.fail(objection)
         return convert(response, *args, **kwargs)
 
     setattr(converting, "checks_items", True)  # noqa: B010
@@ -222,16 +221,12 @@ def _require_last_event(model: BaseChatModel, event: Any) -> None:
 
 
 def _require_ending(model: BaseChatModel, metadata: Mapping[str, Any]) -> None:
-    """LangChain's fake models give no reasons, and have no connection to lose. Any other model may have one."""
-    run = running()
-    if isinstance(run, GraphRun) and not has_ending(metadata):
-        fake = any(base.__module__ == fake_chat_models.__name__ for base in type(model).__mro__)
-        if not fake or metadata.get("model_provider") or run.heard_ending:
-            raise IncompleteStreamError(
-                "the model's stream was cut short, or gave no reason for its end. "
-                "If its server never gives one, make the model with disable_streaming=True. "
-                "A model class of your own must put a finish_reason in the response_metadata of its last chunk"
-            )
+    if isinstance(running(), GraphRun) and not ending_in(metadata):
+        raise IncompleteStreamError(
+            "the model's stream was cut short, or gave no reason for its end. "
+            "If its server never gives one, make the model with disable_streaming=True, and end at a final tool. "
+            "A model class of your own must put a finish_reason in the response_metadata of its last chunk"
+        )
     if request := _request.get():
         request.ended = True
 

@@ -1,0 +1,117 @@
+"""Keeps the agents of one run of a workflow from making a change twice.
+
+A model that repeats its own call is given the first answer. Any other repeat aborts the workflow, since nothing says
+whether it was meant. Each run starts with no changes, or a repair would be told of a charge that its commit will undo.
+"""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
+from dataclasses import dataclass
+from typing import Any
+
+from .._values.json import same_value
+from .calls import Call
+from .effects import Effects
+
+NOT_MADE_AGAIN = "Not made again. You made this very call earlier, and this is what it returned then."
+
+Path = tuple[tuple[object, Call], ...]
+"""A call, after the calls within whose tools its agent runs. Each comes with the run of its agent."""
+
+tasks_are_separate: ContextVar[bool] = ContextVar("sluice.separate_tasks", default=False)
+
+
+@contextmanager
+def separate_tasks() -> Iterator[None]:
+    """Says that the agents which run within it have different tasks, so each may make a change that another has made.
+
+    Otherwise the second is taken for a retry of the first, and aborts the workflow.
+    """
+    token = tasks_are_separate.set(True)
+    try:
+        yield
+    finally:
+        tasks_are_separate.reset(token)
+
+
+@dataclass(frozen=True)
+class Arguments:
+    """A call's arguments as JSON, before and after validation. Two calls are the same if either form is.
+
+    The first is the same although a default is a new id each time. The second is although one call spells a default.
+    """
+
+    given: str
+    validated: str | None
+    code: object = None  # of the function, since the agents of one conversation may each have a tool of one name
+
+    def same(self, other: "Arguments") -> bool:
+        if self.code is not other.code:
+            return False
+        if self.validated and other.validated and same_value(self.validated, other.validated):
+            return True
+        return same_value(self.given, other.given)
+
+
+@dataclass(eq=False)
+class Change:
+    path: Path
+    part: int
+    arguments: Arguments
+    effects: Effects
+    result: Any  # as its framework was given it
+    result_json: str
+
+    @property
+    def call(self) -> Call:
+        return self.path[-1][1]
+
+    def as_repeat(self) -> str:
+        """Has no index or time in it, so that a repair finds the next model request in the record."""
+        return f'{{"repeat": "{NOT_MADE_AGAIN}", "result": {self.result_json}}}'
+
+
+class Changes:
+    def __init__(self) -> None:
+        self._changes: list[Change] = []
+
+    def add(self, change: Change) -> None:
+        self._changes.append(change)
+
+    def _standing(self, tool: str) -> Iterator[Change]:
+        """Yields the latest first."""
+        return (change for change in reversed(self._changes) if change.call.tool == tool and change.effects.stand())
+
+    def made_by(self, call: Call, part: int) -> Change | None:
+        return next((made for made in self._standing(call.tool) if (made.call, made.part) == (call, part)), None)
+
+    def within(self, run: object) -> Effects:
+        """Returns all that an agent's run has changed."""
+        made = (change for change in self._changes if any(run is own for own, _ in change.path))
+        return Effects(frame for change in made for frame in change.effects.frames)
+
+    def repeated_by(self, call: Call, arguments: Arguments) -> Change | None:
+        """Finds the latest call like this one in its conversation."""
+        known = (change for change in self._standing(call.tool) if call.turn.knows(change.call.turn))
+        return next((change for change in known if change.arguments.same(arguments)), None)
+
+    def unknown_to(self, path: Path, arguments: Arguments) -> bool:
+        """Reports whether a call may repeat a change that is not in its own conversation.
+
+        A nested agent charges and answers. The tool that ran it dislikes the answer and runs it again. The new
+        conversation has no charge in it, so its model charges too, perhaps with other words in the arguments.
+        """
+        call = path[-1][1]
+        others = (change for change in self._standing(call.tool) if not call.turn.knows(change.call.turn))
+        return any(change.arguments.same(arguments) or _is_rerun(change.path, path) for change in others)
+
+
+def _is_rerun(first: Path, second: Path) -> bool:
+    """Finds where two paths part. At two calls, a model or a graph chose both. At two agents, code ran both."""
+    for (first_run, first_call), (second_run, second_call) in zip(first, second, strict=False):
+        if first_run is not second_run:
+            return not second_call.turn.knows(first_call.turn)
+        if first_call is not second_call:
+            break
+    return False

@@ -1,0 +1,243 @@
+"""Watches one run of a LangGraph graph through LangChain's callbacks.
+
+Callbacks see what each model really answered, beneath every middleware and in every subgraph. The graph's state does
+not show that: a middleware that gives up writes a message which looks just like a final answer.
+"""
+
+import copy
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from typing import Any
+from uuid import UUID
+
+from langchain_core.callbacks import BaseCallbackHandler
+from langchain_core.messages import AIMessage, BaseMessage, ToolCall
+from langchain_core.outputs import LLMResult
+from langchain_core.runnables import RunnableConfig, ensure_config
+from langgraph.errors import ParentCommand
+
+from ..._errors import MissingTx
+from ..._values.json import encode
+from ..calls import BY_CODE, Call, Prompt, State, Turn
+from ..endings import EMPTY_ANSWER
+from ..loan import Loan
+from ..run import AgentRun, Use, lacks_tx, place
+from . import messages as m
+from .arguments import repeats_a_name
+
+NEW_LINE = "middleware.invoke(tx, agent, input)"
+
+_NO_EVIDENCE = (
+    "nothing has said so. In a graph of your own, call middleware.finish(answer) where its model has answered, "
+    "or middleware.finish() where your code knows that the work is done. Give create_agent the middleware"
+)
+
+
+@dataclass
+class Heard:
+    """A response as its model gave it."""
+
+    response: AIMessage
+    turn: Turn
+
+
+def run_in(config: RunnableConfig) -> "GraphRun | None":
+    """A run travels to its nodes and tools in their config, as one of its callbacks."""
+    handlers = getattr(config.get("callbacks"), "handlers", [])
+    return next((handler for handler in handlers if isinstance(handler, GraphRun)), None)
+
+
+def current(what: str) -> "GraphRun":
+    return run_in(ensure_config()) or lacks_tx(what, NEW_LINE)
+
+
+def current_task() -> UUID | None:
+    return getattr(ensure_config().get("callbacks"), "parent_run_id", None)
+
+
+class GraphRun(AgentRun, BaseCallbackHandler):
+    """A *task* is what LangChain calls a run: one execution of a graph, node, tool or model."""
+
+    run_inline = raise_error = unwinds = True
+
+    def __init__(self, loan: Loan, required: Sequence[str], is_agent: bool):
+        """`is_agent` says that the graph is the loop of `create_agent`, and not one of the user's own."""
+        super().__init__(loan, required)
+        self.one_conversation = is_agent
+        self.finished = False  # until a model's next call of one of Sluice's tools
+        self.final_tools: set[str] = set()  # that end an agent's loop
+        self.streaming: set[UUID] = set()  # the models' tasks that have streamed something
+        self._heard: dict[str | None, Heard] = {}  # by message id
+        self._prompts: dict[UUID, Prompt] = {}  # for each model's task
+        self._awaited: dict[str, str] = {}  # by id, the type of each request that is no tool call and has no answer
+        self._parents: dict[UUID, UUID | None] = {}
+        self._nodes: set[UUID] = set()
+        self._tools: dict[UUID, tuple[str, str]] = {}  # the id and tool of each tool's task
+        self._taken: dict[UUID | None, Call] = {}  # by the tasks of Sluice's tools
+        self._deciders: dict[Call, UUID | None] = {}  # the task of the model that asked for each call, or else its own
+        self._told: dict[Call, str] = {}  # the text of each result
+        self._before_pause: set[str | None] = set()  # the ids of the responses at the latest static interrupt
+
+    def _ancestors(self, task: UUID | None) -> Iterator[UUID]:
+        while task is not None:
+            yield task
+            task = self._parents.get(task)
+
+    # Nodes.
+
+    def on_chain_start(self, serialized: Any, inputs: Any, *, run_id: UUID, **details: Any) -> None:
+        self._parents[run_id] = details.get("parent_run_id")
+        if any(tag.startswith("graph:step:") for tag in details.get("tags") or []):
+            self._nodes.add(run_id)
+
+    def on_chain_error(self, error: BaseException, *, run_id: UUID, **details: Any) -> None:
+        """Notes a task that fails after a change was decided within it.
+
+        A node runs an agent, which charges, and then raises. A retry policy would charge again, and an error handler
+        would keep half of the node's work. So the run cannot finish, but the error goes on its way.
+        """
+        if isinstance(error, MissingTx):
+            self.abort(str(error))
+        deciders = [task for call, task in list(self._deciders.items()) if call.changed]
+        if any(run_id in self._ancestors(task) for task in deciders) and not isinstance(error, ParentCommand):
+            self.doom(
+                f"a node failed with {error!r} after it had changed something through Sluice. "
+                "Retry only the part that fails, in a node of its own"
+            )
+
+    def is_nested(self) -> bool:
+        """Reports whether the running code is in a graph within this one."""
+        return sum(task in self._nodes for task in self._ancestors(current_task())) > 1
+
+    # Tools.
+
+    def on_tool_start(self, serialized: Any, input_str: str, *, run_id: UUID, **details: Any) -> None:
+        self._parents[run_id] = details.get("parent_run_id")
+        self._tools[run_id] = details.get("tool_call_id") or "", serialized["name"]
+
+    def on_tool_end(self, output: Any, *, run_id: UUID, **details: Any) -> None:
+        results = m.results_in(output)
+        if call := self._taken.get(run_id):
+            self._told.update((call, result.text) for result in results if result.tool_call_id == call.id)
+        else:
+            self._end_unwatched(run_id, any(result.status == "error" for result in results[-1:]))
+
+    def on_tool_error(self, error: BaseException, *, run_id: UUID, **details: Any) -> None:
+        if isinstance(error, MissingTx):
+            self.abort(str(error))
+        if run_id not in self._taken:
+            self._end_unwatched(run_id, failed=True)
+
+    def _end_unwatched(self, task: UUID, failed: bool) -> None:
+        """Is for a call that has not passed through `use`, as in a `ToolNode` that lacks the middleware's hooks."""
+        if task in self._tools and not isinstance(place.get(), Use) and (call := self.find(*self._tools[task])):
+            call.end(State.FAILED if failed else State.SUCCEEDED)
+
+    def take_with_tx(self, id: str, tool: str, given: Any) -> Call:
+        """Begins a call of one of Sluice's tools, or of a node that has a `tx`. One that code has made has no id."""
+        task = current_task()
+        in_tool = isinstance(place.get(), Use) or any(own in self._tools for own in list(self._ancestors(task))[1:])
+        if in_tool or (self.one_conversation and self.is_nested()):
+            lacks_tx(tool, NEW_LINE)
+        call = self._taken[task] = self.take(id or self._id_of(tool, given), tool)
+        self._deciders.setdefault(call, task)
+        if call.id != BY_CODE:
+            self.finished = False
+        return call
+
+    def _id_of(self, tool: str, given: Any) -> str:
+        """A node may run a model's call with only its arguments."""
+        for heard in reversed(list(self._heard.values())):
+            for asked, call in zip(heard.response.tool_calls, heard.turn.calls, strict=False):
+                if (call.state, call.tool, asked["args"]) == (State.ASKED, tool, given):
+                    return call.id
+        return BY_CODE
+
+    def spells(self, content: Any, call: Call) -> bool:
+        return bool(content == self._told.get(call, content))
+
+    # Models.
+
+    def on_chat_model_start(self, serialized: Any, messages: Any, *, run_id: UUID, **details: Any) -> None:
+        self._parents[run_id] = details.get("parent_run_id")
+        shown = [message for prompt in messages for message in prompt]
+        for id in (id for message in shown for id in m.answer_ids(message)):
+            self._awaited.pop(id, None)
+        self._prompts[run_id] = m.prompt_of(shown)
+        self.read(self._prompts[run_id])
+
+    def on_llm_new_token(self, token: Any, *, run_id: UUID, **details: Any) -> None:
+        self.streaming.add(run_id)
+
+    def on_llm_error(self, error: BaseException, **details: Any) -> None:
+        self.note_failure(error)
+
+    def on_llm_end(self, response: LLMResult, *, run_id: UUID, **details: Any) -> None:
+        message = getattr(response.generations[0][0], "message", None)
+        if not isinstance(message, AIMessage) or run_id not in self._prompts:
+            return
+        prompt = self._prompts.pop(run_id)
+        m.name_malformed_calls(message, prompt)
+        turn = self.hear(m.calls_in(message), prompt)
+        self._heard[message.id] = Heard(copy.deepcopy(message), turn)
+        self._deciders |= dict.fromkeys(turn.calls, run_id)
+        self._awaited |= m.other_requests(message)
+        for id in m.answer_ids(message):  # the provider has made that call itself
+            self._awaited.pop(id, None)
+        if message.tool_calls and (cut := m.why_not_whole(message)):
+            self.doom(cut)
+        if repeats_a_name(message):
+            self.doom("the arguments of a model's call have the same name twice, and LangChain keeps only one")
+
+    # Evidence.
+
+    def require_final(self, answer: BaseMessage | None) -> None:
+        """Raises unless a message is a model's own whole answer, or its call of a final tool."""
+        self.check()
+        heard = self._heard.get(answer.id) if answer else None
+        if heard is None:
+            self.fail(f"it stopped with {answer.text[:200] if answer else ''!r}, which the model did not say")
+        response, tools = heard.response, {call.tool for call in heard.turn.calls}
+        if cut := m.why_not_whole(response):
+            self.fail(cut)
+        for kind in self._awaited.values():
+            self.fail(f"its provider has paused for an answer to its {kind}, and no model was given one")
+        if response.invalid_tool_calls:
+            self.fail("the model's last tool call was malformed")
+        if response.additional_kwargs.get("refusal") or not (tools or m.has_answer(response)):
+            self.fail(EMPTY_ANSWER)
+        if tools and not tools & self.final_tools:
+            self.fail(f"the model did not answer after it had asked for {', '.join(sorted(tools))}")
+        if left_open := self.open_calls.why_left_open(heard.turn):
+            self.fail(left_open)
+
+    def why_unfinished(self) -> str | None:
+        return None if self.finished else _NO_EVIDENCE
+
+    # Pauses.
+
+    def calls_to_show(self, conversations: Sequence[Sequence[BaseMessage]]) -> list[dict[str, Any]]:
+        """Takes the messages of an interrupted graph and its subgraphs, and returns what a person is asked about.
+
+        That is each call that may be made next, as the state has it, since a node may have rewritten it, and the
+        calls of the latest turn if all are made. A model's call that no state has may be waiting elsewhere, or have
+        just been made there. Or it is a structured output, which is never made, so it must not displace any other.
+        """
+        messages = [message for conversation in conversations for message in conversation]
+        calls: list[ToolCall] = []
+        for conversation in conversations:
+            calls += [call for call in m.unanswered(conversation) if call not in calls]  # a subgraph has copies
+        known, ids = {message.id for message in messages}, {call["id"] for call in calls}
+        recent = set() if calls else self._heard.keys() - self._before_pause
+        self._before_pause = set(self._heard)
+        elsewhere = [
+            call
+            for id, heard in self._heard.items()
+            for call in heard.response.tool_calls
+            if id not in known and call["id"] not in ids and (id in recent or not heard.turn.begun)
+        ]
+        if (last := m.last_ai_message(messages)) and not any(call in calls for call in last.tool_calls):
+            calls += last.tool_calls
+        elsewhere = [call for call in elsewhere if call not in calls]
+        calls += sorted(elsewhere, key=lambda call: encode([call["name"], call["args"]]))  # branches end in any order
+        return [{"tool": call["name"], "arguments": call["args"]} for call in calls]

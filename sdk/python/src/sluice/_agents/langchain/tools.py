@@ -1,0 +1,110 @@
+"""Tools and nodes that get a `tx` from the run in their config."""
+
+from collections.abc import Callable
+from contextvars import ContextVar
+from typing import Any
+
+from langchain_core.messages import ToolMessage
+from langchain_core.runnables import ensure_config
+from langchain_core.tools import BaseTool, StructuredTool
+
+from ..._app.declared import is_async
+from ..._types import Tool
+from ..._wire.style import AWAITING, BLOCKING, Style, finish
+from ..calls import BY_CODE, State
+from ..changes import Arguments
+from ..functions import Function, Work, catalog_work
+from ..run import NothingChanged, Use, placed
+from .run import current
+
+_asked: ContextVar[tuple[str, Any]] = ContextVar("sluice.asked")
+"""The id and the input of the call that is being made. LangChain gives a tool's code neither."""
+
+
+class SluiceTool(BaseTool):
+    def run(self, tool_input: Any, *args: Any, **kwargs: Any) -> Any:
+        token = _asked.set((kwargs.get("tool_call_id") or "", tool_input))
+        try:
+            return super().run(tool_input, *args, **kwargs)
+        finally:
+            _asked.reset(token)
+
+    async def arun(self, tool_input: Any, *args: Any, **kwargs: Any) -> Any:
+        token = _asked.set((kwargs.get("tool_call_id") or "", tool_input))
+        try:
+            return await super().arun(tool_input, *args, **kwargs)
+        finally:
+            _asked.reset(token)
+
+    async def _make(self, style: Style, work: Work) -> Any:
+        run, (id, given) = current(self.name), _asked.get()
+        given = self._filter_injected_args(given) if isinstance(given, dict) else given
+        use = Use(run, run.take_with_tx(id, self.name, given), given, None)
+        if self.return_direct:
+            run.final_tools.add(self.name)
+        try:
+            return await run.use(style, use, lambda: run.make(style, use, work))
+        except NothingChanged as refusal:
+            if use.call.id == BY_CODE and refusal.__cause__:
+                raise refusal.__cause__ from None  # to the graph's own code, which would not read a message
+            return ToolMessage(str(refusal), tool_call_id=id, name=self.name, status="error") if id else str(refusal)
+
+
+class _CatalogTool(SluiceTool):
+    listed: Any
+
+    def _run(self, /, **arguments: Any) -> Any:
+        return finish(self._make(BLOCKING, self._work(arguments)))
+
+    async def _arun(self, /, **arguments: Any) -> Any:
+        return await self._make(AWAITING, self._work(arguments))
+
+    def _work(self, arguments: dict[str, Any]) -> Work:
+        return catalog_work(
+            self.listed, arguments, ensure_config().get("configurable", {}).get("sluice_repeat") is True
+        )
+
+
+class _FunctionTool(SluiceTool, StructuredTool):
+    pass
+
+
+def catalog_tool(tool: Tool) -> BaseTool:
+    schema = {"properties": {}, **tool.schema}
+    return _CatalogTool(name=tool.name, description=tool.description, args_schema=schema, listed=tool)
+
+
+def function_tool(function: Function, settings: dict[str, Any]) -> BaseTool:
+    def work(args: Any, kwargs: dict[str, Any]) -> Work:
+        return function.work(args, kwargs, kwargs.keys() - tool._filter_injected_args(kwargs).keys())
+
+    def call(*args: Any, **kwargs: Any) -> Any:
+        return finish(tool._make(BLOCKING, work(args, kwargs)))
+
+    async def call_async(*args: Any, **kwargs: Any) -> Any:
+        return await tool._make(AWAITING, work(args, kwargs))
+
+    tool: Any = _FunctionTool.from_function(function.disguise(call), function.disguise(call_async), **settings)
+    assert isinstance(tool, SluiceTool)
+    return tool
+
+
+def function_node(original: Callable[..., Any]) -> Callable[..., Any]:
+    function = Function(original)
+
+    async def make(style: Style, work: Work) -> Any:
+        run = current(work.name)
+        use = Use(run, run.take_with_tx("", work.name, None), None, None)
+        with placed(use):
+            value, effects = await run.function(style, work)
+        run.note_change(use, Arguments("null", None), effects, None, None)
+        use.call.end(State.SUCCEEDED)
+        return value
+
+    def call(*args: Any, **kwargs: Any) -> Any:
+        return finish(make(BLOCKING, function.work(args, kwargs)))
+
+    async def call_async(*args: Any, **kwargs: Any) -> Any:
+        return await make(AWAITING, function.work(args, kwargs))
+
+    return function.disguise(call_async if is_async(original) else call)

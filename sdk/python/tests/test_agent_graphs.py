@@ -1,0 +1,244 @@
+"""A graph of one's own has finished only if it says so. See test_agents.py for scripts."""
+
+import json
+
+import pytest
+from conftest import MAX_WAIT_SECONDS
+from langchain.agents import create_agent
+from langchain.agents.middleware import HumanInTheLoopMiddleware, ModelCallLimitMiddleware, wrap_model_call
+from langchain.agents.structured_output import ToolStrategy
+from langchain.tools import ToolRuntime
+from langchain_core.messages import AIMessage, ToolMessage
+from langchain_core.tools import ToolException, tool
+from langchain_openai import ChatOpenAI
+from langgraph.graph import START, MessagesState, StateGraph
+from langgraph.prebuilt import ToolNode, create_react_agent
+from langgraph.types import Command
+from pydantic import BaseModel
+from test_agent_contract import Provider
+from test_agent_functions import add, app, count_of, paused, submit  # noqa: F401
+from test_agents import chat_model, finish, looping
+from typing_extensions import TypedDict
+
+import sluice
+from sluice.langchain import SluiceMiddleware, node, tools
+
+# ruff: noqa: F811
+
+pytestmark = pytest.mark.filterwarnings("ignore:create_react_agent")
+ADD, ADD_MORE = [("add", {"amount": 1})], [("add", {"amount": 2})]
+middleware = SluiceMiddleware()
+
+
+class Report(BaseModel):
+    summary: str
+
+
+class Plain(TypedDict):
+    summary: str
+
+
+@tool(return_direct=True)
+def credit(account: str) -> str:
+    """Credits an account."""
+    raise ToolException("The bank is down.")
+
+
+credit.handle_tool_error = True
+
+
+def asking(*script):
+    model = chat_model(script)
+    return lambda state: {"messages": [model.invoke(state["messages"])]}
+
+
+def sequence(*nodes):
+    steps = [(str(place), each) for place, each in enumerate(nodes)]
+    return StateGraph(MessagesState).add_sequence(steps).add_edge(START, "0").compile()
+
+
+def play(app, graph):
+    app.run(lambda tx: middleware.invoke(tx, graph, {"messages": "Go."}) and None)
+
+
+HALF_DONE = {
+    "graph-cut-at-its-limit-commits": [ADD, ADD_MORE, "Done."],
+    "failed-direct-tool-commits": [ADD + [("credit", {"account": "bob"})]],
+    "failed-direct-tool-commits, misnamed": [ADD + [("credit", {"misnamed": "bob"})]],
+    "an empty answer": [ADD, " "],
+    "providers-pause-counts-as-final": [
+        ADD,
+        AIMessage("Let me look.", response_metadata={"stop_reason": "pause_turn"}),
+    ],
+}
+
+
+@pytest.mark.parametrize("then", ["a writer", "a second agent", "finish"])
+@pytest.mark.parametrize("bug", HALF_DONE)
+def test_nothing_answers_for_a_loop_that_was_cut_off(app, add, bug, then):
+    clerk = create_react_agent(chat_model(HALF_DONE[bug]), [*tools(add), credit])
+    last = {
+        "a writer": asking("Dear customer"),
+        "a second agent": create_agent(chat_model(["Dear customer"]), tools(add), middleware=[middleware]),
+        "finish": finish,
+    }[then]
+    with pytest.raises(sluice.SluiceError, match="did not finish"):
+        play(app, sequence(lambda state: clerk.invoke(state, {"recursion_limit": 4}), last))
+    assert count_of(app, add) == 0
+
+
+@pytest.mark.parametrize("limit", [3, 9], ids=["own-limit-then-a-writer", "whole"])
+def test_a_limit_of_ones_own_leaves_by_an_edge_that_does_not_finish(app, add, limit):
+    graph = StateGraph(MessagesState).add_node("clerk", asking(ADD, ADD_MORE, "Done.")).add_node(finish)
+    graph.add_node("tools", ToolNode(tools(add))).add_node("writer", asking("Dear Ada"))
+    graph.add_edge(START, "clerk").add_edge("finish", "writer")
+    graph.add_conditional_edges("clerk", lambda state: "tools" if state["messages"][-1].tool_calls else "finish")
+    graph.add_conditional_edges("tools", lambda state: "clerk" if len(state["messages"]) < limit else "writer")
+    if limit == 3:
+        with pytest.raises(sluice.SluiceError, match=r"did not finish.*middleware.finish\(answer\)"):
+            play(app, graph.compile())
+    else:
+        play(app, graph.compile())
+    assert count_of(app, add) == (0 if limit == 3 else 3)
+
+
+@pytest.mark.parametrize("withdrawn", [False, True], ids=["kept", "withdrawn-answer-commits"])
+def test_an_agents_structured_answer_does_not_finish_the_graph_around_it(app, add, withdrawn):
+    class State(MessagesState):
+        structured_response: Report
+
+    model = chat_model([ADD, [("Report", {"summary": "added"})]])
+    agent = create_agent(model, tools(add), middleware=[middleware], response_format=ToolStrategy(Report))
+    graph = StateGraph(State).add_node("clerk", agent)
+    graph.add_node("review", lambda _: {"structured_response": None} if withdrawn else {})
+    with pytest.raises(sluice.SluiceError, match="did not finish"):
+        play(app, graph.add_edge(START, "clerk").add_edge("clerk", "review").compile())
+    assert count_of(app, add) == 0
+
+
+def test_finish_does_not_excuse_an_agent_within_the_graph(app, add):
+    agent = create_agent(chat_model([ADD]), tools(add), middleware=[middleware, ModelCallLimitMiddleware(run_limit=1)])
+    with pytest.raises(sluice.SluiceError, match="which the model did not say"):
+        play(app, sequence(agent, lambda _: middleware.finish()))
+    assert count_of(app, add) == 0
+
+
+@pytest.mark.parametrize("outer", ["agent", "graph"])
+def test_an_agent_that_inherits_a_plain_tools_config_has_no_tx(app, add, outer):
+    clerk = create_agent(chat_model([ADD]), tools(add), middleware=[ModelCallLimitMiddleware(run_limit=1)])
+
+    @tool
+    def delegate() -> str:
+        """Has a clerk do it, who stops quietly at a limit."""
+        return clerk.invoke({"messages": "Go."})["messages"][-1].text
+
+    script = [[("delegate", {})], "Sorry."]
+    graph = looping(StateGraph(MessagesState).add_node("model", asking(*script)).add_node(ToolNode([delegate])))
+    agent = create_agent(chat_model(script), [delegate], middleware=[middleware])
+    with pytest.raises(sluice.AbortedError, match="add needs a tx"):
+        play(app, agent if outer == "agent" else graph.compile())
+    assert count_of(app, add) == 0
+
+
+def test_a_models_later_call_needs_another_finish(app, add):
+    with pytest.raises(sluice.SluiceError, match="did not finish"):
+        play(app, sequence(asking("Done."), finish, asking(ADD), ToolNode(tools(add))))
+    assert count_of(app, add) == 0
+
+
+WHOLE = {
+    "finished-graphs-now-abort": ADD,
+    "failed-read-aborts-a-whole-graph": [("credit", {"account": "bob"}), *ADD],
+}
+
+
+@pytest.mark.parametrize("bug", WHOLE)
+def test_a_graph_that_gives_its_word_commits(app, add, bug):
+    def write(state):
+        rewritten = json.dumps([json.loads(state["messages"][-1].text)], indent=2)
+        middleware.finish()
+        return {"messages": [chat_model(["Dear Ada"]).invoke(rewritten)]}
+
+    play(app, sequence(asking(WHOLE[bug]), ToolNode([*tools(add), credit]), write))
+    assert count_of(app, add) == 1
+
+
+@pytest.mark.parametrize("ending", ["text", "structure", "direct tool", "discarded"])
+def test_an_agent_that_has_finished_may_be_followed_by_a_writer(app, add, ending):
+    @wrap_model_call
+    def discard(request, handler):
+        response = handler(request)
+        return handler(request) if response.result[0].text == "Discard this." else response
+
+    unwanted = AIMessage("Discard this.", tool_calls=[{"name": "add", "args": {"amount": 2}, "id": "unwanted"}])
+    turns = {"structure": [[("Report", {"summary": ""})]], "discarded": [unwanted, "Done."]}.get(ending, ["Done."])
+    agent = create_agent(
+        chat_model([ADD, *turns]),
+        tools(add, return_direct=ending == "direct tool"),
+        middleware=[discard, middleware],
+        response_format=ToolStrategy(Report) if ending == "structure" else None,
+    )
+    play(app, sequence(agent, asking("Dear customer"), finish))
+    assert count_of(app, add) == 1
+
+
+@pytest.mark.parametrize("schema", [Report, Plain, Report.model_json_schema()])
+def test_each_kind_of_structured_answer_commits(app, add, schema):
+    model = chat_model([ADD, [("Plain" if schema is Plain else "Report", {"summary": "added"})]])
+    play(app, create_agent(model, tools(add), middleware=[middleware], response_format=ToolStrategy(schema)))
+    assert count_of(app, add) == 1
+
+
+def test_a_node_that_runs_calls_by_their_arguments_makes_a_repeat_once(app, add):
+    (add_tool,) = tools(add)
+
+    def by_hand(state):
+        calls = state["messages"][-1].tool_calls
+        return {"messages": [ToolMessage(add_tool.invoke(call["args"]), tool_call_id=call["id"]) for call in calls]}
+
+    graph = StateGraph(MessagesState).add_node("model", asking(ADD, ADD, "Done.")).add_node("tools", by_hand)
+    play(app, looping(graph).compile())
+    assert count_of(app, add) == 1
+
+
+def test_nodes_side_by_side_each_have_a_tx(app, add):
+    def one(tx, state, config):
+        add(tx, len(config["metadata"]["langgraph_node"]))
+
+    graph = StateGraph(MessagesState).add_node("finish", lambda _: middleware.finish())
+    for name in ("a", "bb", "ccc"):
+        graph.add_node(name, node(one)).add_edge(START, name).add_edge(name, "finish")
+    play(app, graph.compile())
+    assert count_of(app, add) == 6
+
+
+def test_a_function_may_take_the_runtime_and_return_a_command(app, add):
+    def count(tx, amount: int, runtime: ToolRuntime) -> Command:
+        return Command(update={"messages": [ToolMessage(add(tx, amount), tool_call_id=runtime.tool_call_id)]})
+
+    turn = [("count", {"amount": 2})]
+    play(app, create_agent(chat_model([turn, turn, "Done."]), tools(count), middleware=[middleware]))
+    assert count_of(app, add) == 2
+
+
+def test_denial_with_fewer_tools_aborts_no_longer(app, submit):
+    @tool
+    def mail() -> str:
+        """Sends a letter."""
+        raise AssertionError("it was denied")
+
+    @wrap_model_call
+    def withdraw_denied(request, handler):
+        denied = {message.name for message in request.messages if message.type == "tool"}
+        return handler(request.override(tools=[one for one in request.tools if one.name not in denied]))
+
+    def write(tx):
+        stack = [HumanInTheLoopMiddleware({"mail": True}), withdraw_denied, middleware]
+        agent = create_agent(ChatOpenAI(model="clerk", **address), [mail], middleware=stack)
+        return middleware.invoke(tx, agent, {"messages": "Write."})["messages"][-1].text
+
+    with Provider([("mail", {})], "Done.") as provider:
+        address = provider.address
+        handle = submit(write)
+        app.answer(paused(handle), False)
+        assert handle.result(MAX_WAIT_SECONDS) == "Done."
