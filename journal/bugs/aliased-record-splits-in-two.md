@@ -1,5 +1,7 @@
 # aliased-record-splits-in-two: Python read a record by its aliases, and wrote it by its names
 
+**Closed** by rule 4 of [the contract](../python-sdk.md): only the alias is read or written, and a record with the other name is an error.
+
 ## How it showed
 
 **Open in part.** A tester of the clients found it. TypeScript stored `{"crateCount": 3}`. A Python model with `alias_generator=to_camel` added 10, and stored `{"crateCount": 3, "crate_count": 13}`. From then on each language missed the other's updates, with no error.

@@ -1,5 +1,7 @@
 # drained-queue-loses-a-race: a wait for a queue or its worker aborts as a lost race
 
+**Closed** by rule 2 of [the contract](../python-sdk.md): no race is watched. A queue of reads commits, and one of changes is told to use `tx.all`.
+
 ## How it showed
 
 It is still open. A tester of the adapters found it, as a result of the fix of [as-completed-break-commits-loser](as-completed-break-commits-loser.md). A workflow gave `asyncio.wait` both `queue.join()` and the queue's worker task, and then cancelled the idle worker.

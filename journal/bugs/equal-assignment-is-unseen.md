@@ -1,5 +1,7 @@
 # equal-assignment-is-unseen: to assign a field the value that its object has is no write
 
+**Closed** by rule 4 of [the contract](../python-sdk.md): a record is read-only, and `update` writes what it names even if that is equal.
+
 ## How it showed
 
 A developer found it, in what [add-lost-inside-a-function](add-lost-inside-a-function.md) and [kept-time-undoes-a-set](kept-time-undoes-a-set.md) had left. It showed in Python and TypeScript where the stored record is not what the object says.

@@ -1,5 +1,7 @@
 # input-differs-between-workers: each new worker drafts again, and asks the person again
 
+**Closed** by rule 5 of [the contract](../python-sdk.md): an input is known by its JSON, so only a part that is given to a step can repeat that step.
+
 ## How it showed
 
 A tester of recent fixes found it together with [fingerprint-asks-for-ever](fingerprint-asks-for-ever.md). A Python workflow drafted a text in a step, and asked a person about it. A new worker took over after each answer, and each paid for a new draft and asked again.

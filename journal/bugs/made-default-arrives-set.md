@@ -1,5 +1,7 @@
 # made-default-arrives-set: some unset fields of a Pydantic model still arrive as set
 
+**Closed** by rule 4 of [the contract](../python-sdk.md): a record or a result is a whole value, and a patch goes through `update`. A call has its unset fields even if the client does not know its tool.
+
 ## How it showed
 
 This is what remained of [unset-fields-become-set](unset-fields-become-set.md), whose author found it. A function that applied `model_dump(exclude_unset=True)` saw a field that nobody gave, if its default was such as `True` or `default_factory=uuid4`.

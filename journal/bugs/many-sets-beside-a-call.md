@@ -1,5 +1,7 @@
 # many-sets-beside-a-call: one call beside a function that sets 100 records aborts the workflow
 
+**Closed** by rule 2 of [the contract](../python-sdk.md): the writes and the call take turns in `tx.all`, so nothing is read to guard them.
+
 ## How it showed
 
 **Open.** A tester of recent fixes found it, after the fix of [add-overtakes-a-blind-write](add-overtakes-a-blind-write.md), in Python and in TypeScript. A function set 100 records without reading them, while a sibling task called a tool on another record of that collection.

@@ -1,5 +1,7 @@
 # nested-refusal-keeps-sibling-write: a refused transfer kept its credit
 
+**Closed** by rule 1 of [the contract](../python-sdk.md): the job's `tx` has ended with its function, and the record that it holds is frozen.
+
 ## How it showed
 
 **One case is open.** A tester of the clients and connectors found it, in Python and TypeScript. A nested transactional function gathered a debit and a credit. The debit was refused while the credit

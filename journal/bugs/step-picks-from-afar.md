@@ -1,5 +1,7 @@
 # step-picks-from-afar: a reused step gives a copy of an object that it reached through other code
 
+**Closed** by rule 5 of [the contract](../python-sdk.md): a step gives a copy in the first run too.
+
 ## How it showed
 
 This is what remained of [step-picks-from-closure](step-picks-from-closure.md), and the author of that fix found it. A Python step returned an object that it had reached through a global, an attribute of a plain class, or another function's closure. The first run got that very object, and a later run a copy, so a change to it was lost.

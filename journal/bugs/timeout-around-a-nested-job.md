@@ -1,5 +1,7 @@
 # timeout-around-a-nested-job: a time-out around a thread that used another pool charged both cards
 
+**Closed** by rule 2 of [the contract](../python-sdk.md): a change from another thread is refused, whoever would have won.
+
 ## How it showed
 
 A tester of recent fixes found it as a gap in the fix of [timeout-around-another-pool](timeout-around-another-pool.md). A plain Python workflow started a loop, in which `wait_for` timed out on a thread. That thread had given a charge to a pool, and was waiting for its result. The workflow charged another card, and both charges committed.

@@ -1,5 +1,7 @@
 # unrelated-statement-sends-records-ahead: an insert into an audit log makes a function abort
 
+**Closed** by rule 4 of [the contract](../python-sdk.md): no record is ever half changed, and a `put` with `expect` needs no guarding read, so 100 records take 201 calls.
+
 ## How it showed
 
 A tester of recent fixes found it, with records in PostgreSQL. A function changed 100 records and made a statement after each, which used none of them. It aborted with "a run may make 256 calls at most".

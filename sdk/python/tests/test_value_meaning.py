@@ -268,7 +268,8 @@ def test_a_model_that_is_given_to_the_clients_own_methods_keeps_its_unset_fields
         account: Account
 
     records, arguments = app.records(unique(), dict[str, Any]), {"account": Account(id=1, email=None)}
-    with app:
+    with new_app() as early, app:  # the first has no such tool on its list
+        assert early.run(lambda tx: tx.call(tool, arguments)).value == ["email", "id"]
         client = app.client
         assert client.run(lambda tx: tx.call(tool, arguments), id=unique()).value == ["email", "id"]
         child = client.run(lambda tx: tx.submit(workflow, arguments), id=unique()).value

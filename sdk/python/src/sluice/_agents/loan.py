@@ -8,8 +8,8 @@ from typing import Any
 from .._app.declared import is_async
 from .._errors import MissingTx
 from .._tx.handle import AsyncTx, BaseTx, Tx
-from .._tx.scope import Scope
 from .._tx.provisional import stream_to
+from .._tx.scope import Scope
 from .._wire.style import Blocking, Style
 
 

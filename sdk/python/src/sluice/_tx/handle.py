@@ -11,6 +11,7 @@ from .. import sluice_pb2 as pb
 from .._errors import AbortedError, Code, MissingTx, SluiceError
 from .._runs.assignment import digest
 from .._runs.attempt import AttemptState
+from .._runs.run import COLLECTION_TOOLS
 from .._runs.submissions import Delay, Moment, submit_request
 from .._types import Attempt, Change
 from .._values.codec import Codec, plain
@@ -199,7 +200,8 @@ class BaseTx:
 
     def _unset_for(self, tool: str, arguments: Arguments) -> str:
         listed = self._listed(tool)
-        return list_unset(arguments) if listed and listed.hosted else ""
+        may_be_hosted = not tool.endswith(COLLECTION_TOOLS) and level3.drops_needless_unset(self._state.link.level)
+        return list_unset(arguments) if (listed.hosted if listed else may_be_hosted) else ""
 
     def _call(self, asked: Asked, load: Callable[[str], Any] = decode) -> Any:
         result = partial(ToolCall(self._frame, asked).result, self._style, load)

@@ -58,3 +58,8 @@ def has_expect(level: int) -> bool:
 
 def has_submitted_branches(level: int) -> bool:
     return level >= 4
+
+
+def drops_needless_unset(level: int) -> bool:
+    """A gateway of 0.2.0 would pass the list on to a tool that is no hosted function."""
+    return level >= 4
