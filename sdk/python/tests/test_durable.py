@@ -14,7 +14,7 @@ from decimal import Decimal
 import pydantic
 import pytest
 from conftest import MAX_WAIT_SECONDS, until
-from support import app, new_app, paused  # noqa: F401
+from support import new_app, paused
 
 import sluice
 from sluice import sluice_pb2 as pb
@@ -413,7 +413,9 @@ def test_a_workflow_does_not_charge_on_each_pass_of_an_outage():
     assert (len(charges), len(refunds)) == (3, 2)
 
 
-def test_errors_say_what_to_do(app):  # noqa: F811
+def test_errors_say_what_to_do(request):
+    request.addfinalizer((app := new_app()).stop)
+
     async def sell(tx):
         pass
 

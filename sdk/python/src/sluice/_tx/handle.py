@@ -17,6 +17,7 @@ from .._types import Attempt, Change
 from .._values.codec import Codec, plain
 from .._values.json import decode, encode, encode_input, is_plain
 from .._values.unset import list_unset
+from .._wire import level3
 from .._wire.link import log
 from .._wire.style import AWAITING, BLOCKING, Job, Style, finish, on_own_thread
 from .calls import Asked, ToolCall, only_reads
