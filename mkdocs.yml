@@ -37,6 +37,7 @@ nav:
       - Performance and sizing: performance.md
       - DBOS, Restate and Temporal: comparison.md
   - Write workflows:
+      - The contract: contract.md
       - Keep records: records.md
       - Make tools of your functions: functions.md
       - Use an agent framework: frameworks.md

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"sync"
 	"time"
 
 	"github.com/google/jsonschema-go/jsonschema"
@@ -28,12 +29,13 @@ type App struct {
 
 	declarations []*api.Declaration
 	handlers     map[string]handler
+	stepNames    sync.Map
 	mistakes     []error
 	host         *host
 }
 
 // Tool is a function's contract, apart from its types. A read needs only Name. A function that changes something also needs
-// Resources, and Keyed or Unkeyed. An irreversible one needs Decides, NeverRefuses or MayRefuse too.
+// Resources, and Keyed or Unkeyed. A reversible one needs UndoLeavesTrace too, and an irreversible one Decides, NeverRefuses or MayRefuse.
 type Tool struct {
 	Name        string
 	Description string
@@ -72,21 +74,30 @@ type Tool struct {
 	// measured. It is off because the first request could still take effect. Turn it on if a key that was refused once never does. See
 	// journal/exactly-once.md.
 	RemembersRefusals bool
+	// UndoLeavesTrace says whether a later read or call can tell that a reversible function was called and undone, as when a
+	// cancelled order is still listed. Write new(true) or new(false). With true, a workflow cannot commit once its call has been undone.
+	UndoLeavesTrace *bool
+	// Repeat is [Repeat] for every call of the function, also by a model.
+	Repeat bool
 	// KeyLifetime is how long a key is remembered. The default is a day.
 	KeyLifetime time.Duration
 	// Approval is how long a workflow that calls the function may wait for a person to approve it. With 0 it needs no approval.
 	Approval time.Duration
 }
 
-// Function is a tool of an [App].
+// Function is a tool with types: one of an [App], or one that is [Configured].
 type Function[In, Out any] struct {
-	app  *App
-	name string
+	app    *App // nil if it is configured
+	name   string
+	repeat bool
 }
+
+// Configured gives types to a tool of the cluster's configuration, or to another worker's function. Out is [Placeholder] if it is held.
+func Configured[In, Out any](name string) Function[In, Out] { return Function[In, Out]{name: name} }
 
 // Read makes a tool of a function that changes nothing. It runs at once, and may run again. In is a struct.
 func Read[In, Out any](app *App, tool Tool, fn func(context.Context, In) (Out, error)) Function[In, Out] {
-	return Function[In, Out]{app, declare(app, tool, "read", fn, nil)}
+	return Function[In, Out]{app, declare(app, tool, "read", fn, nil), tool.Repeat}
 }
 
 // Reversible makes a tool of a function that runs at once, and is undone unless its workflow commits.
@@ -95,24 +106,26 @@ func Reversible[In, Out any](app *App, tool Tool, fn func(context.Context, In) (
 	if undo == nil {
 		app.mistakes = append(app.mistakes, fmt.Errorf("%s is reversible, so it needs an undo", tool.Name))
 	}
-	return Function[In, Out]{app, declare(app, tool, "reversible", fn, undo)}
+	return Function[In, Out]{app, declare(app, tool, "reversible", fn, undo), tool.Repeat}
 }
 
 // Irreversible makes a tool of a function that runs only after its workflow has committed, in any worker.
 func Irreversible[In, Out any](app *App, tool Tool, fn func(context.Context, In) (Out, error)) Function[In, Placeholder] {
-	return Function[In, Placeholder]{app, declare(app, tool, "irreversible", fn, nil)}
+	return Function[In, Placeholder]{app, declare(app, tool, "irreversible", fn, nil), tool.Repeat}
 }
 
 // Call is [Call] for this function.
 func (f Function[In, Out]) Call(ctx context.Context, tx *Tx, input In) (value Out, err error) {
-	if f.app.host == nil {
-		return value, fmt.Errorf("sluice: %s was called before its App was started", f.name)
+	if f.app != nil {
+		if f.app.host == nil {
+			return value, fmt.Errorf("sluice: %s was called before its App was started", f.name)
+		}
+		if err := f.app.host.refused(); err != nil {
+			return value, err
+		}
 	}
-	if err := f.app.host.refused(); err != nil {
-		return value, err
-	}
-	if tx == nil {
-		return value, fmt.Errorf("sluice: %s was called outside a workflow, with a nil Tx. To commit it alone, call it in client.Run", f.name)
+	if f.repeat { // the cluster's list has the word of whichever worker started last
+		ctx = Repeat(ctx)
 	}
 	arguments, err := encodeAs(input)
 	if err != nil {
@@ -141,10 +154,15 @@ func declare[In, Out any](app *App, t Tool, tier string, fn func(context.Context
 		Name: t.Name, Version: uint32(t.Version), Description: t.Description, Tier: tier, SchemaJson: schema, Resources: t.Resources,
 		Keyed: t.Keyed, Unkeyed: t.Unkeyed, RemembersRefusals: t.RemembersRefusals,
 		NoResources: t.Resources != nil && len(t.Resources) == 0, NeverRefuses: t.NeverRefuses, MayRefuse: t.MayRefuse,
+		UndoLeavesTrace: t.UndoLeavesTrace, Repeat: t.Repeat,
 		ApprovalMs: t.Approval.Milliseconds(), TimeoutMs: t.Timeout.Milliseconds(), KeyLifetimeMs: t.KeyLifetime.Milliseconds(),
 	}}})
-	if reflect.TypeFor[Out]().Kind() == reflect.Func {
-		app.mistakes = append(app.mistakes, fmt.Errorf("%s returns a function, such as an iterator, whose code would never run", name))
+	if (t.UndoLeavesTrace != nil) != (tier == "reversible") {
+		app.mistakes = append(app.mistakes, fmt.Errorf("%s: a reversible function, and no other, must have UndoLeavesTrace: "+
+			"new(true) if a later read or call can tell that it was called and undone, or else new(false)", name))
+	}
+	if err := checkSendable(reflect.TypeFor[Out](), "result", map[reflect.Type]bool{}); err != nil {
+		app.mistakes = append(app.mistakes, fmt.Errorf("%s returns what cannot be sent: %w", name, err))
 	}
 	encodeResult := encodeAs[Out]
 	if tier == "irreversible" { // whose result is used only as JSON, through a placeholder
@@ -207,11 +225,17 @@ func runUndo[In, Out any](ctx context.Context, invocation *api.Invocation, undo 
 	return []byte("null"), undo(ctx, result, input)
 }
 
+// schemaOptions describes bytes as encoding/json writes them, which is not as a list of numbers.
+var schemaOptions = &jsonschema.ForOptions{TypeSchemas: map[reflect.Type]*jsonschema.Schema{
+	reflect.TypeFor[[]byte]():          {Types: []string{"null", "string"}, ContentEncoding: "base64"},
+	reflect.TypeFor[json.RawMessage](): {},
+}}
+
 func schemaOf[In any](t Tool) (string, error) {
 	if t.Schema != "" {
 		return t.Schema, nil
 	}
-	schema, err := jsonschema.For[In](nil)
+	schema, err := jsonschema.For[In](schemaOptions)
 	if err != nil {
 		return "", err
 	}
@@ -239,9 +263,7 @@ func (a *App) Start(ctx context.Context, config Config) (*Client, error) {
 		c.Close()
 		return nil, fmt.Errorf("sluice: registering the functions: %w", err)
 	}
-	for _, tool := range welcome.GetTools() { // no workflow has run yet
-		c.tools[tool.Name] = tool
-	}
+	c.learnTools(welcome.GetTools())
 	a.host = h
 	return c, nil
 }
@@ -276,6 +298,7 @@ func (r refusal) Error() string { return r.reason }
 
 // Retry returns the error with which a function asks to be run again, no sooner than after.
 // It promises that the function has changed nothing, so it is safe without a key.
+// From a workflow or its step it reports an outage, such as a model provider's 429, which costs a submitted workflow no try.
 func Retry(reason string, after time.Duration) error {
 	return retry{cmp.Or(reason, "it asked to be run again"), after}
 }

@@ -1,13 +1,17 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"maps"
+	"math"
+	"math/rand/v2"
 	"slices"
-	"strconv"
 	"sync"
+	"time"
 
 	"sluice/api"
 )
@@ -16,15 +20,18 @@ const (
 	keyBytes = 16
 	// maxRecordedBytes is the largest result of a step that the cluster keeps.
 	maxRecordedBytes = 1 << 20
+	// pauseWithoutTries is how long a cluster that does not count tries yet waits after an error.
+	pauseWithoutTries = 10 * time.Second
 )
 
 // An assignment is a submitted workflow on this worker.
 type assignment struct {
 	*api.Assignment
-	attempt  uint32
+	branches uint32            // that its handler has, though fewer may run
 	recorded map[string][]byte // by key
 
 	mu       sync.Mutex
+	attempt  uint32                        // the one whose end is the assignment's
 	unsaved  map[*api.RecordedStep]*stream // where each was last sent
 	question *api.Question
 	number   uint32 // of the question in its run
@@ -36,7 +43,7 @@ func digestOf(parts ...string) []byte {
 }
 
 // Submitted reports whether the workflow was submitted by name. Only then does it outlive its worker, and may pause.
-func (tx *Tx) Submitted() bool { return tx.attempt.workflow.assignment != nil }
+func (tx *Tx) Submitted() bool { return tx.run.attempt.workflow.assignment != nil }
 
 // record has a step's result sent to the cluster, if it fits. It is called with t.mu held.
 func (t *attempt) record(key, result []byte) {
@@ -93,6 +100,10 @@ func (t *attempt) pausing() bool { return context.Cause(t.ctx) == error(errPause
 // [AbortedError], which the function should return. The workflow then needs no worker, and keeps its reversible calls.
 // Once answered it is run again from its recorded steps. Only a submitted workflow can pause.
 func Pause[T any](ctx context.Context, tx *Tx, question any) (answer T, err error) {
+	if err := tx.hold(ctx, "Pause", false); err != nil {
+		return answer, err
+	}
+	defer tx.release()
 	if !tx.Submitted() {
 		return answer, api.Errorf(api.Error_INVALID, "only a workflow that was submitted by name can pause")
 	}
@@ -100,51 +111,95 @@ func Pause[T any](ctx context.Context, tx *Tx, question any) (answer T, err erro
 	if err != nil {
 		return answer, fmt.Errorf("the question: %w", err)
 	}
-	t := tx.attempt
+	t, source := tx.run.attempt, [3]string{"question", string(text)}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if err := tx.usable(ctx); err != nil {
-		return answer, err
-	}
-	key := tx.questionKey(string(text))
-	if recorded := t.workflow.assignment.recorded[string(key)]; recorded != nil {
-		tx.given.add(gift{source: [3]string{"question", string(text)}, value: string(recorded)})
+	tx.run.questions++
+	a, key := t.workflow.assignment, digestOf(string(digestOf("question", string(text))), tx.strand.place(source))
+	if recorded := a.recorded[string(key)]; recorded != nil {
+		tx.strand.hear(news{source: source, value: string(recorded)})
 		return answer, decode(recorded, &answer)
 	}
-	if t.cancel(errPaused); t.pausing() {
-		a := t.workflow.assignment
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		a.question, a.number = &api.Question{Key: key, ValueJson: string(text)}, uint32(tx.pauses)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.question != nil { // only one attempt can be left open
+		t.cancel(errOtherBranchWaits)
+	} else if t.cancel(errPaused); t.pausing() {
+		a.question, a.number = &api.Question{Key: key, ValueJson: string(text)}, uint32(tx.run.questions)
 	}
 	return answer, t.aborted()
 }
 
-// questionKey returns the key of the run's next occurrence of a question. It is called with the attempt's lock held.
-func (tx *Tx) questionKey(question string) []byte {
-	if tx.questions == nil {
-		tx.questions = map[string]int{}
+var errOtherBranchWaits = api.Errorf(api.Error_SUSPENDED, "another of its branches waits for a person")
+
+// branchesToRun lists the branches that run under this grant.
+func (a *assignment) branchesToRun(level uint32) []int {
+	switch {
+	case a.Attempt != 0:
+		return []int{int(a.Attempt % a.branches)}
+	case level < protocolLevel:
+		return []int{0}
 	}
-	tx.questions[question]++
-	tx.pauses++
-	return digestOf(string(digestOf("question", question)), strconv.Itoa(tx.questions[question]))
+	return upTo(int(a.branches))
+}
+
+// attemptOf returns an attempt's number, from which whoever adopts the attempt can tell its branch.
+func (a *assignment) attemptOf(branch int) uint32 {
+	return cmp.Or(a.Attempt, (rand.Uint32N(math.MaxUint32/a.branches-1)+1)*a.branches+uint32(branch))
+}
+
+// precedence orders the ends of branches, so that a workflow fails only if every branch says no.
+var precedence = []api.Release_Kind{api.Release_PAUSE, api.Release_PARK, api.Release_RETRY, api.Release_HUNG, api.Release_RAISED, api.Release_FAIL}
+
+// settle picks the end that counts, of branches of which none has committed.
+func (a *assignment) settle(endings []ending) ending {
+	rank := func(end ending) int {
+		if errors.Is(end.err, errOtherBranchWaits) {
+			return len(precedence)
+		}
+		return slices.Index(precedence, releaseKind(end.err))
+	}
+	end := slices.MinFunc(endings, func(x, y ending) int { return cmp.Compare(rank(x), rank(y)) })
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.attempt = end.attempt.ID
+	return end
+}
+
+func releaseKind(failure error) api.Release_Kind {
+	_, retryable := Retryable(failure)
+	switch code := codeOf(failure); {
+	case errors.Is(failure, errPaused):
+		return api.Release_PAUSE
+	case errors.Is(failure, errUnfit):
+		return api.Release_UNFIT
+	case retryable || code == api.Error_SUSPENDED || interrupted(failure):
+		return api.Release_RETRY
+	case isFinal(failure):
+		return api.Release_FAIL
+	case code == api.Error_DEADLINE:
+		return api.Release_HUNG
+	case code != api.Error_CODE_UNSPECIFIED && (errors.As(failure, new(*AbortedError)) || errors.As(failure, new(*CallError))):
+		return api.Release_PARK
+	}
+	return api.Release_RAISED
 }
 
 // release says how the workflow's attempt ended, if that was not by its commit.
 func (a *assignment) release(failure error) *api.Release {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	r := &api.Release{Workflow: a.Workflow, Grant: a.Grant, Attempt: a.attempt, Reason: reasonOf(failure)}
-	after, retryable := Retryable(failure)
-	switch code := codeOf(failure); {
-	case a.question != nil:
-		r.Kind, r.Question, r.QuestionNumber = api.Release_PAUSE, a.question, a.number
-	case retryable || code == api.Error_SUSPENDED || interrupted(failure):
+	if a.question != nil { // whatever its handler has made of that
+		failure = errPaused
+	}
+	r := &api.Release{Workflow: a.Workflow, Grant: a.Grant, Attempt: a.attempt, Kind: releaseKind(failure), Reason: reasonOf(failure)}
+	switch after, _ := Retryable(failure); r.Kind {
+	case api.Release_PAUSE:
+		r.Question, r.QuestionNumber = a.question, a.number
+	case api.Release_RETRY:
 		r.RetryAfterMs = milliseconds(after)
-	case code == api.Error_DEADLINE:
-		r.Kind = api.Release_HUNG
-	default:
-		r.Kind = api.Release_FAIL
+	case api.Release_RAISED, api.Release_PARK, api.Release_UNFIT:
+		r.RetryAfterMs = milliseconds(pauseWithoutTries)
 	}
 	return r
 }

@@ -41,7 +41,7 @@ type attempt struct {
 	unwatch      func() bool // stops ctx's end from calling advance
 	receipts     [][]byte
 	receiptBytes int
-	tx           *Tx     // the current run
+	run          *run    // the current one
 	stepped      bool    // it has begun a model step
 	commit       *commit // nil unless a commit is unanswered
 	outcome      *api.Outcome
@@ -116,7 +116,7 @@ func (t *attempt) advanceLocked() {
 		}
 	case t.phase == open:
 		t.sendRun()
-	case t.tx.unanswered > 0:
+	case t.run.unanswered > 0:
 		t.stream.flush() // a call is waiting for a Begin that may be patient
 	}
 }
@@ -124,7 +124,7 @@ func (t *attempt) advanceLocked() {
 func (t *attempt) mayCommit() bool { return t.commit != nil && t.commit.decline == "" }
 
 func (t *attempt) hasRequest() bool {
-	return !closed(t.begun) || t.commit != nil || t.tx.unanswered > 0 || t.workflow.assignment.hasUnsaved()
+	return !closed(t.begun) || t.commit != nil || t.run.unanswered > 0 || t.workflow.assignment.hasUnsaved()
 }
 
 // send handles the answer under the attempt's lock, unless the attempt has moved on.
@@ -216,7 +216,7 @@ func (t *attempt) handleBegin(resp *api.Response) {
 		t.phase, t.prefix, t.digest = open, resp.GetBegin().PlaceholderPrefix, resp.GetBegin().InputDigest
 		t.details = resp.GetBegin().Details
 		if !closed(t.begun) {
-			t.client.beginsUnawaited.Store(t.ahead && t.tx.unanswered == 0 && !t.tx.sealed)
+			t.client.beginsUnawaited.Store(t.ahead && t.run.unanswered == 0 && !t.run.sealed)
 			if t.ahead && t.ctx.Err() == nil { // so Run has not returned
 				t.observeBegun()
 			}
@@ -233,7 +233,7 @@ func (t *attempt) handleBegin(resp *api.Response) {
 // first of them carries the answered calls that this gateway has not seen.
 func (t *attempt) sendRun() {
 	t.workflow.assignment.saveOn(t.stream)
-	for _, c := range t.tx.calls {
+	for _, c := range t.run.calls {
 		if t.phase == open && c.answer == nil && c.stream != t.stream {
 			t.sendCall(c)
 		}
@@ -246,8 +246,8 @@ func (t *attempt) sendRun() {
 func (t *attempt) sendCall(c *call) {
 	c.stream = t.stream
 	request := &api.CallRequest{
-		Workflow: t.workflow.ID, Attempt: t.info.ID, Run: t.tx.run, Index: c.index,
-		Tool: c.tool, ArgumentsJson: c.arguments, Made: t.tx.unseenBy(t.stream),
+		Workflow: t.workflow.ID, Attempt: t.info.ID, Run: t.run.number, Index: c.index,
+		Tool: c.tool, ArgumentsJson: c.arguments, Made: t.run.unseenBy(t.stream),
 	}
 	t.send(&api.Request{Body: &api.Request_Call{Call: request}}, func(resp *api.Response) {
 		switch r := resp.GetCall(); {
@@ -255,7 +255,7 @@ func (t *attempt) sendCall(c *call) {
 			t.end(r.Outcome)
 		case r.GetAnswer() != nil:
 			t.keepReceipt(r.Answer)
-			t.tx.answer(c, r.Answer)
+			t.run.answer(c, r.Answer)
 		default:
 			t.reject(resp.GetError())
 		}
@@ -265,9 +265,9 @@ func (t *attempt) sendCall(c *call) {
 func (t *attempt) sendCommit() {
 	t.commit.stream = t.stream
 	request := &api.CommitRequest{
-		Workflow: t.workflow.ID, Attempt: t.info.ID, Run: t.tx.run, Calls: new(uint32(len(t.tx.calls))),
-		ResultJson: t.commit.result, Made: t.tx.unseenBy(t.stream), SlowestStepMs: milliseconds(t.slowestStep),
-		Decline: t.commit.decline, Submissions: t.tx.submissions, Steps: t.stepsForHistory(),
+		Workflow: t.workflow.ID, Attempt: t.info.ID, Run: t.run.number, Calls: new(uint32(len(t.run.calls))),
+		ResultJson: t.commit.result, Made: t.run.unseenBy(t.stream), SlowestStepMs: milliseconds(t.slowestStep),
+		Decline: t.commit.decline, Submissions: t.run.layer.submissions, ReliedOn: t.run.reliedOn(), Steps: t.stepsForHistory(),
 	}
 	t.send(&api.Request{Body: &api.Request_Commit{Commit: request}}, t.handleCommit)
 }

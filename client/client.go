@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -72,12 +73,14 @@ func (c Config) withDefaults() (Config, error) {
 // Client is one worker: one stream to a gateway and one lease, shared by any number
 // of workflows. It is safe for concurrent use.
 type Client struct {
-	config  Config
-	tools   map[string]*api.Tool // fixed once Dial returns
-	ctx     context.Context      // ends when the client does
-	cancel  context.CancelCauseFunc
-	stopped chan struct{} // closed when stayConnected has returned
-	opened  atomic.Uint64 // how many Begins in a row have opened an attempt
+	config        Config
+	tools         atomic.Pointer[map[string]*api.Tool] // replaced, and never changed
+	stepsDeclared uint64                               // in this process, before Dial
+	level         atomic.Uint32                        // the protocol level in force, as in api.Lease
+	ctx           context.Context                      // ends when the client does
+	cancel        context.CancelCauseFunc
+	stopped       chan struct{} // closed when stayConnected has returned
+	opened        atomic.Uint64 // how many Begins in a row have opened an attempt
 	// beginsUnawaited says that the last Begin to open an attempt was answered before its function needed that.
 	beginsUnawaited atomic.Bool
 	link            atomic.Pointer[link]
@@ -108,6 +111,8 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 		defer cancel()
 	}
 	c := &Client{config: config, stopped: make(chan struct{}), attempts: map[*attempt]struct{}{}, refusing: map[string]bool{}}
+	c.stepsDeclared = stepsDeclared.Load()
+	c.tools.Store(&map[string]*api.Tool{})
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	if name := os.Getenv("SLUICE_CLUSTER"); name != "" {
 		c.cluster = strconv.Quote(name)
@@ -120,11 +125,23 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 		c.Close()
 		return nil, fmt.Errorf("sluice: dial %v: %w", config.Gateways, err)
 	}
-	c.tools = make(map[string]*api.Tool, len(s.welcome.Tools))
-	for _, tool := range s.welcome.Tools {
-		c.tools[tool.Name] = tool
-	}
+	c.learnTools(s.welcome.Tools)
 	return c, nil
+}
+
+// learnTools adds or replaces tools, and returns all that the client knows.
+func (c *Client) learnTools(news []*api.Tool) map[string]*api.Tool {
+	if len(news) == 0 {
+		return *c.tools.Load()
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	tools := maps.Clone(*c.tools.Load())
+	for _, tool := range news {
+		tools[tool.Name] = tool
+	}
+	c.tools.Store(&tools)
+	return tools
 }
 
 // Close ends the client at once. Its open workflows fail with [ErrClosed], and the
@@ -136,11 +153,7 @@ func (c *Client) Close() {
 
 // Tools lists the tools that the cluster had at Dial, by name. Do not change them.
 func (c *Client) Tools() []*api.Tool {
-	tools := make([]*api.Tool, 0, len(c.tools))
-	for _, name := range slices.Sorted(maps.Keys(c.tools)) {
-		tools = append(tools, c.tools[name])
-	}
-	return tools
+	return slices.SortedFunc(maps.Values(*c.tools.Load()), func(a, b *api.Tool) int { return cmp.Compare(a.Name, b.Name) })
 }
 
 // Lease returns the id of the worker's lease, or 0 while it is taking a new one.

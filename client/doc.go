@@ -8,8 +8,13 @@
 // If something that it read has changed by the time it commits, Sluice asks for a
 // repair, and the function runs again with the fresh values. Unchanged calls are
 // answered from the transcript and no effect is repeated. So the function should
-// touch the world only through its [Tx], and put each model call in a [Step], which
-// is reused while its input, and all that the run has been given before it, stay the same.
+// touch the world only through its [Tx], and put each model call in a step: see [Recorded].
+//
+// # The contract
+//
+// docs/contract.md has the rules that all SDKs share. A [Tx] belongs to one function, and does one thing
+// at a time. [All] does things side by side. A [Transactional] function happens whole or not at all.
+// [Records] gives copies, and [Records.Update] writes only the members that it names.
 //
 // # Failures
 //

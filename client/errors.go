@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -91,6 +92,19 @@ type abandoned struct{ error }
 
 func (e abandoned) Unwrap() error { return e.error }
 
+// Fail marks an error as a deliberate no. A submitted workflow that returns it has failed for good, as has one that
+// returns a refusal. After any other error it is tried again: see [Handler].
+func Fail(err error) error { return deliberate{cmp.Or(err, errors.New("it has failed"))} }
+
+type deliberate struct{ error }
+
+func (e deliberate) Unwrap() error { return e.error }
+
+// isFinal reports whether an error is somebody's no.
+func isFinal(err error) bool {
+	return errors.As(err, new(deliberate)) || errors.As(err, new(refusal)) || errors.As(err, new(*RefusedError)) || errors.As(err, new(*CommitRefusedError))
+}
+
 // declines reports whether a function's error is its answer to the caller.
 func declines(err error) bool {
 	_, isAbandoned := errors.AsType[abandoned](err)
@@ -120,6 +134,9 @@ func Retryable(err error) (after time.Duration, ok bool) {
 	switch e := err.(type) {
 	case *api.Error:
 		return time.Duration(e.GetRetryAfterMs()) * time.Millisecond, e.GetRetryable()
+	case retry:
+		return e.after, true
+	case deliberate:
 	case interface{ Unwrap() error }:
 		return Retryable(e.Unwrap())
 	case interface{ Unwrap() []error }: // the others may have failed in the wake of one that passes

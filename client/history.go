@@ -25,13 +25,10 @@ type notedStep struct {
 	reused      bool
 }
 
-// noteStep also notes a step that ends before Begin has said whether details are wanted.
-func (tx *Tx) noteStep(s notedStep) {
-	t := tx.attempt
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.details || !closed(t.begun) {
-		tx.notedSteps = append(tx.notedSteps, s)
+// noteStep also notes a step that ends before Begin has said whether details are wanted. It is called with the attempt's lock held.
+func (r *run) noteStep(s notedStep) {
+	if r.attempt.details || !closed(r.attempt.begun) {
+		r.notedSteps = append(r.notedSteps, s)
 	}
 }
 
@@ -51,13 +48,13 @@ func (t *attempt) stepsForHistory() (steps []*api.HistoryStep) {
 		}
 		return value
 	}
-	for _, s := range t.tx.notedSteps[:min(len(t.tx.notedSteps), maxShownSteps)] {
+	for _, s := range t.run.notedSteps[:min(len(t.run.notedSteps), maxShownSteps)] {
 		steps = append(steps, &api.HistoryStep{
 			Name: strings.ToValidUTF8(s.name[:min(len(s.name), maxShownName)], "?"), InputJson: fit(s.input), ResultJson: fit(string(s.result)),
 			TookMs: milliseconds(s.took), Reused: s.reused, AfterCalls: uint32(s.afterCalls),
 		})
 	}
-	if len(t.tx.notedSteps) > maxShownSteps {
+	if len(t.run.notedSteps) > maxShownSteps {
 		steps[maxShownSteps-1].ResultJson = leftOut
 	}
 	return steps

@@ -13,6 +13,9 @@ import (
 )
 
 const (
+	// protocolLevel is the one that this SDK is written for. It also works at the one before.
+	protocolLevel = 4
+
 	heartbeatInterval = 250 * time.Millisecond
 	// Silence is counted in heartbeats and not by the clock. A paused worker misses
 	// its ticks, so it does not blame the gateway when it wakes.
@@ -180,7 +183,7 @@ func (c *Client) retire(s *stream, clockUs int64) {
 				return
 			}
 			silent++
-			s.sendHeartbeat(&api.Heartbeat{Lease: lease, ClockUs: clockUs})
+			s.sendHeartbeat(&api.Heartbeat{Lease: lease, ClockUs: clockUs, Level: protocolLevel})
 		}
 	}
 }
@@ -200,7 +203,7 @@ type beat struct {
 }
 
 func (c *Client) heartbeat(s *stream) {
-	heartbeat := &api.Heartbeat{Lease: c.Lease(), ClockUs: c.clockUs, Cluster: c.cluster}
+	heartbeat := &api.Heartbeat{Lease: c.Lease(), ClockUs: c.clockUs, Cluster: c.cluster, Level: protocolLevel}
 	if heartbeat.Lease == 0 {
 		heartbeat.Worker = c.config.Name
 	}
@@ -215,6 +218,7 @@ func (c *Client) confirm(s *stream, b beat) bool {
 	case b.lease != c.Lease(): // about a lease that is already given up
 	case lease != nil:
 		s.backlogged.Store(lease.Backlogged)
+		c.level.Store(lease.Level)
 		c.clockUs, c.cluster = max(c.clockUs, lease.ClockUs), cmp.Or(c.cluster, lease.Cluster)
 		if b.lease != 0 && c.link.Load().stream != s {
 			c.heartbeat(s) // the one just answered was dated before the outage

@@ -1,21 +1,18 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
+	"errors"
 	"fmt"
-	"reflect"
+	"maps"
 	"slices"
-	"strings"
 	"time"
+	"unicode/utf8"
 
 	"sluice/api"
+	"sluice/internal/catalog/template"
 )
-
-// searchPage is the most records that one call finds.
-const searchPage = 1000
 
 // Collection is the settings of [Records]. Only Name is required.
 type Collection struct {
@@ -33,11 +30,8 @@ type Collection struct {
 
 // Records is a collection that the cluster keeps. docs/records.md is its guide.
 //
-// Any function that takes a [Tx] can use it. A write joins the workflow at once, so it commits unless the workflow fails.
-type Records[T any] struct {
-	name  string
-	index []string
-}
+// No write may overwrite what has changed since it was read, as by a tool or by another function. Such a write is an error.
+type Records[T any] struct{ name string }
 
 // NewRecords declares a collection. Call it before the app is started.
 func NewRecords[T any](app *App, c Collection) Records[T] {
@@ -46,221 +40,184 @@ func NewRecords[T any](app *App, c Collection) Records[T] {
 		declaration.QueueReads = new(true)
 	}
 	app.declarations = append(app.declarations, &api.Declaration{Kind: &api.Declaration_Collection{Collection: declaration}})
-	return Records[T]{c.Name, slices.Clone(c.Index)}
+	return Records[T]{c.Name}
 }
 
-// Get returns a record's value, and whether there is such a record.
+// Get returns a copy of a record's value, and whether there is such a record.
+//
+// It is an error if the record has a field's name in another case, since other languages and searches tell the two apart.
 func (r Records[T]) Get(ctx context.Context, tx *Tx, key string) (value T, found bool, err error) {
-	since := tx.callCount()
-	stored, err := Call[*document[T]](ctx, tx, r.name+".get", Args{"key": key})
-	if stored == nil || err != nil {
-		return value, false, err
+	at := address{r.name, key}
+	err = tx.useRecords(ctx, r.name+".Get", true, func() error {
+		d, err := tx.fetch(ctx, at, false) // a trigger may have changed even what the run has just written
+		if err != nil {
+			return err
+		}
+		tx.locked(func() { tx.noteReading(at, d) })
+		if d != noRecord {
+			value, err = load[T](at, d)
+			found = err == nil
+		}
+		return err
+	})
+	return value, found, err
+}
+
+// Set writes a whole record. Its value must not be null in JSON, and must come back from JSON as it is.
+//
+// Set refuses to replace an object that the workflow has read, because T may lack or respell members that nobody meant
+// to change. Use [Records.Update], or delete the record first.
+func (r Records[T]) Set(ctx context.Context, tx *Tx, key string, value T) error {
+	at := address{r.name, key}
+	text, err := encodeAs(value)
+	if err == nil && string(text) == "null" {
+		err = errors.New("it is null: use Delete")
 	}
-	tx.noteDocument(r.name+"/"+key, stored.text, since)
-	return stored.value, true, nil
-}
-
-// A document is a record's value, with the JSON that it was decoded from.
-type document[T any] struct {
-	value T
-	text  []byte
-}
-
-func (d *document[T]) UnmarshalJSON(text []byte) error {
-	d.text = bytes.Clone(text)
-	return decode(text, &d.value)
-}
-
-// seenDocument is the JSON of a record, or nil if it has been deleted. It allows for the run's calls before the index since.
-type seenDocument struct {
-	text  []byte
-	since int
-}
-
-func (tx *Tx) callCount() int {
-	tx.attempt.mu.Lock()
-	defer tx.attempt.mu.Unlock()
-	return len(tx.calls)
-}
-
-func (tx *Tx) noteDocument(resource string, text []byte, since int) {
-	tx.attempt.mu.Lock()
-	defer tx.attempt.mu.Unlock()
-	if tx.documents == nil {
-		tx.documents = map[string]seenDocument{}
+	if err != nil {
+		return fmt.Errorf("the new value of %s: %w", at, err)
 	}
-	tx.documents[resource] = seenDocument{text, since}
-}
-
-// document returns a record's JSON as the run last saw it, and whether a tool may have changed it since.
-func (tx *Tx) document(collection, key string) (text []byte, mayBeOutdated bool) {
-	tx.attempt.mu.Lock()
-	defer tx.attempt.mu.Unlock()
-	seen := tx.documents[collection+"/"+key]
-	return seen.text, seen.text != nil && slices.ContainsFunc(tx.calls[seen.since:], func(c *call) bool {
-		changed := tx.collectionChangedBy(c)
-		return changed == collection || changed == "*"
+	return tx.write(ctx, r.name+".Set", at, func(readings []document) (edit, error) {
+		for _, read := range readings {
+			if read.isObject() {
+				return edit{}, api.Errorf(api.Error_INVALID, "%s has been read, and Set would rewrite the members that you have not changed: "+
+					`use Update(ctx, tx, key, client.Members{"name": value}), or delete the record first`, at)
+			}
+			if err := checkReplaceable[T](at, read); err != nil {
+				return edit{}, err
+			}
+		}
+		return edit{result: document(text)}, tx.checkUnchanged(ctx, at, readings)
 	})
 }
 
-// collectionChangedBy returns the collection whose records a configured tool may have changed, or "*" for a SQL statement.
-func (tx *Tx) collectionChangedBy(c *call) string {
-	listed := tx.attempt.client.tools[c.tool]
-	if !c.mayStand() || listed.GetTier() == "read" {
-		return ""
-	}
-	return cmp.Or(c.answer.GetCollection(), listed.GetCollection())
-}
+// Members are some of a record's members, by their names in JSON.
+type Members = map[string]any
 
-// callsThatASearchSees counts the calls before the run's first SQL statement.
-func (tx *Tx) callsThatASearchSees() int {
-	tx.attempt.mu.Lock()
-	defer tx.attempt.mu.Unlock()
-	if first := slices.IndexFunc(tx.calls, func(c *call) bool { return tx.collectionChangedBy(c) == "*" }); first >= 0 {
-		return first
-	}
-	return len(tx.calls)
-}
+// ErrNoRecord is the error of an [Records.Update] whose record does not exist.
+var ErrNoRecord = errors.New("there is no such record")
 
-// stored returns the JSON of a record that the run has read. An old copy's unknown members would undo a tool's add to one of them.
-func (r Records[T]) stored(ctx context.Context, tx *Tx, key string) ([]byte, error) {
-	text, mayBeOutdated := tx.document(r.name, key)
-	if !mayBeOutdated {
-		return text, nil
-	}
-	fresh, err := Call[*document[json.RawMessage]](ctx, tx, r.name+".get", Args{"key": key})
-	if fresh == nil || err != nil {
-		return nil, err
-	}
-	return fresh.text, nil
-}
-
-// Set adds or replaces a record. Its value must not be null in JSON, and must come back from JSON as it is.
+// Update writes the named members of a record. The others stay as they are stored, or stay absent.
 //
-// If the run has read the record, the members that T does not have are kept, and fields with no tag keep their stored names.
-// It is an error to change a nested object that has a member which T lacks, or to write back the zero value that a null was read as.
-func (r Records[T]) Set(ctx context.Context, tx *Tx, key string, value T) error {
-	resource := r.name + "/" + key
-	stored, err := r.stored(ctx, tx, key)
-	if err != nil {
-		return err
-	}
-	since := tx.callCount()
-	text, err := encodeAs(value)
-	if err == nil && stored != nil {
-		next := text
-		if text, err = withUnknownMembers[T](stored, next, resource); err == nil {
-			err = checkIndexed(r.index, next, text)
+// It refuses to replace a nested object that has a member which T lacks, or a null that T reads as a zero.
+func (r Records[T]) Update(ctx context.Context, tx *Tx, key string, members Members) error {
+	at, given := address{r.name, key}, map[string]document{}
+	for name, value := range members {
+		text, _, err := spellField[T](name, value)
+		if err != nil {
+			return fmt.Errorf("the new %s of %s: %w", name, at, err)
 		}
+		given[name] = document(text)
 	}
-	if err != nil {
-		return fmt.Errorf("the new value of %s: %w", resource, err)
-	}
-	_, err = Call[any](ctx, tx, r.name+".put", Args{"key": key, "value": json.RawMessage(text)})
-	if err == nil && stored != nil {
-		tx.noteDocument(resource, text, since)
-	}
-	return err
+	return tx.write(ctx, r.name+".Update", at, func(readings []document) (edit, error) {
+		now, err := tx.fetch(ctx, at, true)
+		switch {
+		case err != nil:
+			return edit{}, err
+		case now == noRecord:
+			return edit{}, fmt.Errorf("%s cannot be updated: %w", at, ErrNoRecord)
+		case !now.isObject():
+			return edit{}, api.Errorf(api.Error_INVALID, "%s is not an object, so it has no members: use Set", at)
+		}
+		for _, name := range slices.Sorted(maps.Keys(given)) {
+			for _, read := range readings {
+				if was, is := read.member(name), now.member(name); !was.equals(is) {
+					return edit{}, errOverwrites(at, "its "+name, was, is)
+				}
+			}
+		}
+		return edit{now.with(given), given}, checkUpdate[T](at, now, given)
+	})
 }
 
 // Delete deletes a record, if there is one.
 func (r Records[T]) Delete(ctx context.Context, tx *Tx, key string) error {
-	_, err := Call[any](ctx, tx, r.name+".delete", Args{"key": key})
-	if err == nil {
-		tx.noteDocument(r.name+"/"+key, nil, 0)
+	at := address{r.name, key}
+	return tx.write(ctx, r.name+".Delete", at, func(readings []document) (edit, error) {
+		return edit{result: noRecord}, tx.checkUnchanged(ctx, at, readings)
+	})
+}
+
+// useRecords runs one operation of a collection.
+func (tx *Tx) useRecords(ctx context.Context, operation string, reads bool, body func() error) error {
+	if err := tx.hold(ctx, operation, reads); err != nil {
+		return err
 	}
+	defer tx.release()
+	err := body()
+	tx.locked(func() {
+		tx.run.usesRecords = true
+		tx.strand.hear(news{source: [3]string{operation}, reason: fmt.Sprint(err)})
+	})
 	return err
 }
 
-// Search says which records to find. The zero Search finds them all.
-type Search struct {
-	Field  string `json:"field,omitempty"`  // an indexed field, which must have
-	Equals any    `json:"equals,omitempty"` // this string, integer or boolean
-	Prefix string `json:"prefix"`           // of their keys
-	After  string `json:"after"`            // only keys that come after this
-	Limit  int    `json:"limit"`            // 0 for none
+// An edit is a write that has passed its checks.
+type edit struct {
+	result  document
+	members map[string]document // nil if it replaces the whole record
 }
 
-// Record is one that a search has found.
-type Record[T any] struct {
-	Key   string `json:"key"`
-	Value T      `json:"value"`
+// applyTo returns what a reading becomes for the code that has made the edit. Its other members are as old as they were.
+func (e edit) applyTo(reading document) document {
+	if e.members == nil {
+		return e.result
+	}
+	return reading.with(e.members)
 }
 
-// Find returns records in the order of their keys, with the workflow's own writes.
-// If another workflow changes the result before this one commits, even by adding a record, this one is repaired.
-func (r Records[T]) Find(ctx context.Context, tx *Tx, s Search) (found []Record[T], err error) {
-	if s.Limit < 0 {
-		return nil, fmt.Errorf("sluice: the limit of a search of %s is %d", r.name, s.Limit)
-	}
-	switch s.Equals.(type) {
-	case time.Time, *time.Time:
-		return nil, fmt.Errorf("sluice: %s cannot be searched for a time, since an equal one may be stored in another zone: "+
-			"index an integer, such as a timestamp, or search for the stored string", r.name)
-	}
-	if s.Field != "" {
-		if s.Equals, err = asStored[T](s.Field, s.Equals); err != nil {
-			return nil, fmt.Errorf("sluice: a search of %s: %w", r.name, err)
+// write gives plan the readings on which a write may rest: the function's first, and the workflow's last. Either may be old:
+//
+//	a function reads a count of 10, and a tool takes 6     it reads 4, and writes its first value less 1
+//	a workflow reads a count of 10, and a tool takes 6     it passes 9 to a function, which writes that
+func (tx *Tx) write(ctx context.Context, operation string, at address, plan func(readings []document) (edit, error)) error {
+	return tx.useRecords(ctx, operation, false, func() error {
+		if !template.ProperPath(at.key) || !utf8.ValidString(at.key) {
+			return api.Errorf(api.Error_INVALID, `the key %q must be UTF-8, and must not be empty, "." or "..", nor have such a segment`, at.key)
 		}
-	}
-	for page := s; ; page.After = found[len(found)-1].Key {
-		page.Limit = searchPage
-		if s.Limit > 0 {
-			page.Limit = min(searchPage, s.Limit-len(found))
+		if err := tx.layer.takeTurn(ctx); err != nil {
+			return err
 		}
-		since := tx.callsThatASearchSees()
-		records, err := Call[[]Record[document[T]]](ctx, tx, r.name+".find", page)
+		defer tx.layer.endTurn()
+		var first, last document
+		var hasFirst, hasLast bool
+		var readings []document
+		tx.locked(func() {
+			if first, hasFirst = tx.firstRead[at]; hasFirst {
+				readings = append(readings, first)
+			}
+			if last, hasLast = tx.layer.lastReading(at); hasLast {
+				readings = append(readings, last)
+			}
+		})
+		e, err := plan(slices.Compact(readings))
+		if err == nil {
+			err = tx.keep(ctx, write{at, e.result})
+		}
 		if err != nil {
-			return nil, err
+			return err
 		}
-		for _, record := range records {
-			tx.noteDocument(r.name+"/"+record.Key, record.Value.text, since)
-			found = append(found, Record[T]{record.Key, record.Value.value})
-		}
-		if len(records) < page.Limit || len(found) == s.Limit {
-			return found, nil
-		}
-	}
+		tx.locked(func() {
+			if hasFirst {
+				tx.firstRead[at] = e.applyTo(first)
+			}
+			if hasLast {
+				put(&tx.layer.lastRead, at, e.applyTo(last))
+			}
+		})
+		return nil
+	})
 }
 
-// asStored returns a field's value as Set stores it, which the field's tag may change. It is an error if Set leaves it out.
-func asStored[T any](name string, value any) (any, error) {
-	t := reflect.TypeFor[T]()
-	for t.Kind() == reflect.Pointer {
-		t = t.Elem()
+func (tx *Tx) checkUnchanged(ctx context.Context, at address, readings []document) error {
+	for _, read := range readings {
+		if now, err := tx.fetch(ctx, at, true); err != nil || !read.equals(now) {
+			return cmp.Or(err, errOverwrites(at, "it", read, now))
+		}
 	}
-	if t.Kind() != reflect.Struct || marshalsItself(reflect.New(t).Elem()) {
-		return value, nil
-	}
-	fields := slices.DeleteFunc(jsonFields(reflect.Zero(t), nil), func(f jsonField) bool { return f.name != name })
-	if len(fields) == 0 {
-		return nil, fmt.Errorf("%v has no field named %q in JSON: use the name in the field's tag, or add the field", t, name)
-	}
-	field := slices.MinFunc(fields, func(a, b jsonField) int { return cmp.Compare(a.depth, b.depth) }).declared
-	_, options, _ := strings.Cut(field.Tag.Get("json"), ",")
-	if options == "" || value == nil {
-		return value, nil
-	}
-	tag := reflect.StructTag(`json:"Value,` + options + `"`)
-	alone := reflect.New(reflect.StructOf([]reflect.StructField{{Name: "Value", Type: field.Type, Tag: tag}}))
-	text, err := encode(value)
-	if err != nil {
-		return nil, err
-	}
-	// The value may be given as the field has it, or as it is stored. Any other can only be that of another worker's type.
-	if decode(text, alone.Elem().Field(0).Addr().Interface()) != nil && decode(fmt.Appendf(nil, `{"Value":%s}`, text), alone.Interface()) != nil {
-		return value, nil
-	}
-	if text, err = json.Marshal(alone.Interface()); err != nil {
-		return nil, err
-	}
-	var stored struct{ Value json.RawMessage }
-	if err := json.Unmarshal(text, &stored); err != nil || stored.Value == nil {
-		return nil, cmp.Or(err, fmt.Errorf("a record whose %s is %#v is stored without that field, and would not be found: "+
-			"take omitempty and omitzero out of its tag and set those records again, or find all and filter them", name, value))
-	}
-	if !slices.Contains(strings.Split(options, ","), "string") {
-		return value, nil
-	}
-	return stored.Value, nil
+	return nil
+}
+
+func errOverwrites(at address, part string, read, now document) error {
+	return api.Errorf(api.Error_INVALID, "this write of %s could undo a change: %s was read as %s, and is now %s. "+
+		"Read it and write it in a transactional function of their own", at, part, read.describe(), now.describe())
 }

@@ -19,12 +19,6 @@ type place struct {
 	City string `json:"city"`
 }
 
-type shipment struct {
-	To      place   `json:"to"`
-	Stops   []place `json:"stops"`
-	Shipped bool    `json:"shipped"`
-}
-
 type entry struct {
 	Detail any `json:"detail"`
 }
@@ -43,44 +37,6 @@ func startApp(t *testing.T, app *client.App) (run func(func(context.Context, *cl
 			return nil, fn(ctx, tx)
 		})
 		return err
-	}
-}
-
-func TestSetKeepsUnknownMembersOrRefuses(t *testing.T) {
-	var app client.App
-	older := client.NewRecords[shipment](&app, client.Collection{Name: "orders"})
-	newer := client.NewRecords[json.RawMessage](new(client.App), client.Collection{Name: "orders"})
-	run := startApp(t, &app)
-	const stored = `{"n":1,"shipped":false,"stops":[{"city":"Moss","pier":2}],"to":{"city":"Oslo","street":"Kai 1"}}`
-	for _, c := range []struct {
-		edit func(*shipment)
-		want string // empty if the write is refused
-	}{
-		{func(s *shipment) { s.Shipped = true }, strings.Replace(stored, "false", "true", 1)},
-		{func(s *shipment) { s.Stops = append(s.Stops, place{"Son"}) }, strings.Replace(stored, "]", `,{"city":"Son"}]`, 1)},
-		{func(s *shipment) { s.To.City = "Bergen" }, ""},
-	} {
-		var got json.RawMessage
-		if err := run(func(ctx context.Context, tx *client.Tx) error {
-			return newer.Set(ctx, tx, "1", json.RawMessage(stored))
-		}); err != nil {
-			t.Fatal(err)
-		}
-		err := run(func(ctx context.Context, tx *client.Tx) error {
-			order, _, err := older.Get(ctx, tx, "1")
-			if err != nil {
-				return err
-			}
-			c.edit(&order)
-			if err := older.Set(ctx, tx, "1", order); err != nil {
-				return err
-			}
-			got, _, err = newer.Get(ctx, tx, "1")
-			return err
-		})
-		if string(got) != c.want || err != nil && !strings.Contains(err.Error(), "this change would lose them") {
-			t.Errorf("got %s and %v, want %s", got, err, c.want)
-		}
 	}
 }
 
@@ -117,11 +73,57 @@ func TestAValueComesBackAsItWasOrIsRefused(t *testing.T) {
 	}
 }
 
-func TestAnIteratorIsNotTakenForAResult(t *testing.T) {
+func startReturning[Out any](t *testing.T) error {
 	var app client.App
-	client.Read(&app, client.Tool{Name: "lazy"}, func(context.Context, place) (iter.Seq[int], error) { return nil, nil })
-	if _, err := app.Start(t.Context(), client.Config{}); err == nil || !strings.Contains(err.Error(), "would never run") {
-		t.Errorf("got %v", err)
+	client.Read(&app, client.Tool{Name: "f"}, func(context.Context, place) (out Out, _ error) { return out, nil })
+	_, err := app.Start(t.Context(), client.Config{})
+	return err
+}
+
+func TestAResultThatCannotBeSentIsRefusedAtTheStart(t *testing.T) {
+	type sendable struct {
+		At    time.Time
+		Label []byte
+		Next  *sendable
+		Done  chan bool `json:"-"`
+	}
+	for words, err := range map[string]error{
+		"would never run":           startReturning[iter.Seq[int]](t),
+		"result[].count would be":   startReturning[[]hidden](t),
+		"result.Problem is a error": startReturning[struct{ Problem error }](t),
+		"JSON does not have":        startReturning[chan int](t),
+		"the keys of result":        startReturning[map[place]int](t),
+		"Config.Gateways":           startReturning[sendable](t),
+	} {
+		wantError(t, err, words)
+	}
+}
+
+func TestAReversibleFunctionSaysWhetherItsUndoLeavesATrace(t *testing.T) {
+	var app client.App
+	client.Reversible(&app, client.Tool{Name: "f"}, func(context.Context, place) (int, error) { return 0, nil }, func(context.Context, int, place) error { return nil })
+	_, err := app.Start(t.Context(), client.Config{})
+	wantError(t, err, "UndoLeavesTrace")
+}
+
+func TestBytesAreAnArgumentToo(t *testing.T) {
+	type scan struct{ Image []byte }
+	var app client.App
+	read := client.Read(&app, client.Tool{Name: "read"}, func(_ context.Context, s scan) ([]byte, error) { return s.Image, nil })
+	wantError(t, startApp(t, &app)(func(ctx context.Context, tx *client.Tx) error {
+		got, err := read.Call(ctx, tx, scan{[]byte{0xfb, 0xff}})
+		if string(got) != "\xfb\xff" {
+			t.Errorf("got %x", got)
+		}
+		return err
+	}), "")
+}
+
+// wantError wants no error if words is empty.
+func wantError(t *testing.T, err error, words string) {
+	t.Helper()
+	if (err == nil) != (words == "") || err != nil && !strings.Contains(err.Error(), words) {
+		t.Errorf("got the error %v, want %q", err, words)
 	}
 }
 
@@ -160,7 +162,7 @@ func TestASearchFollowsItsFieldsTag(t *testing.T) {
 	}
 }
 
-func TestSetKeepsAnAddToAnUnknownMember(t *testing.T) {
+func TestUpdateKeepsAnAddToAnUnknownMember(t *testing.T) {
 	const config = `
 [records.places]
 [tools.visit]
@@ -174,7 +176,7 @@ amount = 1`
 		_, putErr := client.Call[any](ctx, tx, "places.put", client.Args{"key": "k", "value": client.Args{"city": "Moss", "visits": 1}})
 		_, _, getErr := places.Get(ctx, tx, "k")
 		_, addErr := client.Call[any](ctx, tx, "visit", client.Args{"key": "k"})
-		if err := errors.Join(putErr, getErr, addErr, places.Set(ctx, tx, "k", place{"Oslo"})); err != nil {
+		if err := errors.Join(putErr, getErr, addErr, places.Update(ctx, tx, "k", client.Members{"city": "Oslo"})); err != nil {
 			return nil, err
 		}
 		return client.Call[json.RawMessage](ctx, tx, "places.get", client.Args{"key": "k"})

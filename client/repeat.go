@@ -13,7 +13,7 @@ import (
 type repeatKey struct{}
 
 // Repeat returns a context for calls that are meant to make a change again. Without it, a second call
-// of a tool with the same arguments aborts the attempt, unless it is a read or the first changed nothing.
+// of a tool with the same arguments aborts the attempt, unless the first changed nothing or the tool declares `repeat`.
 // It allows a change that is meant twice; that gain was not measured. It is off because a retry by mistake would charge twice. Turn it
 // on only where both calls should take effect. See journal/accounting-for-calls.md.
 func Repeat(ctx context.Context) context.Context { return context.WithValue(ctx, repeatKey{}, true) }
@@ -22,33 +22,37 @@ func Repeat(ctx context.Context) context.Context { return context.WithValue(ctx,
 //
 // A function stops waiting for a goroutine's charge without cancelling it, and charges again. The SDK
 // sees just what it would see of two charges that were both meant, so the function has to say when they are.
-func (tx *Tx) checkRepeat(ctx context.Context, next *call) error {
-	if ctx.Value(repeatKey{}) != nil {
-		return nil
-	}
-	if tool := tx.attempt.client.tools[next.tool]; tool == nil || tool.Tier == "read" {
+func (r *run) checkRepeat(ctx context.Context, next *call) error {
+	switch tool := r.tools[next.tool]; {
+	case ctx.Value(repeatKey{}) != nil:
+	case tool == nil || tool.Tier == "read":
 		next.unchecked = true
-		return nil
+	case r.original(next, r.calls) != nil:
+		return r.refuseRepeat(next)
 	}
-	return next.checkAgainst(tx.calls)
+	return nil
 }
 
 // checkLateRepeats is checkRepeat for a tool that was declared, or stopped being a read, after the client
 // had connected. Only its answer says that it changes something, so the check waits for the end of the run.
-func (tx *Tx) checkLateRepeats() error {
-	for i, c := range tx.calls {
-		if !c.unchecked || !c.mayStand() || isCollectionTool(c.tool) {
-			continue
-		}
-		kind := c.answer.GetToolKind()
-		if kind == api.Answer_READS || kind != api.Answer_CHANGES && tx.attempt.client.tools[c.tool] != nil {
-			continue
-		}
-		if err := c.checkAgainst(tx.calls[:i]); err != nil {
-			return err
+func (r *run) checkLateRepeats() {
+	for i, c := range r.calls {
+		if c.unchecked && r.hasChanged(c) && r.original(c, r.calls[:i]) != nil {
+			_ = r.refuseRepeat(c)
 		}
 	}
-	return nil
+}
+
+// Repeated returns the answer of the run's earlier call that this one would repeat: one with the same tool and
+// arguments, which has changed something, of a tool that does not declare `repeat`. Give that to a model which repeats itself.
+func (tx *Tx) Repeated(tool string, arguments json.RawMessage) (first Answer, found bool) {
+	tx.locked(func() {
+		if c := tx.run.original(&call{signature: signatureOf(tool, arguments)}, tx.run.calls); c != nil && c.answer != nil {
+			first, _ = c.result() // it has changed something, so it has no error
+			found = true
+		}
+	})
+	return first, found
 }
 
 // isCollectionTool reports whether a tool came with a collection. No list has those, and a repeat of one doubles nothing.
@@ -60,15 +64,22 @@ func isCollectionTool(name string) bool {
 	return false
 }
 
-func (c *call) checkAgainst(earlier []*call) error {
-	isSame := func(made *call) bool {
-		return made.tool == c.tool && made.mayStand() &&
-			(made.arguments == c.arguments || sameValue(made.decodedArguments(), c.decodedArguments()))
-	}
-	if !slices.ContainsFunc(earlier, isSame) {
+// original returns the earlier call whose change next would make again, or nil.
+func (r *run) original(next *call, earlier []*call) *call {
+	if r.tools[next.tool].GetRepeat() || isCollectionTool(next.tool) {
 		return nil
 	}
-	return api.Errorf(api.Error_INVALID, "%s was called twice with the same arguments, and both calls would take effect. "+
+	for _, made := range earlier {
+		if made.tool == next.tool && r.hasChanged(made) &&
+			(made.arguments == next.arguments || sameValue(made.decodedArguments(), next.decodedArguments())) {
+			return made
+		}
+	}
+	return nil
+}
+
+func (r *run) refuseRepeat(c *call) error {
+	return r.attempt.refuse("%s was called twice with the same arguments, and both calls would take effect. "+
 		"If that is meant, pass client.Repeat(ctx). To limit a call's time, give its context a deadline", c.tool)
 }
 

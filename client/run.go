@@ -13,14 +13,65 @@ import (
 
 // This file is the part of an attempt that runs on its function's goroutine, and may block.
 
-var errGoexit = errors.New("the workflow's function ended its goroutine")
+// A run is one execution of a workflow's function. All the handles of that execution share it.
+type run struct {
+	attempt    *attempt
+	number     uint32
+	tools      map[string]*api.Tool // as the client had them when the run began
+	transcript *transcript          // nil in the first run
+	changes    []*api.Change
+
+	// Guarded by attempt.mu.
+	layer        layer // of the workflow's own function
+	calls        []*call
+	unanswered   int
+	sealed       bool
+	failure      error // of a function that could not be dropped, which ends the workflow
+	notedSteps   []notedStep
+	questions    int
+	usesRecords  bool
+	documents    map[address]knownDocument
+	changedAfter map[string]int // by collection, the number of calls up to the last tool that may have changed it
+}
+
+var (
+	errNoReturn = errors.New("a function of the workflow panicked or ended its goroutine")
+	errEnded    = errors.New("the workflow cannot go on, since a function has failed after a change that cannot be dropped")
+)
+
+// fail ends the workflow with a function's error. It is called with the attempt's lock held, as is usable.
+func (r *run) fail(err error) { r.failure = cmp.Or(r.failure, err) }
+
+func (r *run) usable() error {
+	switch t := r.attempt; {
+	case r.sealed:
+		return api.Errorf(api.Error_SEALED, "run %d of workflow %q is over: its function has returned", r.number, t.workflow.ID)
+	case t.ctx.Err() != nil:
+		return t.aborted()
+	case r.failure != nil:
+		return fmt.Errorf("%w: %v", errEnded, r.failure)
+	}
+	return nil
+}
+
+// seal refuses further calls. It aborts the attempt if the function has changed the input that its next run would start from.
+func (r *run) seal() {
+	t := r.attempt
+	t.mu.Lock()
+	r.sealed = true
+	r.checkLateRepeats()
+	t.mu.Unlock()
+	if t.workflow.inputChanged() {
+		_ = t.refuse("Workflow.Input was changed, and a repair would start from that: change a copy")
+	}
+}
 
 func (w *workflow) runAttempt(ctx context.Context, info Attempt) ending {
 	if w.Observe.Beginning != nil {
 		w.Observe.Beginning(info)
 	}
 	t := &attempt{client: w.client, workflow: w, info: info, begun: make(chan struct{}), ended: make(chan struct{})}
-	t.tx = &Tx{attempt: t, run: 1}
+	t.run = &run{attempt: t, number: 1, tools: *t.client.tools.Load()}
 	limited := ctx
 	if w.Timeout > 0 {
 		var cancel context.CancelFunc
@@ -29,13 +80,13 @@ func (w *workflow) runAttempt(ctx context.Context, info Attempt) ending {
 		defer cancel()
 	}
 	t.ctx, t.cancel = context.WithCancelCause(limited)
-	defer t.cancel(errGoexit)
+	defer t.cancel(errNoReturn)
 
 	end := ending{attempt: info}
 	if ahead := t.start(); ahead || t.awaitBegun() {
 		end.value, end.err = t.runUntilDecided(ctx)
 	}
-	end.repairs = t.tx.Run() - 1
+	end.repairs = int(t.run.number) - 1
 	end.outcome, end.err = t.await(ctx, end.err)
 	if w.Observe.Ended != nil {
 		w.Observe.Ended(info, end.outcome, end.err)
@@ -100,7 +151,7 @@ func (t *attempt) runUntilDecided(ctx context.Context) (value any, err error) {
 		var result []byte
 		value, result, err = t.runOnce()
 		if err == nil {
-			t.tx.seal()
+			t.run.seal()
 		}
 		if t.ahead && !t.awaitBegun() {
 			return nil, nil // whatever the function made of it, it would not have run
@@ -109,7 +160,7 @@ func (t *attempt) runUntilDecided(ctx context.Context) (value any, err error) {
 			if t.ctx.Err() != nil {
 				return nil, nil // the function only noticed that the attempt was over
 			}
-			if !declines(err) || !t.tx.sealToDecline() {
+			if !declines(err) || !t.run.sealToDecline() {
 				t.cancel(err)
 				return nil, err
 			}
@@ -121,8 +172,9 @@ func (t *attempt) runUntilDecided(ctx context.Context) (value any, err error) {
 			}
 			break
 		}
+		tools := t.client.learnTools(repair.Tools)
 		t.mu.Lock()
-		t.tx = &Tx{attempt: t, run: t.tx.run + 1, transcript: newTranscript(t.tx, repair), changes: repair.Changes}
+		t.run = &run{attempt: t, number: t.run.number + 1, tools: tools, transcript: newTranscript(t.run, repair), changes: repair.Changes}
 		t.mu.Unlock()
 	}
 	return value, nil
@@ -134,7 +186,20 @@ func (t *attempt) runOnce() (value any, result []byte, err error) {
 			err = &PanicError{Value: p, Stack: debug.Stack()}
 		}
 	}()
-	if value, err = t.workflow.fn(t.ctx, t.tx); err != nil {
+	tx := &Tx{run: t.run, owner: "the workflow's function", layer: &t.run.layer, strand: &strand{}}
+	if t.info.Branch > 0 { // the branches of a submitted workflow share its recorded steps
+		tx.strand.path = fmt.Sprintf("branch %d/", t.info.Branch)
+	}
+	err = tx.enter(t.ctx, func(ctx context.Context, tx *Tx) (err error) {
+		value, err = t.workflow.fn(ctx, tx)
+		return err
+	})
+	tx.locked(func() {
+		if err == nil || errors.Is(err, errEnded) {
+			err = cmp.Or(tx.run.failure, err)
+		}
+	})
+	if err != nil {
 		return nil, nil, err
 	}
 	if result, err = encode(value); err != nil {
@@ -150,7 +215,7 @@ func (t *attempt) commitRun(ctx context.Context, result string, own error) *api.
 	if own != nil {
 		c.decline = cmp.Or(reasonOf(own), "declined")
 	} else if committing := t.workflow.Observe.Committing; committing != nil && t.ctx.Err() == nil {
-		committing(t.info, t.tx.Run())
+		committing(t.info, int(t.run.number))
 	}
 	if !t.offer(c) {
 		return nil
@@ -166,12 +231,12 @@ func (t *attempt) commitRun(ctx context.Context, result string, own error) *api.
 
 // sealToDecline ends a run whose function has failed, and waits for its calls.
 // It reports false if there is nothing to validate, or if the run cannot be repeated.
-func (tx *Tx) sealToDecline() bool {
-	t := tx.attempt
+func (r *run) sealToDecline() bool {
+	t := r.attempt
 	t.mu.Lock()
-	tx.sealed = true
+	r.sealed = true
 	t.mu.Unlock()
-	for _, c := range tx.calls {
+	for _, c := range r.calls {
 		if c.answered != nil {
 			select {
 			case <-c.answered:
@@ -179,7 +244,7 @@ func (tx *Tx) sealToDecline() bool {
 			}
 		}
 	}
-	return len(tx.calls) > 0 && !t.workflow.inputChanged()
+	return len(r.calls) > 0 && !t.workflow.inputChanged()
 }
 
 func (t *attempt) declined() bool { return closed(t.ended) && t.outcome.GetDeclined() }
@@ -207,6 +272,7 @@ func (t *attempt) await(ctx context.Context, own error) (*api.Outcome, error) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.advanceLocked() // so that an abort goes ahead of whatever the caller sends next
 	outcome := t.outcome
 	if s, ok := context.Cause(ctx).(*superseded); ok && outcome == nil && s.workflow == t.workflow {
 		outcome = s.outcome
@@ -231,4 +297,10 @@ func (t *attempt) await(ctx context.Context, own error) (*api.Outcome, error) {
 
 func (t *attempt) aborted() error {
 	return &AbortedError{Workflow: t.workflow.ID, Cause: t.client.explain(context.Cause(t.ctx))}
+}
+
+// refuse aborts the attempt for a mistake in its code, whoever ignores the error that it returns.
+func (t *attempt) refuse(format string, arguments ...any) error {
+	t.cancel(api.Errorf(api.Error_INVALID, format, arguments...))
+	return t.aborted()
 }

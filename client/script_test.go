@@ -35,6 +35,7 @@ type script struct {
 	leaderless bool
 	backlogged bool
 	busy       bool
+	level      uint32
 	refusing   map[string]bool // gateways that no longer know the token
 }
 
@@ -138,7 +139,7 @@ func (s *script) receive(r *request) {
 		s.leases++
 		fallthrough
 	case heartbeat.Lease == s.leases:
-		r.send(&api.Response{Body: &api.Response_Lease{Lease: &api.Lease{Id: s.leases, ClockUs: time.Now().UnixMicro(), Backlogged: s.backlogged, Busy: s.busy}}})
+		r.send(&api.Response{Body: &api.Response_Lease{Lease: &api.Lease{Id: s.leases, ClockUs: time.Now().UnixMicro(), Backlogged: s.backlogged, Busy: s.busy, Level: s.level}}})
 	default:
 		r.send(&api.Response{Body: &api.Response_Error{Error: api.Errorf(api.Error_LEASE_LOST, "expired")}})
 	}

@@ -3,12 +3,13 @@ package client
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
 	"math"
-	"math/rand/v2"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -18,28 +19,71 @@ import (
 
 const (
 	defaultSlots = 100
+	maxBranches  = 128
 	// handBackFor bounds the time for which a Server that stops tries to hand its workflows back.
 	handBackFor      = 2 * time.Second
 	registrationPoll = 10 * time.Millisecond
 )
 
-// Handler runs one submitted workflow, by giving w to [Run] and returning its error. It may set w.Scope, w.Timeout
-// and w.Observe first. w.Input is a json.RawMessage. [Handle] makes a Handler of a function.
-type Handler func(ctx context.Context, c *Client, w Workflow) (repeat bool, err error)
+// Handler is how a worker runs the submitted workflows of one name. [Handle] makes one of a function.
+//
+// An error of the function costs one try, and a retryable one costs none. [Fail] and a refusal are final.
+type Handler struct {
+	// Run runs one workflow, by giving w to [Run] and returning its error. It may set w.Scope, w.Timeout
+	// and w.Observe first. w.Input is a json.RawMessage.
+	Run func(ctx context.Context, c *Client, w Workflow) (repeat bool, err error)
+	// Tries is how often the function may return an error before the workflow is parked. The default is 4.
+	Tries int
+	// Branches is how many copies of the function race, as in [Workflow]. The most is 128.
+	Branches int
+
+	schema     uint64                   // as in api.Offer
+	checkInput func(input []byte) error // nil if any will do
+}
 
 // Handle makes a Handler of a workflow's function. Each run gets its own copy of the input.
+// An input that does not fit In, or has a member that In lacks, is handed back for a worker with another type.
 func Handle[In, Out any](fn func(context.Context, *Tx, In) (Out, error)) Handler {
-	return func(ctx context.Context, c *Client, w Workflow) (bool, error) {
+	run := func(ctx context.Context, c *Client, w Workflow) (bool, error) {
 		result, err := Run(ctx, c, w, func(ctx context.Context, tx *Tx) (out Out, err error) {
 			var input In
-			if err := decode([]byte(cmp.Or(w.assignment.InputJson, "null")), &input); err != nil {
+			if err := decode(w.assignment.input(), &input); err != nil {
 				return out, fmt.Errorf("the input does not fit a %T: %w", input, err)
 			}
 			return fn(ctx, tx, input)
 		})
 		return result.Repeat, err
 	}
+	return Handler{Run: run, schema: digestOfType[In](), checkInput: func(input []byte) error {
+		return cmp.Or(checkWhole[In](input), decode(input, new(In)))
+	}}
 }
+
+// digestOfType changes with the JSON that a type can hold.
+func digestOfType[T any]() uint64 {
+	var parts []string
+	seen := map[reflect.Type]bool{}
+	var visit func(reflect.Type)
+	visit = func(t reflect.Type) {
+		if parts = append(parts, t.String(), t.Kind().String()); seen[t] {
+			return
+		}
+		seen[t] = true
+		switch t.Kind() {
+		case reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map:
+			visit(t.Elem())
+		case reflect.Struct:
+			for field := range t.Fields() {
+				parts = append(parts, field.Name, field.Tag.Get("json"))
+				visit(field.Type)
+			}
+		}
+	}
+	visit(reflect.TypeFor[T]())
+	return binary.BigEndian.Uint64(digestOf(parts...))
+}
+
+func (a *assignment) input() []byte { return []byte(cmp.Or(a.InputJson, "null")) }
 
 // Server runs the submitted workflows that the cluster gives to one worker.
 type Server struct {
@@ -60,11 +104,18 @@ var ErrStopping = errors.New("its worker is stopping")
 
 var errOutdated = api.Errorf(api.Error_UNAVAILABLE, "the cluster has refused its worker's functions")
 
+var errUnfit = errors.New("its worker cannot parse its input")
+
 var errRepeat = errors.New("its id had committed already")
 
 // Serve offers workflows by name, and runs up to slots of them at once, or 100 if slots is 0.
 // It returns once the names are known to the cluster, so that they can be submitted. A client has one Server at a time.
 func (c *Client) Serve(ctx context.Context, handlers map[string]Handler, slots int) (*Server, error) {
+	for name, h := range handlers {
+		if h.Run == nil || h.Tries < 0 || h.Branches < 0 || h.Branches > maxBranches {
+			return nil, api.Errorf(api.Error_INVALID, "the handler of %s needs Run, Tries of 0 or more, and Branches from 0 to %d", name, maxBranches)
+		}
+	}
 	if slots < 0 || !c.serving.CompareAndSwap(false, true) {
 		return nil, api.Errorf(api.Error_INVALID, "slots must not be negative, and a client may have one Server at a time")
 	}
@@ -126,6 +177,10 @@ func (s *Server) take(ctx context.Context, slots int) ([]*api.Assignment, error)
 	for {
 		resp, err := s.client.ask(ctx, func() *api.Request {
 			take := &api.Take{Lease: s.client.Lease(), Names: slices.Sorted(maps.Keys(s.handlers)), Slots: uint32(min(slots, math.MaxInt32)), After: s.heard}
+			for _, name := range take.Names {
+				h := s.handlers[name]
+				take.Offers = append(take.Offers, &api.Offer{Schema: h.schema, Tries: uint32(min(h.Tries, math.MaxInt32)), Branches: uint32(h.Branches)})
+			}
 			return &api.Request{Body: &api.Request_Take{Take: take}}
 		})
 		if codeOf(err) != api.Error_LEASE_LOST || !sleep(ctx, firstBackoff) {
@@ -135,14 +190,15 @@ func (s *Server) take(ctx context.Context, slots int) ([]*api.Assignment, error)
 }
 
 func (s *Server) run(given *api.Assignment) {
+	handler := s.handlers[given.Name]
 	a := &assignment{
-		Assignment: given, attempt: cmp.Or(given.Attempt, rand.Uint32N(math.MaxUint32)+1),
+		Assignment: given, attempt: given.Attempt, branches: uint32(max(handler.Branches, 1)),
 		recorded: map[string][]byte{}, unsaved: map[*api.RecordedStep]*stream{},
 	}
 	for _, step := range given.Steps {
 		a.recorded[string(step.Key)] = []byte(cmp.Or(step.ResultJson, "null"))
 	}
-	failure := errGoexit
+	failure := errNoReturn
 	defer func() {
 		if failure != nil && s.outdated() {
 			failure = errOutdated
@@ -151,8 +207,7 @@ func (s *Server) run(given *api.Assignment) {
 			s.release(a, failure)
 		}
 	}()
-	handler := s.handlers[given.Name]
-	if handler == nil { // it was granted to this lease's earlier Server
+	if handler.Run == nil { // it was granted to this lease's earlier Server
 		failure = ErrStopping
 		return
 	}
@@ -167,7 +222,13 @@ func (s *Server) run(given *api.Assignment) {
 		failure = errOutdated
 		return
 	}
-	repeat, err := handler(s.ctx, s.client, Workflow{ID: given.Workflow, Input: json.RawMessage(given.InputJson), assignment: a})
+	if handler.checkInput != nil {
+		if err := handler.checkInput(a.input()); err != nil {
+			failure = fmt.Errorf("%w: %v", errUnfit, err)
+			return
+		}
+	}
+	repeat, err := handler.Run(s.ctx, s.client, Workflow{ID: given.Workflow, Input: json.RawMessage(given.InputJson), assignment: a})
 	if failure = err; err == nil && repeat {
 		failure = errRepeat
 	}
@@ -181,13 +242,14 @@ func (s *Server) release(a *assignment, failure error) {
 		}
 	}
 	r := a.release(failure)
-	if r.Kind == api.Release_FAIL && s.isRegistering() {
-		r.Kind = api.Release_RETRY // the cluster may be about to refuse the functions
+	if r.Kind != api.Release_PAUSE && r.Kind != api.Release_HUNG && r.Kind != api.Release_RETRY && s.isRegistering() {
+		r.Kind, r.RetryAfterMs = api.Release_RETRY, 0 // the cluster may be about to refuse the functions
 	}
 	for {
 		_, err := s.client.ask(s.releasing, func() *api.Request { return &api.Request{Body: &api.Request_Release{Release: r}} })
 		if _, retryable := Retryable(err); !retryable && err != nil && r.Kind == api.Release_PAUSE {
-			r = &api.Release{Workflow: r.Workflow, Grant: r.Grant, Kind: api.Release_FAIL, Reason: "it could not pause: " + err.Error()}
+			r = &api.Release{Workflow: r.Workflow, Grant: r.Grant, Attempt: r.Attempt, Kind: api.Release_PARK,
+				Reason: "it could not pause: " + err.Error(), RetryAfterMs: milliseconds(pauseWithoutTries)}
 		} else if err == nil || !sleep(s.releasing, heartbeatInterval) || s.releasing.Err() != nil {
 			return
 		}

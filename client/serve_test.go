@@ -2,6 +2,10 @@ package client_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,4 +64,109 @@ func playARefusedWorker(t *testing.T, answer func(s *script, refuse, assign func
 		release.reply(``)
 		time.Sleep(time.Second)
 	})
+}
+
+// serveOne has a worker take one workflow, and returns a function that reads the next request other than a Take.
+func (s *script) serveOne(h client.Handler, assignment string) (next func() *request) {
+	go s.client.Serve(s.Context(), map[string]client.Handler{"job": h}, 1)
+	(<-s.requests).reply(`assignments{}`)
+	take := <-s.requests
+	if offer := take.GetTake().Offers[0]; offer.Schema == 0 || int(offer.Tries) != h.Tries || int(offer.Branches) != h.Branches {
+		s.Errorf("it offers %v", offer)
+	}
+	take.reply(`assignments{assignments{workflow:"w" name:"job" grant:1 start:1 %s}}`, assignment)
+	return func() *request {
+		for {
+			if r := <-s.requests; r.GetTake() == nil {
+				return r
+			}
+		}
+	}
+}
+
+// awaitRelease opens and aborts attempts, and returns the release with the attempts that are still open.
+func awaitRelease(next func() *request) (release *api.Release, begun int, open map[uint32]bool) {
+	for open = map[uint32]bool{}; ; {
+		switch r := next(); {
+		case r.GetBegin() != nil:
+			begun, open[r.GetBegin().Attempt] = begun+1, true
+			r.opens()
+		case r.GetAbort() != nil:
+			delete(open, r.GetAbort().Attempt)
+			r.aborts()
+		default:
+			r.reply(``)
+			return r.GetRelease(), begun, open
+		}
+	}
+}
+
+func TestAWorkerSaysWhatKindOfErrorEndedAWorkflow(t *testing.T) {
+	outage := client.Retry("the model is busy", time.Second)
+	for failure, want := range map[error]api.Release_Kind{
+		errors.New("a bug"): api.Release_RAISED,
+		fmt.Errorf("order 7: %w", client.Fail(errors.New("no"))): api.Release_FAIL,
+		client.Fail(outage):            api.Release_FAIL,
+		client.Refuse("sold out", nil): api.Release_FAIL,
+		&client.RefusedError{}:         api.Release_FAIL,
+		fmt.Errorf("step: %w", outage): api.Release_RETRY,
+		&client.CallError{Cause: api.Errorf(api.Error_OVERLOADED, "full")}:  api.Release_RETRY,
+		&client.CallError{Cause: api.Errorf(api.Error_UNKNOWN_TOOL, "who")}: api.Release_PARK,
+	} {
+		play(t, func(s *script) {
+			h := client.Handle(func(context.Context, *client.Tx, any) (int, error) { return 0, failure })
+			h.Tries = 2
+			if release, _, _ := awaitRelease(s.serveOne(h, "")); release.GetKind() != want {
+				s.Errorf("after %v it sent %v, want %v", failure, release, want)
+			}
+		})
+	}
+}
+
+func TestAnInputThatDoesNotParseWholeIsHandedBack(t *testing.T) {
+	for input, words := range map[string]string{`[{"city":"Oslo","pier":2}]`: "pier", `[{"city":7}]`: "city"} {
+		play(t, func(s *script) {
+			h := client.Handle(func(context.Context, *client.Tx, []place) (int, error) { return 0, nil })
+			release, begun, _ := awaitRelease(s.serveOne(h, fmt.Sprintf("input_json:%q", input)))
+			if release.GetKind() != api.Release_UNFIT || begun > 0 || !strings.Contains(release.Reason, words) {
+				s.Errorf("for %s it began %d attempts, and sent %v", input, begun, release)
+			}
+		})
+	}
+}
+
+func TestTheBranchesOfASubmittedWorkflowEndInOneRelease(t *testing.T) {
+	type branch = func(context.Context, *client.Tx) (bool, error)
+	no := func(context.Context, *client.Tx) (bool, error) { return false, client.Fail(errors.New("no")) }
+	bug := func(context.Context, *client.Tx) (bool, error) { return false, errors.New("a bug") }
+	ask := func(ctx context.Context, tx *client.Tx) (bool, error) { return client.Pause[bool](ctx, tx, "?") }
+	wait := func(ctx context.Context, _ *client.Tx) (bool, error) { <-ctx.Done(); return false, ctx.Err() }
+	for name, row := range map[string]struct {
+		level      uint32
+		assignment string
+		branches   []branch
+		begun      int
+		kind       api.Release_Kind
+		of         []uint32 // the branches that it may name
+	}{
+		"an error outweighs a no":   {4, "", []branch{no, bug, no}, 3, api.Release_RAISED, []uint32{1}},
+		"a pause stops the others":  {4, "", []branch{wait, ask, ask}, 3, api.Release_PAUSE, []uint32{1, 2}},
+		"an adopted one runs alone": {4, "attempt:8", []branch{bug, bug, no}, 1, api.Release_FAIL, []uint32{2}},
+		"level 3 has only one":      {0, "", []branch{no, bug, bug}, 1, api.Release_FAIL, []uint32{0}},
+	} {
+		play(t, func(s *script) {
+			s.locked(func() { s.level = row.level })
+			time.Sleep(time.Second)
+			h := client.Handle(func(ctx context.Context, tx *client.Tx, _ any) (bool, error) {
+				time.Sleep(time.Second) // by which time all have begun, on this clock
+				return row.branches[tx.Branch()](ctx, tx)
+			})
+			h.Branches = 3
+			release, begun, open := awaitRelease(s.serveOne(h, row.assignment))
+			paused := row.kind == api.Release_PAUSE
+			if release.GetKind() != row.kind || begun != row.begun || !slices.Contains(row.of, release.Attempt%3) || open[release.Attempt] != paused || len(open) > 1 {
+				s.Errorf("%s: it began %d attempts, left %v open, and sent %v", name, begun, open, release)
+			}
+		})
+	}
 }

@@ -1,303 +1,225 @@
 package client
 
 import (
-	"bytes"
+	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
+	"encoding/json"
 	"fmt"
-	"runtime"
-	"slices"
-	"strconv"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"sluice/api"
 )
 
-// A step's code can read any variable, so its input is not trusted to be complete. But a run works its variables out from
-// what it is given: the answers to its calls and questions, and its steps' results. So a step's key covers all of those.
-// docs/durable.md has the rules.
-
-// Step runs something slow or costly, usually a model call, and remembers its result for the rest of the attempt.
-//
-// In a repair, the n-th step with the same name and input returns that result without calling fn, if all that the run has
-// been given is unchanged too: its answers, and its other steps' results. Whatever else fn depends on, such as the time,
-// must be in input. Both input and result must marshal to JSON without loss.
-//
-// An error is not remembered. Nor is a step that changes its input, contains another, or during which the run starts a
-// call, is given an answer or pauses. Of other steps' results, only those of steps that began together with it may arrive
-// during it. A step that several goroutines call with one name and input is not reused.
-//
-// In a submitted workflow the result is also sent to the cluster, for the next worker if this one dies.
-func Step[T any](ctx context.Context, tx *Tx, name string, input any, fn func(context.Context) (T, error)) (T, error) {
-	return runStep(ctx, tx, &stepCall{stepIdentity: stepIdentity{name: name}}, input, fn)
+// Step is something slow or costly, usually a request to a model, whose result is recorded. [Recorded] declares one.
+type Step[In, Out any] struct {
+	declaredStep
+	fn func(context.Context, In) (Out, error)
 }
 
-// PureStep is [Step] for a function that depends on nothing but input. Only the input is compared, so the
-// step is reused after an answer has changed, and whichever goroutine comes to it first.
-// If fn starts a goroutine that runs a step, give that step fn's own context.
-// A pure step is not paid for again after an answer has changed; that gain was not measured. Steps are not pure by default because one
-// that uses anything but its input would commit a stale result. Mark a costly step whose input has all that it uses. See
-// journal/bugs/stale-step.md.
+// Recorded declares a step. Declare it before the worker connects, so that fn cannot capture the variables of a run.
+// fn is given a copy of its input, and may use only that and what never changes.
+//
+// A repair is given the recorded result if the input is the same, and so is all that its Tx has been told before the step.
+// In a submitted workflow, so is the next worker. An error is not recorded. Input and result must marshal to JSON without loss.
+func Recorded[In, Out any](app *App, name string, fn func(context.Context, In) (Out, error)) Step[In, Out] {
+	return Step[In, Out]{app.declareStep(name), fn}
+}
+
+// Pure returns the step as one that depends on nothing but its input, and so is reused after other answers have changed.
+// That saves paying for it again; the gain was not measured. Steps are not pure by default because one that reads a variable
+// would commit a stale result. Mark a costly step whose input has all that it uses. See journal/bugs/stale-step.md.
+func (s Step[In, Out]) Pure() Step[In, Out] {
+	s.pure = true
+	return s
+}
+
+// Call runs the step, unless its result is recorded. It returns a copy of that result, in every run.
+func (s Step[In, Out]) Call(ctx context.Context, tx *Tx, input In) (Out, error) {
+	return runStep(ctx, tx, s.declaredStep, input, func(ctx context.Context, text string) (Out, error) {
+		var own In
+		if err := decode([]byte(text), &own); err != nil {
+			return *new(Out), fmt.Errorf("the input of step %s: %w", s.name, err)
+		}
+		return s.fn(ctx, own)
+	})
+}
+
+// PureStep runs a closure as a step. That is a promise that fn depends on nothing but input, and changes nothing
+// that the workflow can see: see [Step.Pure]. fn cannot use the Tx.
 func PureStep[T any](ctx context.Context, tx *Tx, name string, input any, fn func(context.Context) (T, error)) (T, error) {
-	return runStep(ctx, tx, &stepCall{stepIdentity: stepIdentity{name: name, pure: true}}, input, fn)
+	return runStep(ctx, tx, declaredStep{name: name, pure: true}, input, func(ctx context.Context, before string) (T, error) {
+		value, err := fn(ctx)
+		if after, _, _ := encodeIdentity(input); err == nil && after != before {
+			err = api.Errorf(api.Error_INVALID, "step %s has changed its input, which a run that reuses it would not do: return the new value", name)
+		}
+		return value, err
+	})
 }
 
-func runStep[T any](ctx context.Context, tx *Tx, s *stepCall, input any, fn func(context.Context) (T, error)) (value T, err error) {
-	tx.inProgress.Add(1)
-	defer tx.inProgress.Add(-1)
-	if s.input, s.inputTypes, err = encodeIdentity(input); err != nil {
-		return value, fmt.Errorf("the input of step %s: %w", s.name, err)
+// StreamingStep is a [Step] that shows events while it runs, such as a model's words. [RecordedStream] declares one.
+type StreamingStep[In, Event, Out any] struct {
+	declaredStep
+	fn func(context.Context, In, func(Event) error) (Out, error)
+}
+
+// RecordedStream is [Recorded] for a function that streams. Any goroutine may call emit until fn returns.
+func RecordedStream[In, Event, Out any](app *App, name string, fn func(ctx context.Context, input In, emit func(Event) error) (Out, error)) StreamingStep[In, Event, Out] {
+	return StreamingStep[In, Event, Out]{app.declareStep(name), fn}
+}
+
+// Pure is as [Step.Pure].
+func (s StreamingStep[In, Event, Out]) Pure() StreamingStep[In, Event, Out] {
+	s.pure = true
+	return s
+}
+
+// Call is [Step.Call], and gives show each event in turn. A run that reuses the result is shown the recorded events.
+// Nothing that is shown is final before the commit, so clear what an earlier run has shown when a function starts.
+func (s StreamingStep[In, Event, Out]) Call(ctx context.Context, tx *Tx, input In, show func(Event)) (Out, error) {
+	type recording struct {
+		Events []json.RawMessage `json:"events"`
+		Result Out               `json:"result"`
 	}
-	s.fits = func(result []byte) bool { return decode(result, new(T)) == nil }
-	result, inGroup, err := tx.beginStep(ctx, s)
+	shown := 0
+	showNew := func(events []json.RawMessage) error {
+		for ; shown < len(events); shown++ {
+			var event Event
+			if err := decode(events[shown], &event); err != nil {
+				return fmt.Errorf("an event of step %s: %w", s.name, err)
+			}
+			show(event)
+		}
+		return nil
+	}
+	recorded, err := Step[In, recording]{s.declaredStep, func(ctx context.Context, input In) (r recording, err error) {
+		var mu sync.Mutex
+		var refusal error // of any further event
+		defer func() {
+			mu.Lock()
+			defer mu.Unlock()
+			err, refusal = cmp.Or(err, refusal), fmt.Errorf("step %s has ended", s.name)
+		}()
+		r.Result, err = s.fn(ctx, input, func(event Event) error {
+			mu.Lock()
+			defer mu.Unlock()
+			text, err := encode(event)
+			if refusal = cmp.Or(refusal, err); refusal == nil {
+				r.Events = append(r.Events, text)
+				refusal = showNew(r.Events)
+			}
+			return refusal
+		})
+		return
+	}}.Call(ctx, tx, input)
 	if err != nil {
+		return *new(Out), err
+	}
+	return recorded.Result, showNew(recorded.Events)
+}
+
+// ThoughtFor tells Sluice that the run has waited so long for a model outside any step.
+// The longest such wait says how long a repair may keep its claims.
+func (tx *Tx) ThoughtFor(d time.Duration) {
+	t := tx.run.attempt
+	tx.locked(func() { t.stepped, t.slowestStep = true, max(t.slowestStep, d) })
+}
+
+// stepsDeclared counts the steps of this process, so that a Client can tell those that were declared after it had connected.
+var stepsDeclared atomic.Uint64
+
+type declaredStep struct {
+	name    string
+	pure    bool
+	number  uint64 // among stepsDeclared
+	mistake error
+}
+
+func (a *App) declareStep(name string) declaredStep {
+	s := declaredStep{name: name, number: stepsDeclared.Add(1)}
+	if _, taken := a.stepNames.LoadOrStore(name, true); taken {
+		s.mistake = api.Errorf(api.Error_INVALID, "two steps are named %s, so one could be given the other's result", name)
+	}
+	return s
+}
+
+func (s declaredStep) check(c *Client) error {
+	if s.number > c.stepsDeclared {
+		return api.Errorf(api.Error_INVALID, "step %s could capture the variables of one run: declare it before the app starts, and pass it what it uses", s.name)
+	}
+	return s.mistake
+}
+
+// A stepKey names a step's result.
+type stepKey struct {
+	name, input, inputTypes string
+	pure                    bool
+	place                   string
+	told                    [2]uint64 // zero if the step is pure
+}
+
+func (k stepKey) digest() []byte {
+	identity := []string{"step", k.name, k.input, k.inputTypes}
+	if !k.pure {
+		identity = append(identity, fmt.Sprint(k.told))
+	}
+	return digestOf(string(digestOf(identity...)), k.place)
+}
+
+// runStep gives produce the JSON of the input.
+func runStep[T any](ctx context.Context, tx *Tx, s declaredStep, input any, produce func(context.Context, string) (T, error)) (value T, err error) {
+	if err := tx.hold(ctx, "step "+s.name, false); err != nil {
 		return value, err
 	}
-	if inGroup {
-		result = tx.awaitGroup(ctx, s)
+	defer tx.release()
+	t, key := tx.run.attempt, stepKey{name: s.name, pure: s.pure}
+	if err := s.check(t.client); err != nil {
+		return value, err
 	}
-	noted := notedStep{name: s.name, input: s.input, afterCalls: s.afterCalls}
-	if noted.reused = result != nil && decode(result, &value) == nil; noted.reused { // newer code may want another type
-		tx.reuseStep(s, result)
-	} else {
+	if key.input, key.inputTypes, err = encodeIdentity(input); err != nil {
+		return value, fmt.Errorf("the input of step %s: %w", s.name, err)
+	}
+	source, noted := [3]string{"step", key.name, key.input}, notedStep{name: key.name, input: key.input}
+	tx.locked(func() {
+		if key.place = tx.strand.place(source); !key.pure {
+			key.told = tx.strand.digest()
+		}
+		t.stepped, noted.afterCalls, noted.result = true, len(tx.run.calls), t.recall(key)
+	})
+	noted.reused = noted.result != nil && decode(noted.result, &value) == nil // newer code may want another type
+	if !noted.reused {
 		start := time.Now()
-		result, err = tx.runStepBody(ctx, s, func(ctx context.Context) (any, error) { return fn(ctx) })
+		if value, err = produce(ctx, key.input); err == nil {
+			value, noted.result, err = copyResult(s.name, value)
+		}
 		noted.took = time.Since(start)
-		if err != nil {
-			return *new(T), err
-		}
-		text, types, err := encodeIdentity(input)
-		tx.endStep(s, result, noted.took, err != nil || text != s.input || types != s.inputTypes)
-		// Every run decodes a copy of its own, so all of them see the same value.
-		value = *new(T)
-		if err := decode(result, &value); err != nil {
-			return value, fmt.Errorf("the result of step %s: %w", s.name, err)
-		}
 	}
-	noted.result = result
-	tx.noteStep(noted)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if err != nil {
+		tx.strand.hear(news{source: source, reason: err.Error(), kind: api.Answer_FAILED})
+		return *new(T), err
+	}
+	if !noted.reused {
+		t.slowestStep = max(t.slowestStep, noted.took)
+		t.remember(key, noted.result)
+	}
+	tx.strand.hear(news{source: source, value: string(noted.result)})
+	tx.run.noteStep(noted)
 	return value, nil
 }
 
-type stepIdentity struct {
-	name, input, inputTypes string
-	pure                    bool
-}
-
-// A stepKey names a step's result. With occurrence 0, it names the warning that several goroutines call the step.
-type stepKey struct {
-	stepIdentity
-	occurrence int
-	given      [2]uint64 // zero if the step is pure
-	follower   bool      // it ended after others of its group
-}
-
-// A stepCall is one call of a step. The attempt's lock guards it once it has begun.
-type stepCall struct {
-	stepIdentity
-	key          stepKey
-	goroutine    string // which runs it
-	reusable     bool
-	hasInnerStep bool
-	group        *stepGroup // nil if it is pure
-	// What earlier runs left: a result that can be reused, or else the record of one that followed others of its group.
-	found, followed []byte
-	fits            func(result []byte) bool // newer code may want another type
-	// The run's counts when it began.
-	afterCalls, effects, gifts int
-}
-
-// stepUses says how a run has used one name and input.
-type stepUses struct {
-	count     int
-	goroutine string
-	reused    bool
-}
-
-// given is all that a run has been given so far, in any order.
-type given struct {
-	gifts    int
-	unsummed []gift
-	counts   map[[3]string]int
-	sum      [2]uint64
-}
-
-type gift struct {
-	source        [3]string
-	value, reason string
-	kind          api.Answer_Kind
-	status        uint32
-}
-
-func (g *given) add(what gift) {
-	g.unsummed = append(withRoom(g.unsummed), what)
-	g.gifts++
-}
-
-func (g *given) digest() [2]uint64 {
-	if g.counts == nil {
-		g.counts = map[[3]string]int{}
+// copyResult passes a result through JSON, so that the run which made it sees what a run that reuses it will.
+func copyResult[T any](step string, fresh T) (value T, text []byte, err error) {
+	if text, err = encode(fresh); err == nil {
+		err = decode(text, &value)
 	}
-	for _, what := range g.unsummed {
-		g.counts[what.source]++
-		sum := sha256.Sum256(fmt.Appendf(nil, "%q %d %q %q %d %d", what.source, g.counts[what.source], what.value, what.reason, what.kind, what.status))
-		g.sum[0] += binary.BigEndian.Uint64(sum[:])
-		g.sum[1] += binary.BigEndian.Uint64(sum[8:])
-	}
-	g.unsummed = g.unsummed[:0]
-	return g.sum
-}
-
-// giveAnswer notes that the function is about to see a call's answer.
-func (tx *Tx) giveAnswer(c *call) {
-	tx.attempt.mu.Lock()
-	defer tx.attempt.mu.Unlock()
-	a := c.answer
-	tx.given.add(gift{[3]string{"call", c.tool, c.arguments}, a.ValueJson, a.Error.GetMessage(), a.Kind, a.GetStatus()})
-}
-
-func (s *stepCall) source() [3]string { return [3]string{"step", s.name, s.input} }
-
-func (s *stepCall) gift(result []byte) gift { return gift{source: s.source(), value: string(result)} }
-
-// enclosingStep is the key of the context's value that holds the step in which some code runs.
-type enclosingStep struct{}
-
-// beginStep fixes a step's key, and returns the result that an earlier run left under it, if any.
-// If it reports inGroup, only [Tx.awaitGroup] can tell.
-func (tx *Tx) beginStep(ctx context.Context, s *stepCall) (result []byte, inGroup bool, err error) {
-	traceBytes := 32 // which hold the goroutine's name, and a step that is alone needs no more
-	if tx.inProgress.Load() > 1 {
-		traceBytes = 16 << 10
-	}
-	goroutine, parent, inStepBody := whereAmI(traceBytes)
-	s.goroutine = goroutine
-	t := tx.attempt
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.stepped = true
-	if err := tx.usable(ctx); err != nil {
-		return nil, false, err
-	}
-	// Skipping the outer step would give this one's result to the next one like it. A closure may well
-	// use the workflow's context, and then it is not known which of the running steps is the outer one.
-	outer, _ := ctx.Value(enclosingStep{}).(*stepCall)
-	for _, running := range tx.runningSteps {
-		if running == outer || outer == nil && (inStepBody || running.goroutine == parent) {
-			running.hasInnerStep = true
-		}
-	}
-	if tx.stepUses == nil {
-		tx.stepUses = map[stepIdentity]stepUses{}
-	}
-	uses := tx.stepUses[s.stepIdentity]
-	s.reusable = s.pure || tx.isUnambiguous(s, uses, goroutine)
-	uses.count, uses.goroutine = uses.count+1, goroutine
-	tx.stepUses[s.stepIdentity] = uses
-	s.key = stepKey{stepIdentity: s.stepIdentity, occurrence: uses.count}
-	if !s.pure {
-		s.key.given = tx.given.digest()
-	}
-	s.afterCalls, s.effects, s.gifts = len(tx.calls), tx.effectsSoFar(), tx.given.gifts
-	if err := tx.usable(ctx); err != nil || !s.reusable {
-		return nil, false, err
-	}
-	if s.found = t.recall(s.key); s.pure {
-		return s.found, false, nil
-	}
-	if key := s.key; s.found == nil {
-		key.follower = true
-		s.followed = t.recall(key)
-	}
-	recorded := s.found != nil || s.followed != nil
-	uses.reused = uses.reused || recorded
-	tx.stepUses[s.stepIdentity] = uses
-	tx.joinGroup(s)
-	return nil, recorded, nil
-}
-
-// isUnambiguous reports whether steps with one name and input can be told apart by their order.
-//
-// Goroutines A and B each call step "think" with their own closure. In the next run B comes first, and would get
-// A's result. So once two goroutines have called such a step, the workflow does not reuse it.
-func (tx *Tx) isUnambiguous(s *stepCall, uses stepUses, goroutine string) bool {
-	t, warning := tx.attempt, stepKey{stepIdentity: s.stepIdentity}
-	if t.recall(warning) != nil {
-		return false
-	}
-	if uses.count == 0 || uses.goroutine == goroutine {
-		return true
-	}
-	t.remember(warning, []byte("true"))
-	if uses.reused { // the earlier run had only come to one of them
-		t.cancel(api.Errorf(api.Error_UNAVAILABLE, "two goroutines called step %s with one input, and one may have had the other's result", s.name))
-	}
-	return false
-}
-
-// whereAmI names the calling goroutine and the one that started it, and reports whether the caller is within a step's
-// function. Only its stack trace tells.
-func whereAmI(traceBytes int) (goroutine, parent string, inStepBody bool) {
-	trace := make([]byte, traceBytes)
-	trace = trace[:runtime.Stack(trace, false)]
-	name, _, _ := bytes.Cut(trace, []byte(" [")) // as in "goroutine 17 [running]:"
-	_, creation, _ := bytes.Cut(trace, []byte("\ncreated by "))
-	creation, _, _ = bytes.Cut(creation, []byte("\n"))
-	_, creator, _ := bytes.Cut(creation, []byte(" in ")) // as in "created by main.f in goroutine 16"
-	return string(name), string(creator), bytes.Contains(trace, []byte("client.(*Tx).runStepBody"))
-}
-
-func (tx *Tx) runStepBody(ctx context.Context, s *stepCall, fn func(context.Context) (any, error)) (result []byte, err error) {
-	t := tx.attempt
-	t.mu.Lock()
-	tx.runningSteps = append(tx.runningSteps, s)
-	t.mu.Unlock()
-	defer func() {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		tx.runningSteps = slices.DeleteFunc(tx.runningSteps, func(running *stepCall) bool { return running == s })
-		if result == nil {
-			tx.given.add(gift{source: s.source(), reason: fmt.Sprint(err), kind: api.Answer_FAILED})
-		}
-	}()
-	fresh, err := fn(context.WithValue(ctx, enclosingStep{}, s))
 	if err != nil {
-		return nil, err
+		err = fmt.Errorf("the result of step %s: %w", step, err)
 	}
-	if result, err = encode(fresh); err != nil {
-		return nil, fmt.Errorf("the result of step %s: %w", s.name, err)
-	}
-	return result, nil
+	return value, text, err
 }
-
-func (tx *Tx) reuseStep(s *stepCall, result []byte) {
-	tx.attempt.mu.Lock()
-	defer tx.attempt.mu.Unlock()
-	tx.given.add(s.gift(result))
-	if s.group != nil && len(s.group.steps) > 1 {
-		s.group.results.add(s.gift(result))
-	}
-}
-
-// endStep records a new result, if a later run can do without all that happened during the step.
-func (tx *Tx) endStep(s *stepCall, result []byte, took time.Duration, inputChanged bool) {
-	t := tx.attempt
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.slowestStep = max(t.slowestStep, took)
-	switch {
-	case !s.reusable || inputChanged || s.hasInnerStep || tx.effectsSoFar() != s.effects:
-	case s.pure:
-		t.remember(s.key, result)
-	case tx.given.gifts == s.gifts+s.group.results.gifts:
-		tx.rememberInGroup(s, result)
-	}
-	tx.given.add(s.gift(result))
-}
-
-// effectsSoFar counts what a step's body may have done that a repair must do too.
-func (tx *Tx) effectsSoFar() int { return len(tx.calls) + len(tx.submissions) + tx.pauses }
 
 // recall returns what an earlier run or worker left under a key, or nil. It is called with t.mu held.
 func (t *attempt) recall(key stepKey) []byte {
@@ -310,19 +232,8 @@ func (t *attempt) recall(key stepKey) []byte {
 
 // remember leaves a result for later runs and workers. It is called with t.mu held.
 func (t *attempt) remember(key stepKey, result []byte) {
-	if t.steps == nil {
-		t.steps = map[stepKey][]byte{}
-	}
-	t.steps[key] = result
+	put(&t.steps, key, result)
 	if t.workflow.assignment != nil {
 		t.record(key.digest(), result)
 	}
-}
-
-func (k stepKey) digest() []byte {
-	identity := []string{"step", k.name, k.input, k.inputTypes}
-	if !k.pure {
-		identity = append(identity, fmt.Sprint(k.given, k.follower))
-	}
-	return digestOf(string(digestOf(identity...)), strconv.Itoa(k.occurrence))
 }

@@ -1,138 +1,105 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
-	"sync"
-	"sync/atomic"
 	"testing"
 
 	"sluice/client"
-	"sluice/internal/lab/knownbug"
 )
 
-func TestAStepThatWaitedForAnotherIsRunAgainWithIt(t *testing.T) {
-	r := startReuseRig(t, nil)
-	err := r.run(t, func(ctx context.Context, tx *client.Tx) error {
-		drafting, summing, draft := make(chan struct{}), make(chan struct{}), make(chan int, 1)
-		letDraftEnd := sync.OnceFunc(func() { close(summing) })
-		go func() {
-			n, _ := client.Step(ctx, tx, "draft", tx.Run(), func(context.Context) (int, error) {
-				close(drafting)
-				<-summing
-				return tx.Run(), nil
-			})
-			draft <- n
-		}()
-		<-drafting
-		awaitDraft := sync.OnceValue(func() int { letDraftEnd(); return <-draft })
-		summary, err := client.Step(ctx, tx, "summary", nil, func(context.Context) (int, error) { return awaitDraft(), nil })
-		if want := awaitDraft(); err != nil || summary != want {
-			t.Errorf("run %d has draft %d, and a summary of draft %d (%v)", tx.Run(), want, summary, err)
-		}
-		if _, _, err := r.store.Get(ctx, tx, "crate"); err != nil {
-			return err
-		}
-		r.meddle()
-		return r.store.Set(ctx, tx, "crate", 0)
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+// sdk/scenarios has the rules for steps that all SDKs share.
 
-// withARepair runs body, and then a read that is stale in the first run.
-func withARepair(t *testing.T, body func(context.Context, *client.Tx)) {
-	r := startReuseRig(t, nil)
-	err := r.run(t, func(ctx context.Context, tx *client.Tx) error {
-		body(ctx, tx)
-		if _, _, err := r.store.Get(ctx, tx, "crate"); err != nil {
-			return err
-		}
-		r.meddle()
-		return r.store.Set(ctx, tx, "crate", 0)
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func TestAStepThatWaitedForALaterOneIsRunAgainWithIt(t *testing.T) {
-	withARepair(t, func(ctx context.Context, tx *client.Tx) {
-		started, drafted := make(chan struct{}), make(chan int, 1)
-		go func() {
-			<-started
-			n, _ := client.Step(ctx, tx, "draft", nil, func(context.Context) (int, error) { return tx.Run(), nil })
-			drafted <- n
-		}()
-		draft := sync.OnceValue(func() int { close(started); return <-drafted })
-		summary, err := client.Step(ctx, tx, "summary", nil, func(context.Context) (int, error) { return draft(), nil })
-		if err != nil || summary != draft() {
-			t.Errorf("run %d has draft %d, and a summary of draft %d (%v)", tx.Run(), draft(), summary, err)
-		}
-	})
-}
-
-func TestAStepInsideAnotherIsSeenOnAGoroutineOfItsOwn(t *testing.T) {
-	for name, step := range map[string]func(context.Context, *client.Tx, string, any, func(context.Context) (int, error)) (int, error){
-		"plain": client.Step[int], "pure": client.PureStep[int],
-	} {
-		t.Run(name, func(t *testing.T) {
-			var ids int
-			withARepair(t, func(ctx context.Context, tx *client.Tx) {
-				newID := func() int {
-					id, _ := client.PureStep(ctx, tx, "id", nil, func(context.Context) (int, error) { ids++; return ids, nil })
-					return id
-				}
-				first, err := step(ctx, tx, "draft", nil, func(context.Context) (int, error) {
-					id := make(chan int)
-					go func() { id <- newID() }()
-					return <-id, nil
-				})
-				if second := newID(); err != nil || first == second {
-					t.Errorf("run %d has the ids %d and %d (%v)", tx.Run(), first, second, err)
-				}
-			})
-		})
-	}
-}
-
-func TestStepsSideBySideAndTheirJoinArePaidForOnce(t *testing.T) {
-	var paid atomic.Int32
-	var results [][5]int32
-	withARepair(t, func(ctx context.Context, tx *client.Tx) {
-		var drafts [5]int32
-		var begun, ended sync.WaitGroup
-		begun.Add(4)
-		for i := range 4 {
-			ended.Go(func() {
-				hasBegun := sync.OnceFunc(begun.Done)
-				defer hasBegun()
-				drafts[i], _ = client.Step(ctx, tx, "draft", i, func(context.Context) (int32, error) {
-					hasBegun()
-					begun.Wait()
-					return paid.Add(1), nil
-				})
-			})
-		}
-		ended.Wait()
-		drafts[4], _ = client.Step(ctx, tx, "join", nil, func(context.Context) (int32, error) { return paid.Add(1), nil })
-		results = append(results, drafts)
-	})
-	if len(results) != 2 || results[0] != results[1] {
-		t.Errorf("the runs had %v", results)
-	}
-}
-
-func TestAStepIsNotReusedWithAnotherRunsRandomID(t *testing.T) {
-	if knownbug.Open(t, "unseen-step-input") {
-		return
-	}
-	withARepair(t, func(ctx context.Context, tx *client.Tx) {
+func TestAStepCannotCaptureTheVariablesOfARun(t *testing.T) {
+	wantError(t, startApp(t, new(client.App))(func(ctx context.Context, tx *client.Tx) error {
 		order := rand.Text()
-		note, err := client.Step(ctx, tx, "note", nil, func(context.Context) (string, error) { return order, nil })
-		if err != nil || note != order {
-			t.Errorf("run %d has the order %s, and a note about %s (%v)", tx.Run(), order, note, err)
+		note := client.Recorded(new(client.App), "note", func(context.Context, int) (string, error) { return order, nil })
+		_, err := note.Call(ctx, tx, 1)
+		return err
+	}), "declare it before the app starts")
+}
+
+func TestTwoStepsCannotShareAName(t *testing.T) {
+	var app client.App
+	echo := func(_ context.Context, n int) (int, error) { return n, nil }
+	client.Recorded(&app, "think", echo)
+	second := client.Recorded(&app, "think", echo)
+	wantError(t, startApp(t, &app)(func(ctx context.Context, tx *client.Tx) error {
+		_, err := second.Call(ctx, tx, 1)
+		return err
+	}), "two steps are named think")
+}
+
+// A run that reused the step would skip whatever it did, so ignoring the error must not help.
+func TestAStepCannotUseItsTx(t *testing.T) {
+	r := startReuseRig(t, nil)
+	for _, use := range []func(context.Context, *client.Tx){
+		func(ctx context.Context, tx *client.Tx) { _, _, _ = r.store.Get(ctx, tx, "crate") },
+		func(ctx context.Context, tx *client.Tx) { _ = r.store.Set(ctx, tx, "crate", 1) },
+		func(ctx context.Context, tx *client.Tx) {
+			_, _ = tx.Call(ctx, "store.delete", []byte(`{"key":"crate"}`))
+		},
+		func(ctx context.Context, tx *client.Tx) { _, _ = client.Pause[bool](ctx, tx, "?") },
+		func(ctx context.Context, tx *client.Tx) { _, _ = tx.Submit(ctx, client.Submission{Name: "job"}) },
+		func(ctx context.Context, tx *client.Tx) {
+			_, _ = client.PureStep(ctx, tx, "inner", nil, func(context.Context) (int, error) { return 1, nil })
+		},
+	} {
+		wantError(t, r.run(t, func(ctx context.Context, tx *client.Tx) error {
+			_, err := client.PureStep(ctx, tx, "outer", nil, func(context.Context) (int, error) { use(ctx, tx); return 1, nil })
+			return err
+		}), "still busy with step outer")
+	}
+}
+
+func TestOnlyADeclaredStepMayChangeItsInput(t *testing.T) {
+	var app client.App
+	take := func(_ context.Context, stock map[string]int) (int, error) {
+		stock["crate"]--
+		return stock["crate"], nil
+	}
+	declared := client.Recorded(&app, "take", take)
+	wantError(t, startApp(t, &app)(func(ctx context.Context, tx *client.Tx) error {
+		stock := map[string]int{"crate": 10}
+		if left, err := declared.Call(ctx, tx, stock); err != nil || left != 9 || stock["crate"] != 10 {
+			t.Errorf("got %d and %v, and the workflow has %v", left, err, stock)
 		}
+		_, err := client.PureStep(ctx, tx, "closure", stock, func(ctx context.Context) (int, error) { return take(ctx, stock) })
+		return err
+	}), "has changed its input")
+}
+
+func TestAnEventAfterItsStepIsRefused(t *testing.T) {
+	var app client.App
+	var late func(string) error
+	draft := client.RecordedStream(&app, "draft", func(_ context.Context, _ int, emit func(string) error) (int, error) {
+		late = emit
+		return 1, nil
 	})
+	wantError(t, startApp(t, &app)(func(ctx context.Context, tx *client.Tx) error {
+		if _, err := draft.Call(ctx, tx, 1, func(word string) { t.Errorf("%q was shown", word) }); err != nil {
+			return err
+		}
+		return late("late")
+	}), "step draft has ended")
+}
+
+// This is the limit of what an SDK can see, which docs/contract.md states.
+func TestAStepIsReusedWhateverAGlobalHolds(t *testing.T) {
+	var global int
+	var peek client.Step[any, int]
+	r := startReuseRig(t, func(app *client.App) {
+		peek = client.Recorded(app, "peek", func(context.Context, any) (int, error) { return global, nil })
+	})
+	wantError(t, r.run(t, func(ctx context.Context, tx *client.Tx) error {
+		global = tx.Run()
+		seen, stepErr := peek.Call(ctx, tx, nil)
+		_, _, getErr := r.store.Get(ctx, tx, "crate")
+		r.meddle()
+		return cmp.Or(stepErr, getErr, r.store.Set(ctx, tx, "crate", seen))
+	}), "")
+	if stored := r.contents(t)["crate"]; global != 2 || stored != 1 {
+		t.Errorf("run %d stored %d", global, stored)
+	}
 }

@@ -75,14 +75,15 @@ func (tx *Tx) Submit(ctx context.Context, s Submission) (id string, err error) {
 	if err != nil {
 		return "", err
 	}
-	t := tx.attempt
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if err := tx.usable(ctx); err != nil {
+	if err := tx.hold(ctx, "Submit", false); err != nil {
 		return "", err
 	}
-	r.Workflow = s.Name + "/" + hex.EncodeToString(digestOf(t.workflow.ID, r.InputJson, strconv.Itoa(len(tx.submissions))))
-	tx.submissions = append(tx.submissions, r)
+	defer tx.release()
+	tx.locked(func() {
+		place := tx.strand.path + strconv.Itoa(tx.strand.count([3]string{"submission"})-1)
+		r.Workflow = s.Name + "/" + hex.EncodeToString(digestOf(tx.run.attempt.workflow.ID, r.InputJson, place))
+		tx.layer.submissions = append(tx.layer.submissions, r)
+	})
 	return r.Workflow, nil
 }
 
@@ -106,7 +107,18 @@ func (e *FailedError) Error() string {
 
 func (e *FailedError) Unwrap() error { return e.Cause }
 
-// Await waits for a submitted workflow to end, whoever submitted it, and returns its result or a [FailedError].
+// ParkedError says that Sluice has given up on a submitted workflow, as when it has used its tries or no worker can parse its input.
+// Nothing of it has committed, but it stays listed, and may yet commit if it is retried.
+type ParkedError struct {
+	Workflow string
+	Reason   string
+}
+
+func (e *ParkedError) Error() string {
+	return fmt.Sprintf("sluice: workflow %q is parked: %s", e.Workflow, e.Reason)
+}
+
+// Await waits for a submitted workflow, whoever submitted it, and returns its result, a [FailedError] or a [ParkedError].
 func Await[T any](ctx context.Context, c *Client, id string) (value T, err error) {
 	for {
 		s, err := c.Status(ctx, id, watchFor)
@@ -115,6 +127,8 @@ func Await[T any](ctx context.Context, c *Client, id string) (value T, err error
 			return value, err
 		case s.State == api.Submission_FAILED:
 			return value, &FailedError{Workflow: id, Cause: s.Outcome.Error}
+		case s.State == api.Submission_PARKED:
+			return value, &ParkedError{Workflow: id, Reason: s.Reason}
 		case s.State != api.Submission_COMMITTED:
 			sleep(ctx, pollEvery)
 			continue

@@ -23,7 +23,7 @@ type transcript struct {
 
 var blindOK = &api.Answer{Kind: api.Answer_OK, ValueJson: "null"}
 
-func newTranscript(last *Tx, repair *api.Repair) *transcript {
+func newTranscript(last *run, repair *api.Repair) *transcript {
 	t := &transcript{calls: last.calls, answers: repair.Answers, prefix: repair.PlaceholderPrefix, matched: make([]bool, len(last.calls))}
 	wasGuessed := func(c *api.Change) bool { return int(c.Index) < len(last.calls) && last.calls[c.Index].guessed }
 	t.misguessed = last.transcript != nil && last.transcript.misguessed || slices.ContainsFunc(repair.Changes, wasGuessed)

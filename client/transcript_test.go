@@ -117,7 +117,7 @@ func TestARepairByCodeIsOneMessageAndRepeatsOnlyChangedSteps(t *testing.T) {
 		var thought []string
 		r := s.start(func(ctx context.Context, tx *client.Tx) (int, error) {
 			think := func(name string, input int) int {
-				n, _ := client.Step(ctx, tx, name, input, func(context.Context) (int, error) {
+				n, _ := client.PureStep(ctx, tx, name, input, func(context.Context) (int, error) {
 					time.Sleep(300 * time.Millisecond)
 					thought = append(thought, fmt.Sprint(name, input, len(tx.Changes())))
 					return len(thought), nil

@@ -54,8 +54,8 @@ func TestAValueThatJSONWouldLoseIsRefused(t *testing.T) {
 	} {
 		play(t, func(s *script) {
 			r := s.start(func(ctx context.Context, tx *client.Tx) (int, error) {
-				_, asInput := client.Step(ctx, tx, "input", tc.value, func(context.Context) (int, error) { return 0, nil })
-				_, asResult := client.Step(ctx, tx, "result", nil, func(context.Context) (any, error) { return tc.value, nil })
+				_, asInput := client.PureStep(ctx, tx, "input", tc.value, func(context.Context) (int, error) { return 0, nil })
+				_, asResult := client.PureStep(ctx, tx, "result", nil, func(context.Context) (any, error) { return tc.value, nil })
 				if (asInput == nil) != tc.input || (asResult == nil) != tc.result {
 					s.Errorf("%#v: as an input %v, and as a result %v", tc.value, asInput, asResult)
 				}
@@ -71,7 +71,7 @@ func TestStepInputsOfDifferentTypesAreDifferent(t *testing.T) {
 	play(t, func(s *script) {
 		r := s.start(func(ctx context.Context, tx *client.Tx) (int, error) {
 			decision := []any{approve{1}, reject{1}}[tx.Run()-1]
-			return client.Step(ctx, tx, "explain", decision, func(context.Context) (int, error) { return tx.Run(), nil })
+			return client.PureStep(ctx, tx, "explain", decision, func(context.Context) (int, error) { return tx.Run(), nil })
 		})
 		s.expect(commitOne).reply(`commit{repair{}}`)
 		s.expect(`commit{run:2 calls:0 result_json:"2"}`).commits()

@@ -89,6 +89,9 @@ type Result[T any] struct {
 	// Branch is the one that committed, Attempts how many it took, and Repairs how
 	// many those had in all. Attempts and Repairs are also set when Run fails.
 	Branch, Attempts, Repairs int
+	// Unchecked comes with the function's own error. It names the tools whose read failed, or whose answer another
+	// program could have changed unseen. All the other answers that led to the error were true together.
+	Unchecked []string
 }
 
 // Run runs fn as a workflow and returns once its commit is on a majority. The value
@@ -111,6 +114,7 @@ func Run[T any](ctx context.Context, c *Client, w Workflow, fn func(context.Cont
 	end := prepared.race(ctx)
 	result := Result[T]{Branch: end.attempt.Branch, Attempts: end.attempt.Number, Repairs: end.repairs}
 	if end.err != nil {
+		result.Unchecked = end.outcome.GetUnchecked()
 		return result, end.err
 	}
 	result.Epoch, result.Attempt, result.Repeat = end.outcome.Epoch, end.outcome.Attempt, !end.won()
@@ -188,32 +192,49 @@ type superseded struct {
 func (superseded) Error() string { return errCommitted.Error() }
 
 func (w *workflow) race(ctx context.Context) ending {
-	if w.Branches <= 1 {
-		return w.runBranch(ctx, 0)
+	branches := upTo(max(w.Branches, 1))
+	if w.assignment != nil {
+		branches = w.assignment.branchesToRun(w.client.level.Load())
+	}
+	if len(branches) == 1 {
+		return w.merge([]ending{w.runBranch(ctx, branches[0])})
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	endings := make([]ending, w.Branches)
+	endings := make([]ending, len(branches))
 	var wg sync.WaitGroup
-	for i := range endings {
+	for i, branch := range branches {
 		wg.Go(func() {
-			endings[i].err = errGoexit
-			if endings[i] = w.runBranch(ctx, i); endings[i].err == nil {
+			endings[i].err = errNoReturn
+			if endings[i] = w.runBranch(ctx, branch); endings[i].err == nil {
 				cancel(&superseded{w, endings[i].outcome})
+			} else if w.assignment != nil && codeOf(endings[i].err) == api.Error_SUSPENDED {
+				cancel(errOtherBranchWaits)
 			}
 		})
 	}
 	wg.Wait()
-	return merge(endings)
+	return w.merge(endings)
+}
+
+func upTo(n int) []int {
+	numbers := make([]int, n)
+	for i := range numbers {
+		numbers[i] = i
+	}
+	return numbers
 }
 
 // merge picks what to tell the caller: a commit, else a doubt, else every failure.
-func merge(endings []ending) ending {
+func (w *workflow) merge(endings []ending) ending {
 	committed := func(end ending) bool { return end.err == nil }
 	for _, wanted := range []func(ending) bool{ending.won, committed, ending.unknown} {
 		if i := slices.IndexFunc(endings, wanted); i >= 0 {
 			return endings[i]
 		}
+	}
+	if w.assignment != nil {
+		return w.assignment.settle(endings)
 	}
 	merged := endings[0]
 	for _, end := range endings[1:] {
@@ -233,7 +254,7 @@ func (w *workflow) runBranch(ctx context.Context, branch int) ending {
 	for number := 1; ; number++ {
 		id := rand.Uint32N(math.MaxUint32) + 1
 		if w.assignment != nil {
-			id, number = w.assignment.attempt, int(w.assignment.Start)
+			id, number = w.assignment.attemptOf(branch), int(w.assignment.Start)
 		}
 		end := w.runAttempt(ctx, Attempt{ID: id, Branch: branch, Number: number})
 		repairs += end.repairs

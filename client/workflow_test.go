@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -43,7 +44,7 @@ func TestAWorkflowCommitsAndIsObserved(t *testing.T) {
 		s.expect(firstGet).reply(`call{answer{kind:OK value_json:"7"}}`)
 		time.Sleep(time.Second / 2)
 		s.expect(`commit{run:1 calls:1 result_json:"7"}`).commits()
-		if got, want := r.wantValue(7), (client.Result[int]{Value: 7, Epoch: 9, Attempt: begin.attempt(), Attempts: 1}); got != want {
+		if got, want := r.wantValue(7), (client.Result[int]{Value: 7, Epoch: 9, Attempt: begin.attempt(), Attempts: 1}); !reflect.DeepEqual(got, want) {
 			s.Errorf("got %+v, want %+v", got, want)
 		}
 		if want := []string{"beginning 0", "begun 0", "committing run 1 0", "COMMITTED 0"}; !slices.Equal(seen, want) {

@@ -74,6 +74,7 @@ func testWedgedWorker(t *testing.T, tier catalog.Tier) {
 			return true, nil
 		}
 		if tool := (client.Tool{Name: "send", Keyed: true, Timeout: time.Second, Resources: []string{}, NeverRefuses: !reversible}); reversible {
+			tool.UndoLeavesTrace = new(false)
 			client.Reversible(app, tool, send, func(context.Context, bool, letter) error { return nil })
 		} else if tier == catalog.Read {
 			client.Read(app, client.Tool{Name: "send", Timeout: time.Second, Resources: []string{}}, send)

@@ -85,7 +85,7 @@ func (c *cluster) thinkAndRepair(id string) {
 	runs := 0
 	_, err := client.Run(c.t.Context(), c.dial(c.gateways[0]), client.Workflow{ID: id, Input: map[string]string{"customer": "ann"}},
 		func(ctx context.Context, tx *client.Tx) (string, error) {
-			plan, _ := client.Step(ctx, tx, "plan", "ann wants a", func(context.Context) (string, error) { return "a", nil })
+			plan, _ := client.PureStep(ctx, tx, "plan", "ann wants a", func(context.Context) (string, error) { return "a", nil })
 			left, err := client.Call[int](ctx, tx, "get", map[string]any{"key": plan})
 			if err != nil {
 				return "", err
@@ -93,7 +93,7 @@ func (c *cluster) thinkAndRepair(id string) {
 			if runs++; runs == 1 {
 				c.once(id+"-rival", "take", "{'key':'a','n':1}")
 			}
-			text, _ := client.Step(ctx, tx, "write", left, func(context.Context) (string, error) { return fmt.Sprint(left, " left"), nil })
+			text, _ := client.PureStep(ctx, tx, "write", left, func(context.Context) (string, error) { return fmt.Sprint(left, " left"), nil })
 			_, err = client.Call[any](ctx, tx, "mail", map[string]any{"key": text})
 			return text, err
 		})

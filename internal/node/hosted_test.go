@@ -198,7 +198,7 @@ func TestACallIsNotRunAgainOnceALateAnswerHasSettledIt(t *testing.T) {
 	c := start(t)
 	var runs atomic.Int32
 	late, undone, app := make(chan struct{}), make(chan struct{}), new(client.App)
-	client.Reversible(app, client.Tool{Name: "bill", Keyed: true, Timeout: 200 * time.Millisecond, Resources: []string{}}, func(context.Context, parcel) (int, error) {
+	client.Reversible(app, client.Tool{Name: "bill", UndoLeavesTrace: new(false), Keyed: true, Timeout: 200 * time.Millisecond, Resources: []string{}}, func(context.Context, parcel) (int, error) {
 		if runs.Add(1) == 1 {
 			<-late
 			return 1, nil

@@ -21,7 +21,7 @@ func (c *cluster) submitTo(worker *client.Client, timeout time.Duration, fn func
 		result, err := client.Run(ctx, worker, w, fn)
 		return result.Repeat, err
 	}
-	server, err := worker.Serve(c.t.Context(), map[string]client.Handler{"job": handler}, 0)
+	server, err := worker.Serve(c.t.Context(), map[string]client.Handler{"job": {Run: handler}}, 0)
 	must(c.t, err)
 	c.t.Cleanup(server.Stop)
 	_, err = worker.Submit(c.t.Context(), client.Submission{Name: "job", ID: "w"})
@@ -77,7 +77,7 @@ func TestASubmissionThatCatchesAReadFunctionsErrorMayStillFail(t *testing.T) {
 	worker := c.startApp(app)
 	c.submitTo(worker, 0, func(ctx context.Context, tx *client.Tx) (any, error) {
 		_, _ = track.Call(ctx, tx, parcel{"1"})
-		return nil, errors.New("the parcel is lost")
+		return nil, client.Fail(errors.New("the parcel is lost"))
 	})
 	_, err := client.Await[any](t.Context(), worker, "w")
 	wantError(t, err, "the parcel is lost")
@@ -99,7 +99,7 @@ func TestASubmissionOutlivesAnOutageThatKeepsAnothersCallOnItsResource(t *testin
 	t.Parallel()
 	c, app := start(t), new(client.App)
 	var back atomic.Bool
-	bill := client.Reversible(app, client.Tool{Name: "bill", Keyed: true, Resources: []string{"parcel/{key}"}},
+	bill := client.Reversible(app, client.Tool{Name: "bill", UndoLeavesTrace: new(false), Keyed: true, Resources: []string{"parcel/{key}"}},
 		func(context.Context, parcel) (int, error) {
 			if !back.Load() {
 				return 0, errReset

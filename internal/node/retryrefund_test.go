@@ -20,7 +20,7 @@ func TestARetryDoesNotChargeAgainBeforeItsRefund(t *testing.T) {
 	var chargedTwice atomic.Bool
 	mayRefund := make(chan struct{})
 	app := new(client.App)
-	charge := client.Reversible(app, client.Tool{Name: "charge_card", Unkeyed: true, Resources: []string{}},
+	charge := client.Reversible(app, client.Tool{Name: "charge_card", UndoLeavesTrace: new(false), Unkeyed: true, Resources: []string{}},
 		func(context.Context, parcel) (bool, error) {
 			if unrefunded.Add(1) > 1 {
 				chargedTwice.Store(true)

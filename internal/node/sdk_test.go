@@ -156,12 +156,17 @@ func TestParallelCallsOnOneRecordSeeEachOther(t *testing.T) {
 	t.Parallel()
 	c := start(t)
 	commit(t, c.dial(c.gateways...), "w", "[1 10]", func(s *script) any {
-		var calls sync.WaitGroup
-		for range 5 {
-			calls.Go(func() { (&script{ctx: s.ctx, Tx: s.Tx}).call("take", "a", 3) })
-			calls.Go(func() { (&script{ctx: s.ctx, Tx: s.Tx}).call("charge", "ann", 30) })
+		call := func(tool, key string, n int) func(context.Context, *client.Tx) error {
+			return func(ctx context.Context, tx *client.Tx) error {
+				(&script{ctx: ctx, Tx: tx}).call(tool, key, n)
+				return nil
+			}
 		}
-		calls.Wait()
+		var calls []func(context.Context, *client.Tx) error
+		for range 5 {
+			calls = append(calls, call("take", "a", 3), call("charge", "ann", 30))
+		}
+		s.err = client.All(s.ctx, s.Tx, calls...)
 		return []any{s.call("get", "a", 0), s.call("balance", "ann", 0)}
 	})
 	c.delivered("a=7", "a=4", "a=1", "ann-30", "ann-30", "ann-30")
@@ -241,7 +246,7 @@ func TestAWorkflowOutlivesItsGateway(t *testing.T) {
 	address, switchOver := c.switchboard()
 	steps, readsBefore := 0, 0
 	result := commit(t, c.dial(address), "w", "[10 1]", func(s *script) any {
-		_, _ = client.Step(s.ctx, s.Tx, "think", nil, func(context.Context) (int, error) { steps++; return 0, nil })
+		_, _ = client.PureStep(s.ctx, s.Tx, "think", nil, func(context.Context) (int, error) { steps++; return 0, nil })
 		s.call("charge", "ann", 5)
 		s.call("sit", "1", 0)
 		seen := []any{s.call("get", "a", 0), s.call("seats", "", 0)}

@@ -128,7 +128,7 @@ func TestWhatIsAppliedOrDeclaredMustBeStated(t *testing.T) {
 	app := new(client.App)
 	nothing := func(context.Context, parcel) (any, error) { return nil, nil }
 	client.Irreversible(app, client.Tool{Name: "post"}, nothing)
-	client.Reversible(app, client.Tool{Name: "pack"}, nothing, func(context.Context, any, parcel) error { return nil })
+	client.Reversible(app, client.Tool{Name: "pack", UndoLeavesTrace: new(false)}, nothing, func(context.Context, any, parcel) error { return nil })
 	_, err = app.Start(t.Context(), client.Config{Gateways: c.gateways})
 	for _, part := range []string{
 		"tools.post: must say how it can be refused", "tools.post: must say how it deduplicates", "tools.post: must say what it touches",

@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -50,14 +49,21 @@ func (c *cluster) cutting(storm context.Context, to string) string {
 
 // buyWithQuestions pauses beside two calls in flight, pauses again, changes a hot record, submits a child and needs approval.
 func buyWithQuestions(ctx context.Context, tx *client.Tx, id string) (string, error) {
-	var calls sync.WaitGroup
-	var sat, charged error
-	calls.Go(func() { _, sat = client.Call[any](ctx, tx, "sit", client.Args{"key": id}) })
-	calls.Go(func() { _, charged = client.Call[any](ctx, tx, "charge", client.Args{"key": "ann", "n": 1}) })
-	time.Sleep(time.Duration(rand.IntN(3000)) * time.Microsecond)
-	first, err := client.Pause[string](ctx, tx, "one "+id)
-	if calls.Wait(); err != nil || sat != nil || charged != nil {
-		return "", errors.Join(sat, charged, err)
+	var first string
+	call := func(tool string, arguments client.Args) func(context.Context, *client.Tx) error {
+		return func(ctx context.Context, tx *client.Tx) error {
+			_, err := client.Call[any](ctx, tx, tool, arguments)
+			return err
+		}
+	}
+	err := client.All(ctx, tx, call("sit", client.Args{"key": id}), call("charge", client.Args{"key": "ann", "n": 1}),
+		func(ctx context.Context, tx *client.Tx) (err error) {
+			time.Sleep(time.Duration(rand.IntN(3000)) * time.Microsecond)
+			first, err = client.Pause[string](ctx, tx, "one "+id)
+			return err
+		})
+	if err != nil {
+		return "", err
 	}
 	second, err := client.Pause[string](ctx, tx, "two "+id)
 	if err != nil {

@@ -30,10 +30,10 @@ func TestASubmissionWaitsForACallInDoubtThatIsNotItsFirst(t *testing.T) {
 			charged := make(chan struct{})
 			startWorker := func() *client.Client {
 				app := new(client.App)
-				reserve := client.Reversible(app, client.Tool{Name: "reserve", Keyed: true, Resources: []string{}},
+				reserve := client.Reversible(app, client.Tool{Name: "reserve", UndoLeavesTrace: new(false), Keyed: true, Resources: []string{}},
 					func(context.Context, parcel) (bool, error) { return true, nil },
 					func(context.Context, bool, parcel) error { return nil })
-				charge := client.Reversible(app, client.Tool{Name: "charge_card", Unkeyed: true, Resources: []string{}},
+				charge := client.Reversible(app, client.Tool{Name: "charge_card", UndoLeavesTrace: new(false), Unkeyed: true, Resources: []string{}},
 					func(context.Context, parcel) (bool, error) {
 						if charges.Add(1) == 1 {
 							close(charged)
@@ -116,10 +116,10 @@ func TestASubmissionWaitsForAHungCallThatIsNotItsFirst(t *testing.T) {
 	c := start(t, "timeout = '2s'")
 	var charges atomic.Int32
 	app := new(client.App)
-	reserve := client.Reversible(app, client.Tool{Name: "reserve", Keyed: true, Resources: []string{}},
+	reserve := client.Reversible(app, client.Tool{Name: "reserve", UndoLeavesTrace: new(false), Keyed: true, Resources: []string{}},
 		func(context.Context, parcel) (bool, error) { return true, nil },
 		func(context.Context, bool, parcel) error { return nil })
-	charge := client.Reversible(app, client.Tool{Name: "charge_card", Timeout: 2 * time.Second, Unkeyed: true, Resources: []string{}},
+	charge := client.Reversible(app, client.Tool{Name: "charge_card", UndoLeavesTrace: new(false), Timeout: 2 * time.Second, Unkeyed: true, Resources: []string{}},
 		func(context.Context, parcel) (bool, error) { charges.Add(1); <-t.Context().Done(); return true, nil },
 		func(context.Context, bool, parcel) error { return nil })
 	worker, err := app.Start(t.Context(), client.Config{Gateways: c.gateways[:1]})

@@ -1,5 +1,7 @@
 # go-set-renames-a-member: Go's `Set` changed the case of a member's name
 
+**Closed** by rule 4 of [the contract](../sdk-contract.md): a stored name in another case is an error at the read.
+
 ## How it showed
 
 **Open in part.** A tester of the clients found it. Python stored `"shipped": true`. A Go struct with `Shipped bool` and no tag changed another field, and stored `"Shipped": true`. Python then read its default, and a search missed the record.

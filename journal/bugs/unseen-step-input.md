@@ -1,8 +1,10 @@
 # unseen-step-input: a step is reused although a random id that it used has changed
 
+**Closed** by rule 5 of [the contract](../sdk-contract.md): a step is declared before the app starts, so a run's id can only be its argument.
+
 ## How it showed
 
-**Open.** It is what remains of [stale-step](stale-step.md), in all three SDKs, when code does not follow [the guide](../../docs/durable.md#record-what-is-costly). A workflow makes a random id, and a step uses it without having it in its input. A repair makes another id, and is given the first run's result. The time, and the order of a Go map or of a pool's jobs, do the same.
+It is what remains of [stale-step](stale-step.md), in all three SDKs, when code does not follow [the guide](../../docs/durable.md#record-what-is-costly). A workflow makes a random id, and a step uses it without having it in its input. A repair makes another id, and is given the first run's result. The time, and the order of a Go map or of a pool's jobs, do the same.
 
 ## Cause
 

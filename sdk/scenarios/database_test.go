@@ -178,7 +178,7 @@ func TestASearchDoesNotMissItsOwnStatement(t *testing.T) {
 					_, err = client.Call[any](ctx, tx, step, client.Args{"to": "bob"})
 				}
 				for _, record := range found {
-					err = cmp.Or(err, orders.Set(ctx, tx, record.Key, record.Value))
+					err = cmp.Or(err, orders.Update(ctx, tx, record.Key, client.Members{"by": record.Value.By}))
 				}
 				if err != nil {
 					break

@@ -14,7 +14,7 @@ import (
 	"sluice/internal/lab/cluster"
 )
 
-func TestGoRecords(t *testing.T) { testRecords(t, false, Build(t, "sluice/sdk/scenarios/gorecords")) }
+func TestGoRecords(t *testing.T) { testRecords(t, true, Build(t, "sluice/sdk/scenarios/gorecords")) }
 
 // recordsRig is a cluster that has no tools of its own, and a worker whose app has the collection "orders".
 type recordsRig struct {

@@ -16,13 +16,14 @@ import (
 type Shop struct {
 	URL string
 
-	mu      sync.Mutex
-	records map[string]record
-	seen    map[string]bool     // idempotency keys
-	effects map[string][]string // by order
-	onQuote func()
-	onLoad  func()
-	padding int // spaces at the end of each quote
+	mu       sync.Mutex
+	records  map[string]record
+	seen     map[string]bool     // idempotency keys
+	effects  map[string][]string // by order
+	onQuote  func()
+	onLoad   func()
+	onEffect func(effect string)
+	padding  int // spaces at the end of each quote
 }
 
 type record struct {
@@ -74,6 +75,13 @@ func (s *Shop) OnLoad(f func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.onLoad = f
+}
+
+// OnEffect has the answer to every effect from now on wait for a call of f, which comes after the effect has happened.
+func (s *Shop) OnEffect(f func(effect string)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.onEffect = f
 }
 
 func (s *Shop) serveLoad(w http.ResponseWriter, r *http.Request) {
@@ -133,11 +141,14 @@ func (s *Shop) apply(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	order := r.PathValue("order")
+	order, wait := r.PathValue("order"), s.onEffect
 	if key := r.Header.Get("Idempotency-Key"); !s.seen[key] {
 		s.seen[key] = true
 		s.effects[order] = append(s.effects[order], fmt.Sprintf("%s(%s)", r.PathValue("effect"), arguments.Text))
+	}
+	s.mu.Unlock()
+	if wait != nil {
+		wait(r.PathValue("effect"))
 	}
 	reply(w, map[string]string{"reference": "ref-" + order})
 }

@@ -142,7 +142,10 @@ func badSubmissions(p *troupe) {
 	f.call("charge", p.text(""))
 	f.call("email", p.text(""))
 	f.finish("$lossy")
-	p.fails(p.name, "FAILED", "los") // each SDK says that JSON would lose something
+	f = w.entered()
+	p.operatorSees("los", "submissions", "show", "agents:"+p.name) // each SDK says that JSON would lose something
+	f.fail()
+	p.fails(p.name, "FAILED", "the function's own error")
 	equal(p.t, "other input after the end", refusal(object{"id": p.name, "name": p.name, "input": "b"}), "ID_REUSED")
 	equal(p.t, "another name after the end", refusal(object{"id": p.name, "name": "another", "input": "a"}), "ID_REUSED")
 	p.expect(10, "charge()", "refund()")

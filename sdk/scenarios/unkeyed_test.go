@@ -55,7 +55,7 @@ func (u *unkeyedCall) start(t *testing.T, forwarded bool) *unkeyedCall {
 
 func (u *unkeyedCall) startWorker(t *testing.T, gateway int) *client.Client {
 	app := new(client.App)
-	client.Reversible(app, client.Tool{Name: "pack", Unkeyed: true, Timeout: u.timeout, Resources: []string{"box/{order}"}},
+	client.Reversible(app, client.Tool{Name: "pack", UndoLeavesTrace: new(false), Unkeyed: true, Timeout: u.timeout, Resources: []string{"box/{order}"}},
 		func(context.Context, unkeyedOrder) (int, error) {
 			u.runs.Add(1)
 			select {

@@ -116,7 +116,7 @@ func (g *generator) serve(ctx context.Context) error {
 			return g.runStint(ctx, c, w, slices.Contains(exposed, worker))
 		}
 		offering.Go(func() (err error) {
-			servers[i], err = g.clients[worker].Serve(ctx, map[string]client.Handler{workflowName: run}, slots)
+			servers[i], err = g.clients[worker].Serve(ctx, map[string]client.Handler{workflowName: {Run: run}}, slots)
 			return err
 		})
 	}
@@ -166,6 +166,9 @@ func (g *generator) runStint(ctx context.Context, c *client.Client, submitted cl
 	}
 	if refusedAtCommit(err) {
 		err = fmt.Errorf("%w: %w", errDeclined, err)
+	}
+	if errors.Is(err, errDeclined) || errors.Is(err, errWithdrawn) {
+		err = client.Fail(err)
 	}
 	return result.Repeat, err
 }

@@ -16,7 +16,7 @@ import (
 //
 // A token from the last answer would not help, because the commit that arrives first has a valid one.
 // Only the model knows what else is on its way. The same comparison finds a call that was refused
-// beside the commit, and a call that was made twice because its first answer was lost.
+// beside the commit, and a repeatable call that was made twice because its first answer was lost.
 type manifest []string
 
 // manifestOf lists the calls that succeeded, in order.

@@ -74,10 +74,19 @@ func commitBesideARefusal(s *stage) {
 func callRepeatedAfterALostAnswer(s *stage) {
 	lost := s.model
 	lost.call("charge", s.text("a"), statusOK)
-	s.call("charge", s.text("a"), statusOK)
+	s.call("charge", s.text("a"), statusRepeat)
 	s.call("commit", nil, statusMismatch, `You left out ["charge"]`)
+	s.call("commit", object{"calls": []string{"charge"}}, statusCommitted)
+	s.expect(10, "charge(a)")
+}
+
+func repeatableCallRepeatedAfterALostAnswer(s *stage) {
+	lost := s.model
+	lost.call("tip", s.text("a"), statusOK)
+	s.call("tip", s.text("a"), statusOK)
+	s.call("commit", nil, statusMismatch, `You left out ["tip"]`)
 	s.call("abort", nil, statusAborted)
-	s.expect(10, "charge(a)", "charge(a)", "refund(a)", "refund(a)")
+	s.expect(10, "tip(a)", "tip(a)", "refund(a)", "refund(a)")
 }
 
 // postAsOlderClient sends one message as a client of the 2025-11-25 revision does.

@@ -18,6 +18,7 @@ const (
 	statusOpen      = "open"
 	statusOK        = "ok"
 	statusHeld      = "held"
+	statusRepeat    = "repeat"
 	statusRefused   = "refused"
 	statusFailed    = "failed"
 	statusStale     = "stale"
@@ -108,6 +109,12 @@ func answered(h handle, c call) reply {
 		r.Message = "Accepted. This workflow's own reads see it, and everyone else does when you commit."
 	}
 	return r
+}
+
+// repeated answers a call that has changed something already. It does not say that the change still holds, since a later call may have undone it.
+func repeated(h handle, first call) reply {
+	return reply{Status: statusRepeat, Workflow: h.String(), Value: first.answer.Value, wanted: true, Message: fmt.Sprintf(
+		`Not made again. You made this very call earlier, and it %s then. List it only once in commit's "calls".`, first.told())}
 }
 
 func previewed(h handle, calls []call, left time.Duration) reply {

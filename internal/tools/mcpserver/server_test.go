@@ -151,7 +151,7 @@ func (s *stage) expect(value int, effects ...string) {
 
 func TestOnACluster(t *testing.T) {
 	t.Parallel()
-	rig, shop := scenarios.StartShop(t, scenarios.Build(t, "sluice/cmd/sluice"), time.Minute)
+	rig, shop := scenarios.StartShop(t, scenarios.Build(t, "sluice/cmd/sluice"), time.Minute, repeatableTools)
 	url := serveHTTP(t, client.Config{Gateways: rig.GatewayAddrs()})
 	for name, play := range map[string]func(*stage){
 		"commit": commits, "abort": aborts, "stale": goesStale, "stale-refusal": staleRefusal,
@@ -159,7 +159,9 @@ func TestOnACluster(t *testing.T) {
 		"cancelled": isCancelled, "many-tokens": manyTokens, "older-cancels": olderClientCancelsOnlyItsOwnRequest,
 		"overtaking": commitOvertakesItsTurn, "beside-refusal": commitBesideARefusal, "lost-answer": callRepeatedAfterALostAnswer,
 		"late-call": commitThatNamesALateCall, "given-twice": argumentGivenTwice, "other-attempt": commitAfterAnotherAttemptsCommit,
-		"dropped-placeholder": placeholderOfADroppedCall, "aborted-placeholder": placeholderOfAnAbortedAttempt,
+		"repeats": repeatsAreNotMadeAgain, "meant-repeats": someCallsAreMadeAgain, "dropped-repeat": aDroppedCallIsNoRepeat,
+		"lost-answer-of-a-repeatable": repeatableCallRepeatedAfterALostAnswer,
+		"dropped-placeholder":         placeholderOfADroppedCall, "aborted-placeholder": placeholderOfAnAbortedAttempt,
 	} {
 		passed := t.Run(name, func(t *testing.T) {
 			s := &stage{connect(t, url, ""), rig, shop, url, name}
@@ -344,7 +346,7 @@ func failsOver(s *stage) {
 	s.call("book", s.text(""), statusHeld)
 	for _, gateway := range s.rig.Gateways {
 		s.rig.Restart(s.t, gateway)
-		s.call("reserve", object{"key": s.name, "qty": 1}, statusOK)
+		s.call("reserve_more", object{"key": s.name, "qty": 1}, statusOK)
 	}
 	s.call("commit", nil, statusCommitted)
 	s.expect(8, "charge(once)", "book()")

@@ -67,7 +67,7 @@ func commitTool(catalog []*api.Tool) *mcp.Tool {
 	}
 	calls := object{"type": "array", "items": name, "description": "The tool of every call that you have made in this " +
 		"workflow, once for each call and in any order. Include reads, and any call that you are making in this same turn. " +
-		"Leave out only those that you have been told were refused, failed or dropped. " +
+		"Leave out only those that you have been told were refused, failed, dropped or not made again. " +
 		"Nothing is committed unless exactly these calls have succeeded."}
 	return &mcp.Tool{
 		Name:        commitName,

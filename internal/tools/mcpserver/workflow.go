@@ -122,10 +122,9 @@ func (w *workflow) run(ctx context.Context, c *client.Client, begun func()) {
 		} else if same, err := w.repair(ctx, tx); same || err != nil {
 			return w.committing.record(), err
 		}
-		// The run is timed as one step, so that a repair's claims last while the model does it again.
-		result, err := client.Step(ctx, tx, "model", tx.Run(), func(ctx context.Context) (json.RawMessage, error) {
-			return w.serve(ctx, c, tx)
-		})
+		start := time.Now()
+		result, err := w.serve(ctx, c, tx)
+		tx.ThoughtFor(time.Since(start)) // so that a repair's claims last while the model does it all again
 		w.givenUp = err
 		return result, err
 	})
@@ -179,6 +178,10 @@ func (w *workflow) serve(ctx context.Context, cluster *client.Client, tx *client
 				r.reply <- invalid(err)
 				continue
 			}
+			if first, found := tx.Repeated(r.call.tool.Name, r.call.sent); found {
+				r.reply <- repeated(w.handle, w.calls[first.Index])
+				continue
+			}
 			r.call.alias = newAlias(len(w.calls))
 			// If the caller gives up meanwhile the attempt aborts, since the model cannot know what the call did.
 			c, err := w.make(r.ctx, tx, r.call)
@@ -212,7 +215,7 @@ func (w *workflow) checkOpen(ctx context.Context, cluster *client.Client) (doubt
 
 // make adds a call to the run. It returns an error only if the attempt cannot go on.
 func (w *workflow) make(ctx context.Context, tx *client.Tx, c call) (call, error) {
-	c.answer, c.refusal = tx.Call(client.Repeat(ctx), c.tool.Name, c.sent) // the commit's manifest counts them
+	c.answer, c.refusal = tx.Call(ctx, c.tool.Name, c.sent)
 	if c.answer.Kind == api.Answer_KIND_UNSPECIFIED {
 		return c, c.refusal
 	}

@@ -103,7 +103,7 @@ func declare(app *client.App) map[string]caller {
 	}
 	functions := map[string]caller{
 		"price":  untyped(client.Read(app, client.Tool{Name: "price", Resources: resources}, function[order]("price"))),
-		"charge": untyped(client.Reversible(app, client.Tool{Name: "charge", Resources: resources, Keyed: true}, function[payment]("charge"), refund)),
+		"charge": untyped(client.Reversible(app, client.Tool{Name: "charge", UndoLeavesTrace: new(false), Resources: resources, Keyed: true}, function[payment]("charge"), refund)),
 		"email":  untyped(client.Irreversible(app, client.Tool{Name: "email", Unkeyed: true, Resources: []string{}, MayRefuse: true}, function[letter]("email"))),
 	}
 	confirm := client.Tool{Name: "confirm", Decides: true, Keyed: true, RemembersRefusals: true, Resources: []string{}}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"log"
 	"os"
 	"strings"
@@ -21,15 +22,32 @@ type order struct {
 
 type event = map[string]any
 
+type operations = [][]json.RawMessage
+
+// A step that calls nothing thinks.
+type step struct {
+	Call, Try operations
+	Together  []operations
+}
+
+type letter struct {
+	Text string `json:"text"`
+}
+
 type job struct {
 	Op, ID string
 	Job    int
-	Script []struct{ Call [][]json.RawMessage } // a step that calls nothing thinks
+	Script []step
 }
 
 var (
-	app      client.App
-	orders   = client.NewRecords[order](&app, client.Collection{Name: "orders", Index: []string{"by", "n", "paid"}})
+	app    client.App
+	orders = client.NewRecords[order](&app, client.Collection{Name: "orders", Index: []string{"by", "n", "paid"}})
+	mail   = client.Irreversible(&app, client.Tool{Name: "mail", Keyed: true, NeverRefuses: true, Resources: []string{}},
+		func(_ context.Context, l letter) (bool, error) {
+			emit(event{"event": "mailed", "value": l.Text})
+			return true, nil
+		})
 	printing sync.Mutex
 )
 
@@ -52,45 +70,91 @@ func main() {
 }
 
 func (j job) run(ctx context.Context, c *client.Client, permit <-chan struct{}) {
-	result, err := client.Run(ctx, c, client.Workflow{ID: j.ID, MaxAttempts: 100}, func(ctx context.Context, tx *client.Tx) (answers [][]any, err error) {
+	result, err := client.Run(ctx, c, client.Workflow{ID: j.ID, MaxAttempts: 100}, func(ctx context.Context, tx *client.Tx) (answers []any, err error) {
 		for _, step := range j.Script {
-			if step.Call == nil {
+			var answer any
+			switch {
+			case step.Call != nil:
+				answer, err = interpret(ctx, tx, step.Call)
+			case step.Try != nil:
+				answer = try(ctx, tx, step.Try)
+			case step.Together != nil:
+				err = together(ctx, tx, step.Together)
+			default:
 				_, err = client.PureStep(ctx, tx, "think", answers, func(context.Context) (struct{}, error) {
 					emit(event{"event": "thinking", "job": j.Job})
 					return <-permit, nil
 				})
-			} else {
-				answers = append(answers, nil)
-				answers[len(answers)-1], err = interpret(ctx, tx, step.Call)
 			}
 			if err != nil {
 				return nil, err
+			}
+			if answer != nil {
+				answers = append(answers, answer)
 			}
 		}
 		return answers, nil
 	})
 	if err != nil {
-		emit(event{"event": "done", "job": j.Job, "error": event{"type": "other", "reason": err.Error()}})
+		kind := "other"
+		if errors.Is(err, errOwn) {
+			kind = "own"
+		}
+		emit(event{"event": "done", "job": j.Job, "error": event{"type": kind, "reason": err.Error()}})
 		return
 	}
 	emit(event{"event": "done", "job": j.Job, "value": result.Value, "epoch": result.Epoch, "repairs": result.Repairs})
 }
 
-func interpret(ctx context.Context, tx *client.Tx, operations [][]json.RawMessage) (answers []any, err error) {
-	for _, operation := range operations {
-		answer, err := obey(ctx, tx, as[string](operation[0]), operation[1:])
-		if err != nil {
-			return nil, err
+var errOwn = errors.New("the function's own error")
+
+func interpret(ctx context.Context, tx *client.Tx, script operations) (answers []any, err error) {
+	err = client.Transactional(ctx, tx, func(ctx context.Context, tx *client.Tx) error {
+		for _, operation := range script {
+			answer, err := obey(ctx, tx, as[string](operation[0]), operation[1:])
+			if err != nil {
+				return err
+			}
+			answers = append(answers, answer)
 		}
-		answers = append(answers, answer)
+		return nil
+	})
+	return answers, err
+}
+
+func try(ctx context.Context, tx *client.Tx, script operations) any {
+	if answers, err := interpret(ctx, tx, script); err == nil {
+		return answers
 	}
-	return answers, nil
+	return "thrown"
+}
+
+func together(ctx context.Context, tx *client.Tx, scripts []operations) error {
+	var functions []func(context.Context, *client.Tx) error
+	for _, script := range scripts {
+		functions = append(functions, func(ctx context.Context, tx *client.Tx) error {
+			_, err := interpret(ctx, tx, script)
+			return err
+		})
+	}
+	return client.All(ctx, tx, functions...)
 }
 
 func obey(ctx context.Context, tx *client.Tx, verb string, arguments []json.RawMessage) (any, error) {
 	switch verb {
 	case "set":
-		return nil, orders.Set(ctx, tx, as[string](arguments[0]), as[order](arguments[1]))
+		var value order
+		if err := json.Unmarshal(arguments[1], &value); err != nil { // in a program, the compiler says so
+			return nil, err
+		}
+		return nil, orders.Set(ctx, tx, as[string](arguments[0]), value)
+	case "throw":
+		return nil, errOwn
+	case "try":
+		return try(ctx, tx, as[operations](arguments[0])), nil
+	case "mail":
+		_, err := mail.Call(ctx, tx, letter{as[string](arguments[0])})
+		return nil, err
 	case "delete":
 		return nil, orders.Delete(ctx, tx, as[string](arguments[0]))
 	case "find":
@@ -113,7 +177,7 @@ func obey(ctx context.Context, tx *client.Tx, verb string, arguments []json.RawM
 	case !found:
 		return nil, err
 	case verb == "count":
-		return nil, orders.Set(ctx, tx, key, order{By: "counter", N: o.N + 1})
+		return nil, orders.Update(ctx, tx, key, client.Members{"n": o.N + 1})
 	}
 	return o.N, nil
 }

@@ -21,22 +21,20 @@ import (
 type object = map[string]any
 
 type order struct {
-	Op, ID, Name, Submits string
-	Job, Fn               int64
-	Input, Value          any
-	Scope                 []string
-	Branches              int
-	TimeoutMs             int  `json:"timeout_ms"`
-	MaxAttempts           int  `json:"max_attempts"`
-	BeginFirst            bool `json:"begin_first"`
-	Calls                 []call
-	Pure, Branch          bool
-	Inner                 string
-	ChangesInput          bool `json:"changes_input"`
-	Background            bool
-	Slots                 int
-	DelayMs               int   `json:"delay_ms"`
-	FirstTriedMs          int64 `json:"first_tried_ms"`
+	Op, ID, Name string
+	Job, Fn      int64
+	Input, Value any
+	Scope        []string
+	Branches     int
+	TimeoutMs    int  `json:"timeout_ms"`
+	MaxAttempts  int  `json:"max_attempts"`
+	BeginFirst   bool `json:"begin_first"`
+	Calls        []call
+	Pure, Final  bool
+	Background   bool
+	Slots        int
+	DelayMs      int   `json:"delay_ms"`
+	FirstTriedMs int64 `json:"first_tried_ms"`
 }
 
 type call struct {
@@ -179,6 +177,8 @@ func (r *runner) obey(ctx context.Context, tx *client.Tx, input any, inbox chan 
 		switch {
 		case o.Op == "return":
 			return expand(o.Value), nil
+		case o.Op == "throw" && o.Final:
+			return nil, client.Fail(lastError)
 		case o.Op == "throw":
 			return nil, lastError
 		case o.Op == "change_input":
@@ -203,19 +203,8 @@ type result struct {
 
 // perform runs a step, or makes calls at once.
 func (r *runner) perform(ctx context.Context, tx *client.Tx, o order, lastValue any) []result {
-	if o.Op == "step" && o.Branch {
-		o.Branch = false
-		results := make(chan []result)
-		go func() { results <- r.perform(ctx, tx, o, lastValue) }()
-		return <-results
-	}
 	if o.Op == "step" {
-		step := client.Step[any]
-		if o.Pure {
-			step = client.PureStep[any]
-		}
-		// The body's calls use the function's context, as those of a closure easily do.
-		value, err := step(ctx, tx, o.Name, expand(o.Input), func(context.Context) (any, error) { return r.think(ctx, tx, o) })
+		value, err := r.step(ctx, tx, o)
 		return []result{{value, err}}
 	}
 	if o.Op == "pause" {
@@ -235,26 +224,32 @@ func (r *runner) perform(ctx context.Context, tx *client.Tx, o order, lastValue 
 	return results
 }
 
-func (r *runner) think(ctx context.Context, tx *client.Tx, o order) (any, error) {
-	if o.Background {
-		r.write(object{"event": "thinking", "fn": o.Fn})
-		<-ctx.Done()
+type bodyKey struct{}
+
+// steps are declared under the names that the scenarios use. Each takes its body from its context,
+// which stands for a global variable that the workflow has set.
+var steps = func() map[string]client.Step[any, any] {
+	app, steps := new(client.App), map[string]client.Step[any, any]{}
+	for _, name := range []string{"plan", "judge", "decide", "think", "before", "after", "time", "greet"} {
+		steps[name] = client.Recorded(app, name, func(ctx context.Context, _ any) (any, error) {
+			return ctx.Value(bodyKey{}).(func(context.Context) (any, error))(ctx)
+		})
 	}
-	for _, c := range o.Calls {
-		if _, err := c.make(ctx, tx, nil); err != nil {
-			return nil, err
+	return steps
+}()
+
+func (r *runner) step(ctx context.Context, tx *client.Tx, o order) (any, error) {
+	body := func(ctx context.Context) (any, error) {
+		if o.Background {
+			r.write(object{"event": "thinking", "fn": o.Fn})
+			<-ctx.Done()
 		}
+		return o.Value, nil
 	}
-	if o.ChangesInput {
-		o.Input.(object)["changed"] = true
+	if o.Pure {
+		return client.PureStep(ctx, tx, o.Name, expand(o.Input), body)
 	}
-	if o.Inner != "" {
-		return client.PureStep(ctx, tx, o.Inner, nil, func(context.Context) (any, error) { return o.Value, nil })
-	}
-	if o.Submits != "" {
-		return tx.Submit(ctx, client.Submission{Name: o.Submits, Input: o.Value})
-	}
-	return o.Value, nil
+	return steps[o.Name].Call(context.WithValue(ctx, bodyKey{}, body), tx, expand(o.Input))
 }
 
 func (c call) make(ctx context.Context, tx *client.Tx, lastValue any) (any, error) {

@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -15,7 +14,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -106,29 +104,38 @@ func declare(app *client.App, services string) {
 		}
 		return answer, err
 	})
-	client.Reversible(app, client.Tool{Name: "h_swap", Resources: cell, Timeout: timeout, Keyed: true, RemembersRefusals: true}, doing("/host/h_swap"), undoing("/host/undo"))
+	client.Reversible(app, client.Tool{Name: "h_swap", UndoLeavesTrace: new(false), Resources: cell, Timeout: timeout, Keyed: true, RemembersRefusals: true}, doing("/host/h_swap"), undoing("/host/undo"))
 	client.Irreversible(app, client.Tool{Name: "h_set", Resources: cell, Timeout: timeout, Keyed: true, NeverRefuses: true}, doing("/host/h_set"))
-	client.Reversible(app, client.Tool{Name: "h_poke", Resources: []string{}, Timeout: timeout, Unkeyed: true}, doing("/bare/h_poke"), undoing("/bare/undo"))
+	client.Reversible(app, client.Tool{Name: "h_poke", UndoLeavesTrace: new(false), Resources: []string{}, Timeout: timeout, Unkeyed: true}, doing("/bare/h_poke"), undoing("/bare/undo"))
 	client.Irreversible(app, client.Tool{Name: "h_once", Resources: []string{}, Timeout: timeout, Unkeyed: true, NeverRefuses: true}, doing("/bare/h_once"))
-	if os.Getenv("OLD_RELEASE") == "" {
-		client.Irreversible(app, client.Tool{Name: "h_pay", Resources: cell, Timeout: timeout, Keyed: true, RemembersRefusals: true, Decides: true}, doing("/host/h_pay"))
-	}
+	client.Irreversible(app, client.Tool{Name: "h_pay", Resources: cell, Timeout: timeout, Keyed: true, RemembersRefusals: true, Decides: true}, doing("/host/h_pay"))
 	client.NewRecords[object](app, client.Collection{Name: "docs", Index: []string{"owner"}})
+	thinking = client.Recorded(app, "think", ponder)
 }
 
-func think[T any](ctx context.Context, tx *client.Tx, in any, ms int, result T) (T, error) {
-	step := client.Step[T]
-	if ms%2 == 1 { // its input holds all that it depends on, so it may say so
-		step = client.PureStep[T]
+// A thought is the input of a step that stands for a model.
+type thought struct {
+	About, Result any
+	Ms            int
+}
+
+var thinking client.Step[thought, any]
+
+func ponder(ctx context.Context, t thought) (any, error) {
+	select {
+	case <-time.After(time.Duration(t.Ms) * time.Millisecond):
+		return t.Result, nil
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
 	}
-	return step(ctx, tx, "think", in, func(ctx context.Context) (T, error) {
-		select {
-		case <-time.After(time.Duration(ms) * time.Millisecond):
-			return result, nil
-		case <-ctx.Done():
-			return result, context.Cause(ctx)
-		}
-	})
+}
+
+func think(ctx context.Context, tx *client.Tx, about any, ms int, result any) (any, error) {
+	step := thinking
+	if ms%2 == 1 { // its input holds all that it depends on, so it may say so
+		step = step.Pure()
+	}
+	return step.Call(ctx, tx, thought{about, result, ms})
 }
 
 func interpret(ctx context.Context, tx *client.Tx, j job, by, callID string) (t trace, err error) {
@@ -181,34 +188,34 @@ func interpret(ctx context.Context, tx *client.Tx, j job, by, callID string) (t 
 				args["ref"] = held.Ref("id")
 			}
 			if call(o.Tool, args); refused && o.Must && err == nil {
-				return t, declined{t}
+				return t, client.Fail(declined{t})
 			}
 		case "together":
-			made, failures := make([][]any, len(o.Ops)), make([]error, len(o.Ops))
-			var group sync.WaitGroup
+			made := make([][]any, len(o.Ops))
+			var group []func(context.Context, *client.Tx) error
 			for i, each := range o.Ops {
 				if each.Args = maps.Clone(each.Args); each.Fresh {
 					each.Args["memo"] = fmt.Sprint(each.Args["memo"], "~", fresh)
 				}
-				group.Go(func() {
-					var value any
-					value, failures[i] = client.Call[any](ctx, tx, each.Tool, each.Args)
-					if _, refused := errors.AsType[*client.RefusedError](failures[i]); refused {
-						value, failures[i] = "refused", nil
+				group = append(group, func(ctx context.Context, tx *client.Tx) error {
+					value, err := client.Call[any](ctx, tx, each.Tool, each.Args)
+					if _, refused := errors.AsType[*client.RefusedError](err); refused {
+						value, err = "refused", nil
 					}
 					made[i] = []any{each.Tool, each.Args, value}
+					return err
 				})
 			}
-			group.Wait()
+			err = client.All(ctx, tx, group...)
 			t.Groups = append(t.Groups, [2]int{len(t.Calls), len(t.Calls) + len(made)})
-			t.Calls, err = append(t.Calls, made...), cmp.Or(failures...)
+			t.Calls = append(t.Calls, made...)
 		case "update":
 			old, _ := call(o.Tool+"get", object{"key": o.Key}).(object)
 			if err != nil {
 				return t, err
 			}
 			seen = number(old["n"])
-			value := object{"n": seen + 1, "by": j.ID, "prev": old["by"]}
+			var value any = object{"n": seen + 1, "by": j.ID, "prev": old["by"]}
 			if value, err = think(ctx, tx, []any{i, old}, o.Ms, value); err == nil {
 				call(o.Tool+"put", object{"key": o.Key, "value": value})
 			}
@@ -233,7 +240,7 @@ func interpret(ctx context.Context, tx *client.Tx, j job, by, callID string) (t 
 			id, err = tx.Submit(ctx, client.Submission{Name: name(*o.Child), Input: input{*o.Child}})
 			t.Calls = append(t.Calls, []any{"child", object{"id": o.Child.ID}, id})
 		case "fail":
-			return t, declined{t}
+			return t, client.Fail(declined{t})
 		}
 		if err != nil {
 			return t, err

@@ -92,75 +92,28 @@ func (r *reuseRig) serveAndAnswer(t *testing.T, fn func(context.Context, *client
 	return id, question
 }
 
-func TestReuseBugARepairRunsAStepWhoseClosureHasAStaleValue(t *testing.T) {
-	r := startReuseRig(t, nil)
-	err := r.run(t, func(ctx context.Context, tx *client.Tx) error {
-		count, _, err := r.store.Get(ctx, tx, "crate")
-		if err != nil {
-			return err
-		}
-		left, err := client.Step(ctx, tx, "left", 3, func(context.Context) (int, error) { return count - 3, nil })
-		if err != nil {
-			return err
-		}
-		r.meddle()
-		return r.store.Set(ctx, tx, "crate", left)
-	})
-	if left := r.contents(t)["crate"]; err != nil || left != 1 {
-		t.Errorf("6 and then 3 of 10 were sold, and %d are left", left)
-	}
-}
-
-func TestReuseBugAStepIsNotGivenTheResultOfOneInsideAnother(t *testing.T) {
-	r := startReuseRig(t, nil)
-	err := r.run(t, func(ctx context.Context, tx *client.Tx) error {
-		newID := func(ctx context.Context) (string, error) {
-			return client.Step(ctx, tx, "id", nil, func(context.Context) (string, error) { return rand.Text(), nil })
-		}
-		first, err := client.Step(ctx, tx, "draft", nil, newID)
-		if err != nil {
-			return err
-		}
-		second, err := newID(ctx)
-		if err != nil {
-			return err
-		}
-		if _, _, err := r.store.Get(ctx, tx, "crate"); err != nil {
-			return err
-		}
-		r.meddle()
-		if err := r.store.Set(ctx, tx, first, 1); err != nil {
-			return err
-		}
-		return r.store.Set(ctx, tx, second, 2)
-	})
-	if kept := r.contents(t); err != nil || len(kept) != 3 {
-		t.Errorf("two records were committed under two new ids, and the store has %v", kept)
-	}
-}
-
-func TestReuseBugAPauseInAStepIsNotGivenAnEarlierAnswer(t *testing.T) {
+func TestAPauseInAFunctionIsNotGivenAnEarlierAnswer(t *testing.T) {
 	r := startReuseRig(t, nil)
 	r.serveAndAnswer(t, func(ctx context.Context, tx *client.Tx, _ any) (any, error) {
 		for _, order := range []string{"a", "b"} {
-			yes, err := client.Step(ctx, tx, "review", order, func(ctx context.Context) (bool, error) {
-				return client.Pause[bool](ctx, tx, "Refund the next order?")
+			err := client.Transactional(ctx, tx, func(ctx context.Context, tx *client.Tx) error {
+				if yes, err := client.Pause[bool](ctx, tx, "Refund the next order?"); !yes {
+					return err
+				}
+				return r.store.Set(ctx, tx, order, 1)
 			})
-			if err == nil && yes {
-				err = r.store.Set(ctx, tx, order, 1)
-			}
 			if err != nil {
 				return nil, err
 			}
 		}
 		return nil, nil
 	}, true, false)
-	if refunded := r.contents(t); refunded["b"] != 0 {
+	if refunded := r.contents(t); refunded["a"] != 1 || refunded["b"] != 0 {
 		t.Errorf("the person said yes to a and no to b, and the store has %v", refunded)
 	}
 }
 
-func TestReuseBugAnAnswerThatDidNotCountIsRefused(t *testing.T) {
+func TestAnAnswerThatDidNotCountIsRefused(t *testing.T) {
 	r := startReuseRig(t, nil)
 	id, question := r.serveAndAnswer(t, func(ctx context.Context, tx *client.Tx, _ any) (any, error) {
 		return client.Pause[bool](ctx, tx, "Refund it?")
@@ -170,7 +123,7 @@ func TestReuseBugAnAnswerThatDidNotCountIsRefused(t *testing.T) {
 	}
 }
 
-func TestReuseBugACancelledWriteOfARecordWithdrawsItsRequestForApproval(t *testing.T) {
+func TestACancelledWriteOfARecordWithdrawsItsRequestForApproval(t *testing.T) {
 	var payouts client.Records[int]
 	r := startReuseRig(t, func(app *client.App) {
 		payouts = client.NewRecords[int](app, client.Collection{Name: "payouts", Approval: time.Hour})
@@ -199,7 +152,7 @@ func TestReuseBugACancelledWriteOfARecordWithdrawsItsRequestForApproval(t *testi
 	}
 }
 
-func TestReuseBugTheReasonOfARefusalIsValidated(t *testing.T) {
+func TestTheReasonOfARefusalIsValidated(t *testing.T) {
 	type item struct {
 		Item string `json:"item"`
 	}
@@ -213,7 +166,7 @@ func TestReuseBugTheReasonOfARefusalIsValidated(t *testing.T) {
 			defer mu.Unlock()
 			return false, client.Refuse(fmt.Sprintf("only %d left", shelf), nil)
 		})
-		take = client.Reversible(app, client.Tool{Name: "take", Resources: resources, Keyed: true}, func(context.Context, item) (bool, error) {
+		take = client.Reversible(app, client.Tool{Name: "take", UndoLeavesTrace: new(false), Resources: resources, Keyed: true}, func(context.Context, item) (bool, error) {
 			mu.Lock()
 			defer mu.Unlock()
 			shelf = 1

@@ -1,0 +1,244 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"path"
+	"strings"
+
+	"sluice/api"
+)
+
+type call struct {
+	signature
+	decoded   any // see decodedArguments
+	index     uint32
+	answer    *api.Answer
+	answered  chan struct{} // nil if the SDK answered
+	recalled  bool          // from the transcript
+	guessed   bool          // by rule 3 of api.Repair
+	unchecked bool          // see checkLateRepeats
+	stream    *stream       // the last on which it was sent or reported
+}
+
+type signature struct{ tool, arguments string }
+
+func signatureOf(tool string, arguments json.RawMessage) signature {
+	if len(arguments) == 0 || string(arguments) == "null" {
+		return signature{tool, "{}"}
+	}
+	return signature{tool, string(arguments)}
+}
+
+// Answer is what a call was told.
+type Answer struct {
+	Kind  api.Answer_Kind
+	Value json.RawMessage
+	Index int // the call's place in its run, from 0
+	// Waits are the requests to a service that the call waited for.
+	Waits []*api.ServiceWait
+	// FromTranscript is set if the SDK answered, in a repair, without asking a gateway.
+	FromTranscript bool
+}
+
+// Placeholder returns what stands for the result of a held call. It is empty for any other answer.
+func (a Answer) Placeholder() Placeholder {
+	if a.Kind != api.Answer_HELD {
+		return ""
+	}
+	return Placeholder(strings.Trim(string(a.Value), `"`))
+}
+
+// Placeholder stands for the result of a held call, which does not exist until
+// after the commit. Put it in the arguments of a later held call of the same run,
+// and Sluice fills it in on delivery.
+type Placeholder string
+
+// Ref stands for one part of the result, such as "reference" or "price.amount".
+func (p Placeholder) Ref(path string) string {
+	return strings.TrimSuffix(string(p), "}}") + "." + path + "}}"
+}
+
+// Call calls a tool with arguments that marshal to a JSON object, and unmarshals
+// its answer. For a held tool T is [Placeholder]; use any to ignore an answer.
+// Its errors are those of [Tx.Call].
+//
+// Arguments that JSON would lose, such as an unexported field, are an error, and no call is made.
+// No number in the answer is rounded: if a float64 cannot hold one, an `any` gets a [json.Number].
+// An answer that does not fit T aborts the attempt, because the call has been made.
+func Call[T any](ctx context.Context, tx *Tx, tool string, arguments any) (T, error) {
+	var value T
+	raw, err := encode(arguments)
+	if err != nil {
+		return value, fmt.Errorf("the arguments of %s: %w", tool, err)
+	}
+	answer, err := tx.Call(ctx, tool, raw)
+	if err != nil || len(answer.Value) == 0 {
+		return value, err
+	}
+	if err = decode(answer.Value, &value); err == nil {
+		return value, nil
+	}
+	if answer.Kind == api.Answer_HELD {
+		err = fmt.Errorf("the tool is held until the commit, so its answer is a client.Placeholder: %w", err)
+	}
+	return value, tx.run.attempt.refuse("the answer of %s does not fit a %T: %v", tool, value, err)
+}
+
+// Args is a convenient type for the arguments of [Call].
+type Args = map[string]any
+
+// Call is the untyped form of the function [Call].
+//
+// A [RefusedError] or a [CallError] comes with its Answer, and the function may
+// carry on. An [AbortedError] means that the attempt is over. If ctx ends while the call
+// is in flight the attempt aborts, since the function cannot know what the call did.
+// To make the same change twice, see [Repeat].
+func (tx *Tx) Call(ctx context.Context, tool string, arguments json.RawMessage) (Answer, error) {
+	if tx == nil {
+		return Answer{}, errNoTx(tool)
+	}
+	reads, collection := tx.run.describe(tool)
+	if err := tx.hold(ctx, tool, reads); err != nil {
+		return Answer{}, err
+	}
+	defer tx.release()
+	c := &call{signature: signatureOf(tool, arguments)}
+	err := tx.send(ctx, c, reads, collection)
+	if err == nil {
+		err = tx.run.await(ctx, c)
+	}
+	if err != nil {
+		return Answer{}, err
+	}
+	tx.locked(func() {
+		a := c.answer
+		tx.layer.acted = tx.layer.acted || tx.run.hasChanged(c)
+		tx.strand.hear(news{[3]string{"call", c.tool, c.arguments}, a.ValueJson, a.Error.GetMessage(), a.Kind, a.GetStatus()})
+	})
+	return c.result()
+}
+
+// send starts a call, after the writes that it may see. It waits for a function beside it that may be using those records.
+func (tx *Tx) send(ctx context.Context, c *call, reads bool, collection string) error {
+	if collection != "" {
+		if err := tx.layer.takeTurn(ctx); err != nil {
+			return err
+		}
+		defer tx.layer.endTurn()
+		if err := tx.sendAhead(ctx, collection); err != nil {
+			return err
+		}
+	}
+	r := tx.run
+	r.attempt.mu.Lock()
+	defer r.attempt.mu.Unlock()
+	if err := r.usable(); err != nil {
+		return err
+	}
+	if err := r.checkRepeat(ctx, c); err != nil {
+		return err
+	}
+	if r.start(c); collection != "" && !reads {
+		r.noteChange(collection)
+	}
+	return nil
+}
+
+// describe says whether a tool only reads, and which collection it uses. A tool that is newer than the list may do anything.
+func (r *run) describe(tool string) (reads bool, collection string) {
+	switch listed, verb := r.tools[tool], path.Ext(tool); {
+	case listed != nil:
+		return listed.Tier == "read", listed.Collection
+	case isCollectionTool(tool):
+		return verb == ".get" || verb == ".find", strings.TrimSuffix(tool, verb)
+	}
+	return false, anyCollection
+}
+
+// hasChanged reports whether a call has changed something, or may yet. Its answer knows better than the list of tools.
+func (r *run) hasChanged(c *call) bool {
+	reads, _ := r.describe(c.tool)
+	if kind := c.answer.GetToolKind(); kind != api.Answer_TOOL_KIND_UNSPECIFIED {
+		reads = kind == api.Answer_READS
+	}
+	return c.mayStand() && !reads
+}
+
+// start adds a call to the run, and answers or sends it. It is called with the attempt's lock held.
+func (r *run) start(c *call) {
+	c.index = uint32(len(r.calls))
+	r.calls = append(withRoom(r.calls), c)
+	if r.transcript != nil {
+		c.answer = r.transcript.answer(c, r.tools[c.tool])
+		c.recalled = c.answer != nil
+	} else {
+		r.takeShortcut(c)
+	}
+	if c.answer == nil {
+		c.answered = make(chan struct{})
+		r.unanswered++
+		r.attempt.advanceLocked()
+	}
+}
+
+// await waits for a call's answer. After an error the attempt is over.
+func (r *run) await(ctx context.Context, c *call) error {
+	t := r.attempt
+	if c.answered != nil {
+		select {
+		case <-c.answered:
+		case <-t.ctx.Done():
+			return t.aborted()
+		case <-ctx.Done():
+			t.cancel(fmt.Errorf("a call of %s was abandoned: %w", c.tool, context.Cause(ctx)))
+			return t.aborted()
+		}
+	}
+	if lost := c.answer.Lost; lost != "" {
+		return t.refuse("%s has taken effect, but %s", c.tool, lost)
+	}
+	return nil
+}
+
+// withRoom gives a new list room for the calls or steps of a usual workflow, which spares copying it four times.
+func withRoom[T any](list []T) []T {
+	if list == nil {
+		return make([]T, 0, 12)
+	}
+	return list
+}
+
+func (r *run) answer(c *call, answer *api.Answer) {
+	c.answer = answer
+	r.unanswered--
+	close(c.answered)
+}
+
+// unseenBy lists the answered calls that s has not carried, which it is about to.
+func (r *run) unseenBy(s *stream) []*api.MadeCall {
+	var made []*api.MadeCall
+	for _, c := range r.calls {
+		if c.answer != nil && c.stream != s {
+			c.stream = s
+			made = append(made, &api.MadeCall{Index: c.index, Tool: c.tool, ArgumentsJson: c.arguments, Tag: c.answer.Tag})
+		}
+	}
+	return made
+}
+
+func (c *call) result() (Answer, error) {
+	a := Answer{Kind: c.answer.Kind, Value: json.RawMessage(c.answer.ValueJson), Index: int(c.index), FromTranscript: c.recalled}
+	if !a.FromTranscript {
+		a.Waits = c.answer.Waits
+	}
+	switch a.Kind {
+	case api.Answer_OK, api.Answer_HELD:
+		return a, nil
+	case api.Answer_REFUSED:
+		return a, &RefusedError{Tool: c.tool, Reason: c.answer.Error.GetMessage(), Body: c.answer.ValueJson, Status: int(c.answer.GetStatus())}
+	default:
+		return a, &CallError{Tool: c.tool, Cause: c.answer.Error}
+	}
+}

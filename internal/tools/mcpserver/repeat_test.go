@@ -1,0 +1,64 @@
+package mcpserver
+
+import "encoding/json"
+
+const repeatableTools = `
+[tools.reserve_more]
+records = "stock"
+op = "add"
+key = "{key}"
+amount = "qty"
+negate = true
+min = 0
+repeat = true
+
+[tools.tip]
+service = "shop"
+tier = "reversible"
+repeat = true
+resources = []
+undo_leaves_trace = false
+request = { path = "/tip/{order}" }
+undo = { path = "/refund/{order}" }
+`
+
+func repeatsAreNotMadeAgain(s *stage) {
+	charged := s.call("charge", s.text("a"), statusOK)
+	booked := s.call("book", s.text(""), statusHeld)
+	s.call("email", s.text(referenceOf(booked)), statusHeld)
+	s.call("reserve", object{"key": s.name, "qty": 1}, statusOK)
+
+	equal(s.t, "the charge's result", s.call("charge", s.text("a"), statusRepeat, "Not made again").Value, charged.Value)
+	equal(s.t, "the booking's placeholder", s.call("book", s.text(""), statusRepeat).Value, booked.Value)
+	s.call("email", s.text(referenceOf(booked)), statusRepeat)
+	s.call("reserve", object{"key": s.name, "qty": json.Number("1.0")}, statusRepeat)
+	s.call("commit", nil, statusCommitted)
+	s.expect(9, "charge(a)", "book()", "email(ref-repeats)")
+}
+
+func someCallsAreMadeAgain(s *stage) {
+	put := func(value int) { s.call("put", object{"key": s.name, "value": value}, statusOK) }
+	s.call("get", object{"key": s.name}, statusOK, "Result: 10")
+	s.call("reserve", object{"key": s.name, "qty": 11}, statusRefused)
+	put(20)
+	put(5)
+	put(20)
+	s.call("reserve", object{"key": s.name, "qty": 11}, statusOK)
+	s.call("get", object{"key": s.name}, statusOK, "Result: 9")
+	s.call("tip", s.text("a"), statusOK)
+	s.call("tip", s.text("a"), statusOK)
+	s.call("commit", nil, statusCommitted)
+	s.expect(9, "tip(a)", "tip(a)")
+}
+
+func aDroppedCallIsNoRepeat(s *stage) {
+	s.call("charge", s.text("kept"), statusOK)
+	s.call("get", object{"key": s.name}, statusOK)
+	s.call("book", s.text("dropped"), statusHeld)
+	s.overwrite(5)
+	s.call("commit", nil, statusStale)
+	s.call("charge", s.text("kept"), statusRepeat)
+	s.call("book", s.text("dropped"), statusHeld)
+	s.call("commit", nil, statusCommitted)
+	s.expect(5, "charge(kept)", "book(dropped)")
+}

@@ -1,0 +1,112 @@
+# The SDKs are told, and no longer guess
+
+[The contract](../docs/contract.md) has the rules. This entry has why, what was rejected, and how the Go SDK follows them.
+
+## The problem, and how we knew
+
+Twenty-seven open bugs were in the SDKs, and many committed a wrong result from ordinary code. Each fix had added a heuristic, and the next reader found the program that it missed.
+Sorted by cause, they came from four things that the SDKs inferred and no language reveals: whose code is running, which object became which write, what a step depends on, and whether an agent has finished.
+
+The guessing was also the SDKs' cost. At 750 workflows a second, a Python worker took 24 ms of CPU for each, where it had taken 6 before those fixes, and added 523 ms at p99.
+A survey of each step's surroundings was 70% of its profile. A third of a Go worker's CPU was the stack trace by which a step learned its goroutine.
+
+## The options
+
+A Python prototype of 930 lines, with 50 tests against a real cluster, had the program state each of the four things.
+
+| worker CPU for each workflow, in Python | before | after |
+| --- | --- | --- |
+| Tidewater at scale 0.03, with only the survey removed; one run each, on two busy cores | 21.4 ms | 7.7 ms |
+| three functions, a call and four steps; three runs each | 3.3 to 3.4 ms | 1.5 to 1.8 ms |
+
+Its tests broke the first draft in four ways. An old value passed from one function to another, a `set` in another function dropped unknown members, a nested `update` did too, and a whole agent could lose a race.
+That is why a write is compared with two readings, and why `set` is refused after anybody's read.
+
+| rejected | why |
+| --- | --- |
+| more heuristics | two programs that need opposite results show the SDK the same events |
+| an ambient workflow that is valid only in its own task | A's own task can empty a list that holds B's job, and JavaScript has no task to check |
+| an ambient mode beside the explicit one | it would keep every bug |
+| snapshots that carry a version | `fresh.set(old.stock - 1)` passes the check |
+| writing the difference between two whole values | it cannot tell an assigned default from an untouched one |
+| a time-out that undoes a call and carries on | built, by starting the attempt again. That waited for the slow call's undo, so a limit of 0.2 s took 2.02 s. `branches` took 0.21 s |
+
+## The 27 bugs
+
+| bug | rule | what the user now sees |
+| --- | --- | --- |
+| **Gone** | | |
+| [unbound-job](bugs/unbound-job.md) | 1 | B's job holds B's `tx`, so it joins B. Python refuses it from another task. A is untouched |
+| [timeout-around-a-nested-job](bugs/timeout-around-a-nested-job.md) | 2 | an error at the first charge, whoever would have won |
+| [nested-refusal-keeps-sibling-write](bugs/nested-refusal-keeps-sibling-write.md) | 1, 4 | the job's `tx` has ended, and its object is frozen. The caller commits |
+| [many-sets-beside-a-call](bugs/many-sets-beside-a-call.md) | 2 | 200 sets and the call take turns in `all`, and commit |
+| [pending-call-fails-a-caught-refusal](bugs/pending-call-fails-a-caught-refusal.md) | 2, 3 | an error at the overlap. Otherwise the refusal can be caught |
+| [drained-queue-loses-a-race](bugs/drained-queue-loses-a-race.md) | 2 | races are not watched. A queue of reads commits, and one of changes is told to use `all` |
+| [equal-assignment-is-unseen](bugs/equal-assignment-is-unseen.md) | 4 | a record is read-only, and an `update` to the old value is refused |
+| [aliased-record-splits-in-two](bugs/aliased-record-splits-in-two.md) | 4 | only the alias is read or written |
+| [go-set-renames-a-member](bugs/go-set-renames-a-member.md) | 4 | a stored name in another case is an error at the read |
+| [set-rewrites-an-untouched-member](bugs/set-rewrites-an-untouched-member.md) | 4 | absent members stay absent, and times keep their text |
+| [part-of-a-default-is-copied](bugs/part-of-a-default-is-copied.md) | 5 | a `TypeError` at the `push` |
+| [unseen-step-input](bugs/unseen-step-input.md) | 5 | a run's id can only be an argument |
+| [step-picks-from-afar](bugs/step-picks-from-afar.md) | 5 | a copy in the first run too, so tests see what a repair sees |
+| [stream-in-a-stale-context](bugs/stream-in-a-stale-context.md) | 5 | events from any thread are recorded, and sent again after a pause |
+| [first-use-fails-a-question](bugs/first-use-fails-a-question.md) | 5 | the parsed input is never inspected |
+| [own-limit-then-a-writer](bugs/own-limit-then-a-writer.md) | 6 | the agent did not finish, whatever answers later |
+| [unreported-stream-is-cut](bugs/unreported-stream-is-cut.md) | 6 | the same, since no reason is no evidence |
+| [finished-graphs-now-abort](bugs/finished-graphs-now-abort.md) | 6 | every graph that calls `finish` commits. One that does not fails its first test |
+| [denial-with-fewer-tools-aborts](bugs/denial-with-fewer-tools-aborts.md) | 1, 6 | an agent is known by its `tx`, and not by its tools |
+| **Narrower:** the rest is [what the program means](../docs/contract.md#what-a-program-means) | | |
+| [lost-race](bugs/lost-race.md) | 2 | Python refuses the race. TypeScript and Go refuse the replacement while the loser runs |
+| [unawaited-work](bugs/unawaited-work.md) | 1, 2 | the late call is an error. What came before it commits |
+| [second-read-lets-an-old-value-undo-an-add](bugs/second-read-lets-an-old-value-undo-an-add.md) | 4 | "its stock was read as 10, and is now 4", even after a second read |
+| [input-differs-between-workers](bugs/input-differs-between-workers.md) | 5 | nobody is asked again, unless the differing part is given to a step or quoted |
+| [made-default-arrives-set](bugs/made-default-arrives-set.md) | 4 | a patch goes through `update`. Records and results are whole values |
+| [unrelated-statement-sends-records-ahead](bugs/unrelated-statement-sends-records-ahead.md) | 4 | no half-changed record is sent. A `put` with `expect` saves the guarding read |
+| **Changes of protocol** | | |
+| [own-unset-list-across-an-upgrade](bugs/own-unset-list-across-an-upgrade.md) | | the list of unset fields has a field of its own, so no member is reserved |
+| [unchecked-by-an-old-worker](bugs/unchecked-by-an-old-worker.md) | | level 4 refuses an irreversible function from a worker that cannot check its arguments |
+
+`sdk/scenarios/contract_test.go` is one table of programs for all three SDKs, and names each of these bugs that all three languages can express.
+The four about agents, the two about the protocol, TypeScript's default and Python's differing input are in those SDKs' own tests.
+
+## A repeated call
+
+[Accounting for calls](accounting-for-calls.md) had the adapters and `sluice mcp` mark every call of a model as a meant repeat, since the model had been shown the first result.
+That premise fails within one turn. And a small real model repeated itself in 17 of 20 runs, which committed two charges, bookings and mails.
+
+Now the model is given the first result. A model of the rule was checked on 4,681 sequences, and its eight mutants failed. It showed that each run must start with no earlier calls,
+or a repair is told of a charge that its commit will undo. So `sluice mcp` keeps no table. It asks `tx.Repeated`, which is the check that already refused code's repeats, and a call that `stale` has dropped is simply not in the new run.
+
+"Put 5, put 6, put 5" looks like "charge, mail, charge". The gateway therefore lists a record's `put` and `delete` as `repeat`, and no client needs to know what an operation is.
+A gateway of 0.2.0 lists no such thing, so through one the third put is answered as a repeat. Upgrade the gateways before `sluice mcp` and the agents that call such tools.
+
+## Choices in Go
+
+Go already passed its `Tx`, but had one for a whole run. It guessed which goroutine a step was on, which steps had begun together, and which stored member each field had come from.
+
+| question | chosen | instead of |
+| --- | --- | --- |
+| How does a step know its place? | by its *strand*: the workflow's function, or one function of `All`. A transactional function shares its caller's | a place for each function, as in the prototype. Go's closures have no names, so a repair that skipped one function would renumber all later steps and questions. A step in the workflow's own strand keeps 0.2.0's key if it is pure, as does a question |
+| What stops a step from capturing a run's variables? | it must have been declared before its client connected, by a count of the process's steps | "before its app starts", which `Recorded(new(App), ...)` inside a workflow would pass |
+| How is a name in another case found? | by comparing the stored JSON with what its decoded value marshals to | walking the type, which cannot see into a type that unmarshals itself. A zero under `omitempty` is missed at the read, and caught by the update that would add its twin |
+| Does `Get` use what the run knows? | no, only the check of a write does | the prototype's cache, under which a read after a write would miss a trigger's change |
+| Does a call in `All` hold its turn until it is answered? | only until it is sent, since the gateway keeps the order | the prototype's way, which would have made the outside check's parallel calls sequential |
+| Where do a decline's unchecked tools go? | in `Result.Unchecked`, which comes with the error | a wrapper, which would break `err == errMine` silently |
+| Is a missing member of a submitted input unfit? | no, since zero is every field's default. An unknown or wrong member is | requiring every field without `omitempty` |
+
+Go does not send `expect`, so a write after a SQL statement costs a guarding read, as it did before.
+
+## Tests that were replaced
+
+| test | why | in its place |
+| --- | --- | --- |
+| scenarios `a-step-inside-a-step`, `calls-inside-a-step`, `aStepThatSubmitsIsNotRemembered`; the Go tests of a step or a pause inside a step | a step cannot use its `tx` | `TestAStepCannotUseItsTx`, `TestAPauseInAFunctionIsNotGivenAnEarlierAnswer` |
+| scenario `a-step-that-changes-its-input` | a step is given a copy | `TestOnlyADeclaredStepMayChangeItsInput` |
+| both scenarios of branches that change places; the Go tests of steps that wait for each other, or run side by side | steps overlap only in `all` | "steps side by side keep their own results" |
+| the Go tests of a closure with a stale value or a random id | a step is no closure | "a step that reads a global is not reused", `TestAStepCannotCaptureTheVariablesOfARun` |
+| records' `changesInPlace`, and the nested function that took its caller's writes with it | withdrawn | the clauses of rules 3 and 4 |
+| Go's tests of `withUnknownMembers` and `overlay`, and the one that timed them | that code is gone | `TestAnUpdateWritesOnlyItsMembersOrIsRefused`. Appending to a list with unknown members is now refused |
+| `callsInsideAStepThatIsApproved`, `mistakesUnderFaults`, `refusedByACallThatDecides`, `aRepeatedIDThatRanAheadHasNoEffect` | they made changes in a step, or at once on one `tx` | the same calls and faults, with the calls in turn |
+| `badSubmissions`, `aFailureIsValidatedAndFinal`, `TestASubmissionThatCatchesAReadFunctionsErrorMayStillFail` | an error is no longer final | the same, ending in `Fail` |
+| `buyWithQuestions`, `TestParallelCallsOnOneRecordSeeEachOther`, the test of an undo in flight, the outside check's `together` | goroutines shared a `Tx` | the same calls at once, in `All` |
+| MCP's `lost-answer` and `failover` | a repeat is not made | `lost-answer` wants one charge. Both old tests run as they were on a tool with `repeat` |
