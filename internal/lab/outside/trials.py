@@ -9,6 +9,7 @@ from signal import SIGCONT, SIGSTOP, SIGTERM
 
 import builds
 import corners
+import directed
 import probes
 from cluster import GATEWAYS, Cluster, members, remove, until
 from faults import Clocks, Gateways, OneAtATime, Replicas, Services, Starved, Workers
@@ -16,7 +17,7 @@ from people import People
 
 WORKERS = ["go1", "go2", "go3", "py1", "ts1"]
 DRAIN_LIMIT = 150
-PROBES = probes.PROBES | corners.PROBES
+PROBES = probes.PROBES | corners.PROBES | directed.PROBES
 
 
 def load(c, rate, noise, postgres=0.15, keys=None, **mix):

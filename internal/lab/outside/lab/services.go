@@ -46,10 +46,13 @@ type settings struct {
 	Noise        float64 // the share of requests that are lost, late, unanswered and so on
 	Down         []string
 	HoldLifetime float64
-	OneHold      bool              // a seat that is held cannot be held again
-	SlowReads    float64           // the share of reads whose answer is about a second old when it arrives
-	Failing      map[string]string // by a call's memo, the mishap that each of its requests meets
-	Refusing     []string          // the memos of calls that are refused
+	OneHold      bool               // a seat that is held cannot be held again
+	SlowReads    float64            // the share of reads whose answer is about a second old when it arrives
+	Failing      map[string]string  // by a call's memo, the mishap that each of its requests meets
+	Refusing     []string           // the memos of calls, and the keys of writes, that are refused
+	Delay        map[string]float64 // by a call's memo or a write's key, the seconds until it takes effect
+	Stale        map[string]float64 // by a read's key, the seconds for which its answer is on its way
+	Watched      bool               // reads are counted, and requests to store are noted as they came
 }
 
 // world is the outside services. Each protects itself only as far as its dedupe setting says that it must.
@@ -107,10 +110,23 @@ func between(low, high int) time.Duration {
 	return time.Duration(low*1000+rand.IntN((high-low)*1000)) * time.Microsecond
 }
 
+func seconds(n float64) time.Duration { return time.Duration(n * float64(time.Second)) }
+
+func (w *world) delayOf(body object) time.Duration {
+	memo, _ := body["memo"].(string)
+	writes, _ := body["writes"].([]any)
+	delay := w.Delay[memo]
+	for _, write := range writes {
+		delay = max(delay, w.Delay[write.(object)["key"].(string)])
+	}
+	return seconds(delay)
+}
+
 // serve plays the network's part: a request may be lost or late, and so may its answer.
 func (w *world) serve(out http.ResponseWriter, r *http.Request) {
 	arrived, service, body, mishap := now(), r.PathValue("service"), object{}, ""
-	if err := json.NewDecoder(r.Body).Decode(&body); err != nil && r.Method == "POST" {
+	sent, _ := io.ReadAll(r.Body)
+	if err := json.Unmarshal(sent, &body); err != nil && r.Method == "POST" {
 		out.WriteHeader(500)
 		return
 	}
@@ -128,8 +144,13 @@ func (w *world) serve(out http.ResponseWriter, r *http.Request) {
 	if mishap != "" {
 		w.counters["mishap/"+mishap]++
 	}
+	if w.Watched && r.Method == "GET" {
+		w.counters["read/"+r.PathValue("key")]++
+	} else if w.Watched && r.PathValue("op") == "store" {
+		w.note("store", object{"text": string(sent)})
+	}
+	before, after := between(1, 12)+w.delayOf(body), between(0, 8)+seconds(w.Stale[r.PathValue("key")])
 	w.Unlock()
-	before, after := between(1, 12), between(0, 8)
 	if slow {
 		after = between(700, 1300)
 	}
@@ -229,6 +250,9 @@ func (w *world) account(key string) object {
 }
 
 func (w *world) store(writes []any) reply {
+	if slices.ContainsFunc(writes, func(write any) bool { return slices.Contains(w.Refusing, write.(object)["key"].(string)) }) {
+		return reply{422, object{"why": "no"}}
+	}
 	for _, each := range writes {
 		write := each.(object)
 		key, version := write["key"].(string), number(write["version"])
