@@ -72,7 +72,7 @@ func (c *cluster) line() line { return c.lineTo(c.t.Context(), c.gateways[0]) }
 
 func (c *cluster) lineTo(ctx context.Context, gateway string) line {
 	l := line{t: c.t, welcome: &api.Welcome{}}
-	l.Conn, l.refusal = workstream.Dialer{TLS: c.clientTLS(), Token: c.token}.Dial(ctx, gateway)
+	l.Conn, l.refusal = workstream.Dialer{TLS: c.clientTLS(), Token: c.token, Connect: fakeDial}.Dial(ctx, gateway)
 	if l.refusal == nil {
 		must(c.t, l.Read(l.welcome))
 	}

@@ -9,16 +9,17 @@ import (
 
 // A plain HTTP caller chooses its child's id. Only that id's home remembers that it has ended with other input.
 func TestACommitDoesNotDropAChildWhoseIDOnlyAHomeKnows(t *testing.T) {
-	t.Parallel()
-	c := prepare(t, forgetful)
-	c.startWithHomes(1)
-	job := client.Handle(func(context.Context, *client.Tx, any) (any, error) { return nil, nil })
-	server, err := c.dial(c.gateways[0]).Serve(t.Context(), map[string]client.Handler{"job": job}, 0)
-	must(t, err)
-	defer server.Stop()
-	c.once("child", "note", "{'key':'first'}")
-	c.awaitForgetting()
-	c.begin("parent").send("Commit", "'calls':0,'submissions':[{'workflow':'child','name':'job'}]").
-		has("outcome.state", "ABORTED", "outcome.error.code", "ID_REUSED")
-	c.begin("another").send("Commit", "'calls':0,'submissions':[{'workflow':'new','name':'job'}]").has("outcome.state", "COMMITTED")
+	onFakeClock(t, func(t *testing.T) {
+		c := prepare(t, forgetful)
+		c.startWithHomes(1)
+		job := client.Handle(func(context.Context, *client.Tx, any) (any, error) { return nil, nil })
+		server, err := c.dial(c.gateways[0]).Serve(t.Context(), map[string]client.Handler{"job": job}, 0)
+		must(t, err)
+		defer server.Stop()
+		c.once("child", "note", "{'key':'first'}")
+		c.awaitForgetting()
+		c.begin("parent").send("Commit", "'calls':0,'submissions':[{'workflow':'child','name':'job'}]").
+			has("outcome.state", "ABORTED", "outcome.error.code", "ID_REUSED")
+		c.begin("another").send("Commit", "'calls':0,'submissions':[{'workflow':'new','name':'job'}]").has("outcome.state", "COMMITTED")
+	})
 }

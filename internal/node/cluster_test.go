@@ -55,7 +55,8 @@ func start(t testing.TB, runtime ...string) *cluster {
 // prepare returns a cluster whose config may be changed before it is launched.
 func prepare(t testing.TB, runtime ...string) *cluster {
 	c := &cluster{t: t, shop: newShop()}
-	server := httptest.NewServer(c.shop)
+	server := &httptest.Server{Listener: c.listen(), Config: &http.Server{Handler: c.shop}}
+	server.Start()
 	t.Cleanup(server.Close)
 	c.text = "[runtime]\nclaims = 'lazy'\nlease = '1m'\nrelay_lease = '5s'\n" + strings.Join(runtime, "\n") + "\n" + strings.ReplaceAll(tools, "SHOP", server.URL)
 	c.configure()
@@ -99,6 +100,9 @@ func (c *cluster) addGateway() {
 }
 
 func (c *cluster) listen() net.Listener {
+	if fakeListen != nil {
+		return fakeListen()
+	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(c.t, err)
 	return listener
@@ -124,7 +128,7 @@ func (c *cluster) serve(run func(context.Context) error) (stop func()) {
 func (c *cluster) dial(gateways ...string) *client.Client {
 	ctx, cancel := context.WithTimeout(c.t.Context(), maxWait)
 	defer cancel()
-	worker, err := client.Dial(ctx, client.Config{Gateways: gateways, TLS: c.clientTLS(), Token: c.token})
+	worker, err := client.Dial(ctx, client.Config{Gateways: gateways, TLS: c.clientTLS(), Token: c.token, Dialer: fakeDial})
 	must(c.t, err)
 	c.t.Cleanup(worker.Close)
 	return worker
@@ -138,7 +142,11 @@ func (c *cluster) clientTLS() *tls.Config {
 }
 
 func (c *cluster) connect(address string) *grpc.ClientConn {
-	conn, err := codec.Dial(address, c.clientTLS(), c.token)
+	var options []grpc.DialOption
+	if fakeDial != nil {
+		options = append(options, grpc.WithContextDialer(fakeDial))
+	}
+	conn, err := codec.Dial(address, c.clientTLS(), c.token, options...)
 	must(c.t, err)
 	c.t.Cleanup(func() { conn.Close() })
 	return conn
@@ -315,7 +323,7 @@ func (c *cluster) switchboard() (address string, switchOver func()) {
 	}
 	go func() {
 		for in, err := listener.Accept(); err == nil; in, err = listener.Accept() {
-			if out, err := net.Dial("tcp", c.gateways[target.Load()]); err != nil {
+			if out, err := dialTCP(c.gateways[target.Load()]); err != nil {
 				in.Close()
 			} else {
 				go pipe(in, out)

@@ -107,134 +107,137 @@ func (c *cluster) awaitCheckpoints() {
 }
 
 func TestFinishedWorkflowsAreListedFromTheWholeClusterAndFiltered(t *testing.T) {
-	t.Parallel()
-	c := withHistory(t)
-	groups := c.startWithHomes(0)
-	var all []string
-	for i := range 12 {
-		if i == 4 || i == 8 {
-			groups = append(groups, c.newGroup(uint32(i/4)).found().add())
+	onFakeClock(t, func(t *testing.T) {
+		c := withHistory(t)
+		groups := c.startWithHomes(0)
+		var all []string
+		for i := range 12 {
+			if i == 4 || i == 8 {
+				groups = append(groups, c.newGroup(uint32(i/4)).found().add())
+			}
+			id := fmt.Sprint("order-", i)
+			c.once(id, []string{"get", "mail"}[i%2], "{'key':'a'}")
+			all = slices.Insert(all, 0, id)
 		}
-		id := fmt.Sprint("order-", i)
-		c.once(id, []string{"get", "mail"}[i%2], "{'key':'a'}")
-		all = slices.Insert(all, 0, id)
-	}
-	aborted, declined := c.begin("stopped"), c.begin("sorry")
-	aborted.call("charge", "{'key':'ann','n':1}")
-	aborted.send("Abort", "'reason':'enough'")
-	declined.call("balance", "{'key':'bob'}")
-	declined.send("Commit", "'calls':1,'decline':'no money'").has("outcome.declined", "true")
-	all = slices.Insert(all, 0, "sorry", "stopped")
+		aborted, declined := c.begin("stopped"), c.begin("sorry")
+		aborted.call("charge", "{'key':'ann','n':1}")
+		aborted.send("Abort", "'reason':'enough'")
+		declined.call("balance", "{'key':'bob'}")
+		declined.send("Commit", "'calls':1,'decline':'no money'").has("outcome.declined", "true")
+		all = slices.Insert(all, 0, "sorry", "stopped")
 
-	c.awaitListed("", all...)
-	c.awaitListed(",'prefix':'order-1'", "order-11", "order-10", "order-1")
-	c.awaitListed(",'state':'COMMITTED'", all[2:]...)
-	c.awaitListed(",'state':'ABORTED'", "sorry", "stopped")
-	c.awaitListed(",'state':'DECLINED'", "sorry")
-	c.awaitListed(",'tool':'charge'", "stopped")
-	c.awaitListed(",'tool':'mail','prefix':'order-1'", "order-11", "order-1")
-	times := c.curl("ListHistory", "{}").Get("finished.#.wall_ms").Array()
-	since, until := times[9].Int(), times[3].Int()
-	var between []string
-	for i, at := range times {
-		if since <= at.Int() && at.Int() < until {
-			between = append(between, all[i])
+		c.awaitListed("", all...)
+		c.awaitListed(",'prefix':'order-1'", "order-11", "order-10", "order-1")
+		c.awaitListed(",'state':'COMMITTED'", all[2:]...)
+		c.awaitListed(",'state':'ABORTED'", "sorry", "stopped")
+		c.awaitListed(",'state':'DECLINED'", "sorry")
+		c.awaitListed(",'tool':'charge'", "stopped")
+		c.awaitListed(",'tool':'mail','prefix':'order-1'", "order-11", "order-1")
+		times := c.curl("ListHistory", "{}").Get("finished.#.wall_ms").Array()
+		since, until := times[9].Int(), times[3].Int()
+		var between []string
+		for i, at := range times {
+			if since <= at.Int() && at.Int() < until {
+				between = append(between, all[i])
+			}
 		}
-	}
-	c.awaitListed(fmt.Sprintf(",'since_ms':%d,'until_ms':%d", since, until), between...)
-	c.historyOf("order-1", 0, 0).has("outcome.state", "COMMITTED")
-	c.curl("ListHistory", "{'cursor':'x'}").fails(http.StatusBadRequest, "INVALID", "cursor")
-	inOrder(t, c.operator(func(ctx context.Context, o *admin.Operator) error {
-		return o.History(ctx, &api.ListHistoryRequest{Limit: 3})
-	}),
-		"sorry - declined balance", "no money", "stopped - aborted charge", "order-11 - committed mail", "--cursor")
+		c.awaitListed(fmt.Sprintf(",'since_ms':%d,'until_ms':%d", since, until), between...)
+		c.historyOf("order-1", 0, 0).has("outcome.state", "COMMITTED")
+		c.curl("ListHistory", "{'cursor':'x'}").fails(http.StatusBadRequest, "INVALID", "cursor")
+		inOrder(t, c.operator(func(ctx context.Context, o *admin.Operator) error {
+			return o.History(ctx, &api.ListHistoryRequest{Limit: 3})
+		}),
+			"sorry - declined balance", "no money", "stopped - aborted charge", "order-11 - committed mail", "--cursor")
 
-	c.awaitCheckpoints()
-	for _, g := range groups {
-		first := g.leader()
-		g.powerOff(1, 2, 3)
-		g.powerOn(1, 2, 3)
-		g.awaitCaughtUp()
-		g.powerOff(first)
-	}
-	c.awaitListed("", all...)
-	alive := slices.DeleteFunc([]uint64{1, 2, 3}, func(id uint64) bool { return groups[1].statusOf(id).ID == 0 })
-	groups[1].powerOff(alive...)
-	c.await("the list says what it lacks", func() bool {
-		list := c.curl("ListHistory", "{}")
-		return list.Get("missing.#").Int() == 1 && strings.HasPrefix(list.Get("missing.0").Str, "home 1") && list.Get("finished.#").Int() >= 4
+		c.awaitCheckpoints()
+		for _, g := range groups {
+			first := g.leader()
+			g.powerOff(1, 2, 3)
+			g.powerOn(1, 2, 3)
+			g.awaitCaughtUp()
+			g.powerOff(first)
+		}
+		c.awaitListed("", all...)
+		alive := slices.DeleteFunc([]uint64{1, 2, 3}, func(id uint64) bool { return groups[1].statusOf(id).ID == 0 })
+		groups[1].powerOff(alive...)
+		c.await("the list says what it lacks", func() bool {
+			list := c.curl("ListHistory", "{}")
+			return list.Get("missing.#").Int() == 1 && strings.HasPrefix(list.Get("missing.0").Str, "home 1") && list.Get("finished.#").Int() >= 4
+		})
 	})
 }
 
 func TestEveryCommitIsListedOnceThoughReplicasFailUnderLoad(t *testing.T) {
-	t.Parallel()
-	c := prepare(t, forgetful, "[history]", "details = ['*']")
-	groups := c.startWithHomes(0)
-	load := c.startTraffic()
-	groups = append(groups, c.newGroup(1).found().add(), c.newGroup(2).found().add())
-	for _, g := range groups {
-		leader := g.leader()
-		g.powerOff(leader)
-		load.awaitMore()
-		c.curl("ListHistory", "{}")
-		g.members[leader].disk = newCrashDisk()
-		g.powerOn(leader)
-		g.awaitCaughtUp()
-	}
-	load.check()
-	c.await("every commit is listed once, with its epoch", func() bool {
-		listed, n := map[string]uint64{}, 0
-		for cursor, more := "", true; more; more = cursor != "" {
-			page := c.curl("ListHistory", "{'state':'COMMITTED','limit':50,'cursor':'"+cursor+"'}")
-			for _, f := range page.Get("finished").Array() {
-				listed[f.Get("workflow").Str], n = f.Get("outcome.epoch").Uint(), n+1
-			}
-			cursor = page.Get("cursor").Str
+	onFakeClock(t, func(t *testing.T) {
+		c := prepare(t, forgetful, "[history]", "details = ['*']")
+		groups := c.startWithHomes(0)
+		load := c.startTraffic()
+		groups = append(groups, c.newGroup(1).found().add(), c.newGroup(2).found().add())
+		for _, g := range groups {
+			leader := g.leader()
+			g.powerOff(leader)
+			load.awaitMore()
+			c.curl("ListHistory", "{}")
+			g.members[leader].disk = newCrashDisk()
+			g.powerOn(leader)
+			g.awaitCaughtUp()
 		}
-		return n == len(load.epochs) && maps.Equal(listed, load.epochs)
+		load.check()
+		c.await("every commit is listed once, with its epoch", func() bool {
+			listed, n := map[string]uint64{}, 0
+			for cursor, more := "", true; more; more = cursor != "" {
+				page := c.curl("ListHistory", "{'state':'COMMITTED','limit':50,'cursor':'"+cursor+"'}")
+				for _, f := range page.Get("finished").Array() {
+					listed[f.Get("workflow").Str], n = f.Get("outcome.epoch").Uint(), n+1
+				}
+				cursor = page.Get("cursor").Str
+			}
+			return n == len(load.epochs) && maps.Equal(listed, load.epochs)
+		})
+		// Details may be missing, but never wrong.
+		detailed := 0
+		for id, epoch := range load.epochs {
+			for _, run := range c.curl("GetHistory", "{'workflow':'"+id+"'}").Get(`runs.#(outcome.state=="COMMITTED")#`).Array() {
+				detailed++
+				if run.Get("outcome.epoch").Uint() != epoch || run.Get("calls.2.arguments.key").Str != id {
+					t.Errorf("%s committed at epoch %d, and its history has %s", id, epoch, run.Raw)
+				}
+			}
+		}
+		if detailed == 0 {
+			t.Error("no workflow has details")
+		}
+		t.Logf("%d of %d commits have details", detailed, len(load.epochs))
 	})
-	// Details may be missing, but never wrong.
-	detailed := 0
-	for id, epoch := range load.epochs {
-		for _, run := range c.curl("GetHistory", "{'workflow':'"+id+"'}").Get(`runs.#(outcome.state=="COMMITTED")#`).Array() {
-			detailed++
-			if run.Get("outcome.epoch").Uint() != epoch || run.Get("calls.2.arguments.key").Str != id {
-				t.Errorf("%s committed at epoch %d, and its history has %s", id, epoch, run.Raw)
-			}
-		}
-	}
-	if detailed == 0 {
-		t.Error("no workflow has details")
-	}
-	t.Logf("%d of %d commits have details", detailed, len(load.epochs))
 }
 
 func TestDetailsShowCallsStepsRepairsAndDeliveries(t *testing.T) {
-	t.Parallel()
-	for _, homes := range []uint32{0, 2} {
-		c := withHistory(t, "details = ['*']")
-		groups := c.startWithHomes(homes)
-		c.thinkAndRepair("w")
-		c.historyOf("w", 2, 1)
-		c.historyOf("w-rival", 1, 1).has("deliveries.0.arguments.writes.0.value", "9")
-		show := func(ctx context.Context, o *admin.Operator) error { return o.ShowHistory(ctx, "w", false) }
-		want := []string{"w committed", "run 1", "repaired", `input {"customer":"ann"}`, `step plan "ann wants a" -> "a"`,
-			`call 0 get {"key":"a"} -> 10`, `step write 10 -> "10 left"`, `call 1 mail {"key":"10 left"} -> held`, `changed 0 get {"key":"a"} -> 9`,
-			"run 2", "committed", `-> "a" (reused)`, `get {"key":"a"} -> 9`, `step write 9 -> "9 left"`, `shop mail {"key":"9 left"}`, "done"}
-		inOrder(t, c.operator(show), want...)
+	onFakeClock(t, func(t *testing.T) {
+		for _, homes := range []uint32{0, 2} {
+			c := withHistory(t, "details = ['*']")
+			groups := c.startWithHomes(homes)
+			c.thinkAndRepair("w")
+			c.historyOf("w", 2, 1)
+			c.historyOf("w-rival", 1, 1).has("deliveries.0.arguments.writes.0.value", "9")
+			show := func(ctx context.Context, o *admin.Operator) error { return o.ShowHistory(ctx, "w", false) }
+			want := []string{"w committed", "run 1", "repaired", `input {"customer":"ann"}`, `step plan "ann wants a" -> "a"`,
+				`call 0 get {"key":"a"} -> 10`, `step write 10 -> "10 left"`, `call 1 mail {"key":"10 left"} -> held`, `changed 0 get {"key":"a"} -> 9`,
+				"run 2", "committed", `-> "a" (reused)`, `get {"key":"a"} -> 9`, `step write 9 -> "9 left"`, `shop mail {"key":"9 left"}`, "done"}
+			inOrder(t, c.operator(show), want...)
 
-		undone := c.begin("undone")
-		undone.call("charge", "{'key':'ann','n':30}")
-		undone.send("Abort", "'reason':'enough'")
-		c.historyOf("undone", 1, 1).has("runs.0.outcome.state", "ABORTED", "runs.0.calls.0.arguments.n", "30",
-			"deliveries.0.compensation", "true", "deliveries.0.result", "DONE")
+			undone := c.begin("undone")
+			undone.call("charge", "{'key':'ann','n':30}")
+			undone.send("Abort", "'reason':'enough'")
+			c.historyOf("undone", 1, 1).has("runs.0.outcome.state", "ABORTED", "runs.0.calls.0.arguments.n", "30",
+				"deliveries.0.compensation", "true", "deliveries.0.result", "DONE")
 
-		for _, g := range groups[min(homes, 1):] { // two copies of each outlive the loss of one
-			g.powerOff(g.leader()%3 + 1)
+			for _, g := range groups[min(homes, 1):] { // two copies of each outlive the loss of one
+				g.powerOff(g.leader()%3 + 1)
+			}
+			c.historyOf("w", 2, 1)
+			inOrder(t, c.operator(show), append(want, "Something may be missing: replica")...)
 		}
-		c.historyOf("w", 2, 1)
-		inOrder(t, c.operator(show), append(want, "Something may be missing: replica")...)
-	}
+	})
 }
 
 // serveMail has a worker offer workflows that send a mail.
@@ -252,104 +255,109 @@ func (c *cluster) serveMail(names ...string) {
 }
 
 func TestDetailsAreRecordedByNameOrByID(t *testing.T) {
-	t.Parallel()
-	c := startWithHistory(t, "details = ['refund', 'vip-*']")
-	c.serveMail("ship", "refund")
-	c.once("plain", "mail", "{'key':'1'}")
-	for _, name := range []string{"ship", "refund"} {
-		c.await("the name is known", func() bool {
-			return c.curl("Submit", "{'workflow':'"+name+"-1','name':'"+name+"'}").status == http.StatusOK
-		})
-		c.await("it commits", func() bool {
-			return c.curl("GetSubmission", "{'workflow':'"+name+"-1'}").Get("state").Str == "COMMITTED"
-		})
-	}
-	c.once("vip-1", "mail", "{'key':'2'}")
-	c.historyOf("refund-1", 1, 1).has("runs.0.name", "refund")
-	c.historyOf("vip-1", 1, 1)
-	c.historyOf("ship-1", 0, 0)
-	c.historyOf("plain", 0, 0)
-	c.curl("ListHistory", "{'prefix':'ship'}").has("finished.0.name", "ship")
+	onFakeClock(t, func(t *testing.T) {
+		c := startWithHistory(t, "details = ['refund', 'vip-*']")
+		c.serveMail("ship", "refund")
+		c.once("plain", "mail", "{'key':'1'}")
+		for _, name := range []string{"ship", "refund"} {
+			c.await("the name is known", func() bool {
+				return c.curl("Submit", "{'workflow':'"+name+"-1','name':'"+name+"'}").status == http.StatusOK
+			})
+			c.await("it commits", func() bool {
+				return c.curl("GetSubmission", "{'workflow':'"+name+"-1'}").Get("state").Str == "COMMITTED"
+			})
+		}
+		c.once("vip-1", "mail", "{'key':'2'}")
+		c.historyOf("refund-1", 1, 1).has("runs.0.name", "refund")
+		c.historyOf("vip-1", 1, 1)
+		c.historyOf("ship-1", 0, 0)
+		c.historyOf("plain", 0, 0)
+		c.curl("ListHistory", "{'prefix':'ship'}").has("finished.0.name", "ship")
+	})
 }
 
 func TestSecretsAreRedactedBeforeTheyAreStored(t *testing.T) {
-	t.Parallel()
-	c := startWithHistory(t, "details = ['*']", "redact = ['pass*']", `redact_text = ['\d{16}']`)
-	w := c.begin("w")
-	w.call("mail", "{'key':'card 4111111111111111','login':{'Password':'hunter22'}}")
-	w.send("Commit", `'calls':1,'result':{'passcode':'open sesame'},'steps':[{'name':'think','result':'say hunter22'}]`).has("outcome.state", "COMMITTED")
-	h := c.historyOf("w", 1, 1).has("runs.0.calls.0.arguments.login.Password", "(redacted)", "deliveries.0.arguments.key", "card (redacted)")
-	if strings.Contains(h.Raw, "hunter22") || strings.Contains(h.Raw, "4111") || strings.Contains(h.Raw, "sesame") {
-		t.Errorf("a secret is shown: %s", h.Raw)
-	}
-	c.delivered("mail card 4111111111111111")
+	onFakeClock(t, func(t *testing.T) {
+		c := startWithHistory(t, "details = ['*']", "redact = ['pass*']", `redact_text = ['\d{16}']`)
+		w := c.begin("w")
+		w.call("mail", "{'key':'card 4111111111111111','login':{'Password':'hunter22'}}")
+		w.send("Commit", `'calls':1,'result':{'passcode':'open sesame'},'steps':[{'name':'think','result':'say hunter22'}]`).has("outcome.state", "COMMITTED")
+		h := c.historyOf("w", 1, 1).has("runs.0.calls.0.arguments.login.Password", "(redacted)", "deliveries.0.arguments.key", "card (redacted)")
+		if strings.Contains(h.Raw, "hunter22") || strings.Contains(h.Raw, "4111") || strings.Contains(h.Raw, "sesame") {
+			t.Errorf("a secret is shown: %s", h.Raw)
+		}
+		c.delivered("mail card 4111111111111111")
 
-	text := strings.NewReplacer("redact = ", "# ", "redact_text = ", "# ").Replace(c.config.Catalog.Text)
-	_, err := api.NewAdminClient(c.connect(c.gateways[1])).Configure(t.Context(), &api.ConfigureRequest{Text: text})
-	must(t, err)
-	c.await("nothing is redacted as it is read", func() bool { h = c.historyOf("w", 1, 1); return h.Get("outcome.result.passcode").Str == "open sesame" })
-	if stored := h.Get("runs").Raw + h.Get("deliveries").Raw; strings.Contains(stored, "hunter22") || strings.Contains(stored, "4111") {
-		t.Errorf("a secret was stored: %s", stored)
-	}
+		text := strings.NewReplacer("redact = ", "# ", "redact_text = ", "# ").Replace(c.config.Catalog.Text)
+		_, err := api.NewAdminClient(c.connect(c.gateways[1])).Configure(t.Context(), &api.ConfigureRequest{Text: text})
+		must(t, err)
+		c.await("nothing is redacted as it is read", func() bool { h = c.historyOf("w", 1, 1); return h.Get("outcome.result.passcode").Str == "open sesame" })
+		if stored := h.Get("runs").Raw + h.Get("deliveries").Raw; strings.Contains(stored, "hunter22") || strings.Contains(stored, "4111") {
+			t.Errorf("a secret was stored: %s", stored)
+		}
+	})
 }
 
 func TestAnOutcomeDoesNotShowTheSecretsThatItQuotes(t *testing.T) {
-	t.Parallel()
-	c := startWithHistory(t, "details = ['seen-*']", "redact = ['password']")
-	for _, id := range []string{"seen-", "unseen-"} {
-		aborted, committed := c.begin(id+"aborted"), c.begin(id+"committed")
-		aborted.call("mail", "{'key':'a','password':'hunter22'}")
-		aborted.send("Abort", "'reason':'hunter22 failed'")
-		committed.call("mail", "{'key':'b','password':'hunter22'}")
-		committed.send("Commit", "'calls':1,'result':'set to hunter22'").has("outcome.result", "set to hunter22")
-	}
-	c.awaitListed(",'state':'ABORTED'", "unseen-aborted", "seen-aborted")
-	c.curl("ListHistory", "{'state':'ABORTED'}").has("finished.0.outcome.error.message", "REQUESTED (withheld)")
-	c.historyOf("seen-committed", 1, 1).has("outcome.result", "set to (redacted)")
-	c.historyOf("unseen-committed", 0, 0).has("outcome.result", "(withheld)")
-	c.historyOf("unseen-aborted", 0, 0).has("outcome.error.message", "(withheld)")
-	inOrder(t, c.historyOf("seen-aborted", 1, 0).Get("outcome.error.message").Str, "(redacted) failed")
+	onFakeClock(t, func(t *testing.T) {
+		c := startWithHistory(t, "details = ['seen-*']", "redact = ['password']")
+		for _, id := range []string{"seen-", "unseen-"} {
+			aborted, committed := c.begin(id+"aborted"), c.begin(id+"committed")
+			aborted.call("mail", "{'key':'a','password':'hunter22'}")
+			aborted.send("Abort", "'reason':'hunter22 failed'")
+			committed.call("mail", "{'key':'b','password':'hunter22'}")
+			committed.send("Commit", "'calls':1,'result':'set to hunter22'").has("outcome.result", "set to hunter22")
+		}
+		c.awaitListed(",'state':'ABORTED'", "unseen-aborted", "seen-aborted")
+		c.curl("ListHistory", "{'state':'ABORTED'}").has("finished.0.outcome.error.message", "REQUESTED (withheld)")
+		c.historyOf("seen-committed", 1, 1).has("outcome.result", "set to (redacted)")
+		c.historyOf("unseen-committed", 0, 0).has("outcome.result", "(withheld)")
+		c.historyOf("unseen-aborted", 0, 0).has("outcome.error.message", "(withheld)")
+		inOrder(t, c.historyOf("seen-aborted", 1, 0).Get("outcome.error.message").Str, "(redacted) failed")
+	})
 }
 
 func TestASecretIsHiddenWhereverAMessageIsCut(t *testing.T) {
-	t.Parallel()
-	c := startWithHistory(t, "details = ['*']", `redact_text = ['\b\d{16}\b']`)
-	var ids []string
-	for n := 60; n < 270; n += 9 {
-		id := fmt.Sprint("w-", n)
-		w := c.begin(id)
-		w.call("charge", "{'key':'ann','n':1}")
-		w.send("Abort", "'reason':'"+strings.Repeat("x", n)+" 4111111111111111 and more'")
-		ids = slices.Insert(ids, 0, id)
-	}
-	c.awaitListed("", ids...)
-	shown := c.curl("ListHistory", "{}").Get("finished.#.outcome.error.message").Array()
-	for _, id := range ids {
-		h := c.historyOf(id, 1, 1)
-		shown = append(shown, h.Get("outcome.error.message"), h.Get("runs.0.outcome.error.message"))
-	}
-	for _, message := range shown {
-		if strings.Contains(message.Str, "4") || !strings.Contains(message.Str, "xxx") {
-			t.Errorf("the history shows %q", message.Str)
+	onFakeClock(t, func(t *testing.T) {
+		c := startWithHistory(t, "details = ['*']", `redact_text = ['\b\d{16}\b']`)
+		var ids []string
+		for n := 60; n < 270; n += 9 {
+			id := fmt.Sprint("w-", n)
+			w := c.begin(id)
+			w.call("charge", "{'key':'ann','n':1}")
+			w.send("Abort", "'reason':'"+strings.Repeat("x", n)+" 4111111111111111 and more'")
+			ids = slices.Insert(ids, 0, id)
 		}
-	}
+		c.awaitListed("", ids...)
+		shown := c.curl("ListHistory", "{}").Get("finished.#.outcome.error.message").Array()
+		for _, id := range ids {
+			h := c.historyOf(id, 1, 1)
+			shown = append(shown, h.Get("outcome.error.message"), h.Get("runs.0.outcome.error.message"))
+		}
+		for _, message := range shown {
+			if strings.Contains(message.Str, "4") || !strings.Contains(message.Str, "xxx") {
+				t.Errorf("the history shows %q", message.Str)
+			}
+		}
+	})
 }
 
 func TestDetailsExpire(t *testing.T) {
-	t.Parallel()
-	c := startWithHistory(t, "details = ['*']", "retention = '2s'")
-	var seen string
-	for n := 0; seen == ""; n++ { // a busy machine may let the first expire unseen
-		id := fmt.Sprint("w-", n)
-		c.once(id, "get", "{'key':'a'}")
-		for i := 0; i < 50 && seen == ""; i++ {
-			if c.curl("GetHistory", "{'workflow':'"+id+"'}").Get("runs.#").Int() == 1 {
-				seen = id
+	onFakeClock(t, func(t *testing.T) {
+		c := startWithHistory(t, "details = ['*']", "retention = '2s'")
+		var seen string
+		for n := 0; seen == ""; n++ { // a busy machine may let the first expire unseen
+			id := fmt.Sprint("w-", n)
+			c.once(id, "get", "{'key':'a'}")
+			for i := 0; i < 50 && seen == ""; i++ {
+				if c.curl("GetHistory", "{'workflow':'"+id+"'}").Get("runs.#").Int() == 1 {
+					seen = id
+				}
 			}
 		}
-	}
-	c.historyOf(seen, 0, 0)
-	c.curl("ListHistory", "{}").has("finished.0.workflow", seen)
+		c.historyOf(seen, 0, 0)
+		c.curl("ListHistory", "{}").has("finished.0.workflow", seen)
+	})
 }
 
 // stuck has top wait for middle, which waits for a note that is queued behind a parked one.

@@ -218,21 +218,22 @@ func TestALaterRivalDoesNotOvertakeTheEffectOfADroppedTool(t *testing.T) {
 	t.Parallel()
 	for name, homes := range map[string]uint32{"in the orderer": 0, "in a home": 1} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := prepare(t)
-			c.text += "\n" + tallyTool
-			c.configure()
-			c.startWithHomes(homes)
-			c.shop.fail("/tally", http.StatusTooManyRequests)
-			c.once("first", "tally", "{'key':'7'}")
-			c.dropTally()
-			must(t, c.apply(false, tallyTool, strings.ReplaceAll(resetTool, "counter/", "gauge/"))) // which must not forget the tally
-			for _, rival := range []string{resetTool, doubleTool, tallyTool + resetTool, strings.ReplaceAll(tallyTool, "counter/", "sum/")} {
-				wantError(t, c.apply(true, tallyTool, rival), overtakesTally)
-			}
-			must(t, c.apply(false))
-			c.resolveTally("RETRY")
-			c.await("the rival is taken once the tally is delivered", func() bool { return c.apply(false, tallyTool, resetTool) == nil })
+			onFakeClock(t, func(t *testing.T) {
+				c := prepare(t)
+				c.text += "\n" + tallyTool
+				c.configure()
+				c.startWithHomes(homes)
+				c.shop.fail("/tally", http.StatusTooManyRequests)
+				c.once("first", "tally", "{'key':'7'}")
+				c.dropTally()
+				must(t, c.apply(false, tallyTool, strings.ReplaceAll(resetTool, "counter/", "gauge/"))) // which must not forget the tally
+				for _, rival := range []string{resetTool, doubleTool, tallyTool + resetTool, strings.ReplaceAll(tallyTool, "counter/", "sum/")} {
+					wantError(t, c.apply(true, tallyTool, rival), overtakesTally)
+				}
+				must(t, c.apply(false))
+				c.resolveTally("RETRY")
+				c.await("the rival is taken once the tally is delivered", func() bool { return c.apply(false, tallyTool, resetTool) == nil })
+			})
 		})
 	}
 }

@@ -59,16 +59,21 @@ func (c *cluster) cable(m *member, to func() string) string {
 	}
 	connect := func(in net.Conn) {
 		m.mu.Lock()
-		defer m.mu.Unlock()
-		out, err := net.Dial("tcp", to())
+		life, target := m.address, to()
+		m.mu.Unlock() // a wait for a mutex would stop the fake clock
+		out, err := dialTCP(target)
 		if err != nil {
 			in.Close()
 			return
 		}
-		m.cables = append(m.cables, in, out)
-		if m.address == "" {
-			m.unplug()
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		if life == "" || life != m.address {
+			in.Close()
+			out.Close()
+			return
 		}
+		m.cables = append(m.cables, in, out)
 		go pipe(in, out)
 		go pipe(out, in)
 	}
@@ -160,9 +165,8 @@ func (c *cluster) launchOrderer(orderer *group) {
 	c.addGateway()
 }
 
-// startWithHomes returns the groups by number, so the first is the orderer. It first waits for the test's turn.
+// startWithHomes returns the groups by number, so the first is the orderer.
 func (c *cluster) startWithHomes(homes uint32) []*group {
-	awaitTurnForHomes(c.t)
 	groups := []*group{c.newGroup(0)}
 	must(c.t, node.Found(groups[0].replicaConfig(1)))
 	c.launchOrderer(groups[0])

@@ -129,84 +129,88 @@ func idAt(home uint32, name string) string {
 }
 
 func TestTheLeadersOfAHomeAndOfTheOrdererLosePowerUnderLoad(t *testing.T) {
-	t.Parallel()
-	c := prepare(t, forgetful)
-	groups := c.startWithHomes(2)
-	load := c.startTraffic()
-	for _, g := range []*group{groups[1], groups[0], groups[2]} {
-		leader := g.leader()
-		g.powerOff(leader)
+	onFakeClock(t, func(t *testing.T) {
+		c := prepare(t, forgetful)
+		groups := c.startWithHomes(2)
+		load := c.startTraffic()
+		for _, g := range []*group{groups[1], groups[0], groups[2]} {
+			leader := g.leader()
+			g.powerOff(leader)
+			load.awaitMore()
+			g.powerOn(leader)
+			g.awaitCaughtUp()
+		}
+		groups[1].powerOff(1, 2, 3)
+		groups[1].powerOn(1, 2, 3)
 		load.awaitMore()
-		g.powerOn(leader)
-		g.awaitCaughtUp()
-	}
-	groups[1].powerOff(1, 2, 3)
-	groups[1].powerOn(1, 2, 3)
-	load.awaitMore()
-	load.check()
+		load.check()
+	})
 }
 
 func TestAHomesReplicaComesBackWithAnEmptyOrAnOldDiskUnderLoad(t *testing.T) {
-	t.Parallel()
-	c := prepare(t, forgetful)
-	home := c.startWithHomes(1)[1]
-	load := c.startTraffic()
-	home.awaitCaughtUp()
-	for _, empty := range []bool{true, false} {
-		leader := home.leader()
-		disk := newCrashDisk()
-		if !empty {
-			disk = home.members[leader].disk.afterCrash()
+	onFakeClock(t, func(t *testing.T) {
+		c := prepare(t, forgetful)
+		home := c.startWithHomes(1)[1]
+		load := c.startTraffic()
+		home.awaitCaughtUp()
+		for _, empty := range []bool{true, false} {
+			leader := home.leader()
+			disk := newCrashDisk()
+			if !empty {
+				disk = home.members[leader].disk.afterCrash()
+				load.awaitMore()
+			}
+			home.powerOff(leader)
+			home.members[leader].disk = disk
+			home.powerOn(leader)
+			home.awaitCaughtUp()
+			other := leader%3 + 1 // without which the one that came back is needed for every majority
+			home.powerOff(other)
 			load.awaitMore()
+			home.powerOn(other)
+			home.awaitCaughtUp()
 		}
-		home.powerOff(leader)
-		home.members[leader].disk = disk
-		home.powerOn(leader)
-		home.awaitCaughtUp()
-		other := leader%3 + 1 // without which the one that came back is needed for every majority
-		home.powerOff(other)
-		load.awaitMore()
-		home.powerOn(other)
-		home.awaitCaughtUp()
-	}
-	load.check()
+		load.check()
+	})
 }
 
 func TestHomesAreAddedUnderLoad(t *testing.T) {
-	t.Parallel()
-	c := prepare(t, forgetful)
-	c.startWithHomes(0)
-	load := c.startTraffic()
-	for number := uint32(1); number <= 3; number++ {
-		c.newGroup(number).found().add()
-		load.awaitMore()
-	}
-	load.check()
+	onFakeClock(t, func(t *testing.T) {
+		c := prepare(t, forgetful)
+		c.startWithHomes(0)
+		load := c.startTraffic()
+		for number := uint32(1); number <= 3; number++ {
+			c.newGroup(number).found().add()
+			load.awaitMore()
+		}
+		load.check()
+	})
 }
 
 func TestADeadHomeDelaysOnlyItsOwnIDs(t *testing.T) {
-	t.Parallel()
-	c := prepare(t, forgetful)
-	c.configure("lease = '1m'", "lease = '5s'")
-	dead := c.startWithHomes(2)[2]
-	worker := c.dial(c.gateways[0])
-	early, open := idAt(2, "early"), c.begin(idAt(2, "open"))
-	c.once(early, "note", "{'key':'early'}")
-	open.call("sit", "{'key':'open'}")
-	c.await("the note is sent", func() bool { return c.status().Get("held_effects").Int() == 0 })
+	onFakeClock(t, func(t *testing.T) {
+		c := prepare(t, forgetful)
+		c.configure("lease = '1m'", "lease = '5s'")
+		dead := c.startWithHomes(2)[2]
+		worker := c.dial(c.gateways[0])
+		early, open := idAt(2, "early"), c.begin(idAt(2, "open"))
+		c.once(early, "note", "{'key':'early'}")
+		open.call("sit", "{'key':'open'}")
+		c.await("the note is sent", func() bool { return c.status().Get("held_effects").Int() == 0 })
 
-	dead.powerOff(1, 2, 3)
-	c.await("the home's ids are refused", func() bool { return c.begins(early) == "OVERLOADED" })
-	c.curl("Begin", "{'workflow':'"+early+"','attempt':2}").fails(http.StatusTooManyRequests, "OVERLOADED", "home 2")
-	dead.described().has("answers", "false", "replicas.0.state", "UNREACHABLE")
-	commit(t, worker, idAt(1, "elsewhere"), "sent", func(s *script) any { s.call("note", "elsewhere", 0); return "sent" })
-	open.call("mail", "{'key':'open'}")
-	open.commit().has("outcome.state", "COMMITTED")
-	c.await("the other home's note is sent", func() bool { return c.status().Get("held_effects").Int() == 1 })
+		dead.powerOff(1, 2, 3)
+		c.await("the home's ids are refused", func() bool { return c.begins(early) == "OVERLOADED" })
+		c.curl("Begin", "{'workflow':'"+early+"','attempt':2}").fails(http.StatusTooManyRequests, "OVERLOADED", "home 2")
+		dead.described().has("answers", "false", "replicas.0.state", "UNREACHABLE")
+		commit(t, worker, idAt(1, "elsewhere"), "sent", func(s *script) any { s.call("note", "elsewhere", 0); return "sent" })
+		open.call("mail", "{'key':'open'}")
+		open.commit().has("outcome.state", "COMMITTED")
+		c.await("the other home's note is sent", func() bool { return c.status().Get("held_effects").Int() == 1 })
 
-	dead.powerOn(1, 2, 3)
-	c.await("the home's ids are known again", func() bool { return c.begins(early) == "COMMITTED" })
-	c.delivered("note early", "sit open", "note elsewhere", "mail open")
+		dead.powerOn(1, 2, 3)
+		c.await("the home's ids are known again", func() bool { return c.begins(early) == "COMMITTED" })
+		c.delivered("note early", "sit open", "note elsewhere", "mail open")
+	})
 }
 
 // begins returns the state or the error's code with which an id's Begin is answered at once, or "".
@@ -223,93 +227,97 @@ func (c *cluster) begins(workflow string) string {
 
 // Both attempts began before either committed, and the second logs nothing until the orderer has forgotten the first.
 func TestAnAttemptWhoseLookupHasExpiredDoesNotCommitItsIDAgain(t *testing.T) {
-	t.Parallel()
-	c := prepare(t, forgetful, "idle = '5m'")
-	c.startWithHomes(2)
-	slow, quick, alone := c.begin("w"), c.named("w"), c.begin("alone")
-	quick.id, quick.gateway = "'workflow':'w','attempt':2", 1
-	quick.send("Begin", "")
-	quick.call("mail", "{'key':'quick'}")
-	quick.commit().has("outcome.state", "COMMITTED")
-	c.awaitForgetting()
+	onFakeClock(t, func(t *testing.T) {
+		c := prepare(t, forgetful, "idle = '5m'")
+		c.startWithHomes(2)
+		slow, quick, alone := c.begin("w"), c.named("w"), c.begin("alone")
+		quick.id, quick.gateway = "'workflow':'w','attempt':2", 1
+		quick.send("Begin", "")
+		quick.call("mail", "{'key':'quick'}")
+		quick.commit().has("outcome.state", "COMMITTED")
+		c.awaitForgetting()
 
-	slow.call("mail", "{'key':'slow'}")
-	slow.commit().has("outcome.state", "COMMITTED", "outcome.attempt", "2")
-	c.named("w").send("Abort", "").has("state", "COMMITTED", "attempt", "2")
-	c.curl("GetOutcome", "{'workflow':'w'}").has("state", "COMMITTED", "attempt", "2")
-	c.curl("Begin", "{'workflow':'w','scope':['stock']}").has("outcome.state", "COMMITTED")
-	c.curl("Begin", "{'workflow':'w','input':1}").fails(http.StatusConflict, "ID_REUSED", "other input")
-	alone.call("mail", "{'key':'alone'}")
-	alone.commit().has("outcome.state", "COMMITTED")
-	c.delivered("mail quick", "mail alone")
+		slow.call("mail", "{'key':'slow'}")
+		slow.commit().has("outcome.state", "COMMITTED", "outcome.attempt", "2")
+		c.named("w").send("Abort", "").has("state", "COMMITTED", "attempt", "2")
+		c.curl("GetOutcome", "{'workflow':'w'}").has("state", "COMMITTED", "attempt", "2")
+		c.curl("Begin", "{'workflow':'w','scope':['stock']}").has("outcome.state", "COMMITTED")
+		c.curl("Begin", "{'workflow':'w','input':1}").fails(http.StatusConflict, "ID_REUSED", "other input")
+		alone.call("mail", "{'key':'alone'}")
+		alone.commit().has("outcome.state", "COMMITTED")
+		c.delivered("mail quick", "mail alone")
+	})
 }
 
 func TestAnEffectThatAHomeHasParkedIsResolvedThroughTheOrderer(t *testing.T) {
-	t.Parallel()
-	c := prepare(t)
-	groups := c.startWithHomes(2)
-	c.shop.fail("/page", http.StatusInternalServerError)
-	c.once(idAt(1, "first"), "page", "{'key':'1'}")
-	c.once(idAt(2, "second"), "page", "{'key':'2'}")
-	effect := c.firstParked(1).has("workflow", idAt(1, "first"), "in_doubt", "true").Get("effect").Raw
-	c.shop.fail("/page", 0)
-	groups[1].powerOff(groups[1].leader())
-	c.curl("Resolve", "{'round':1,'action':'RETRY','effect':"+effect+"}")
-	if got := c.delivered("page 1", "page 2"); got[0] != "page 1" {
-		t.Errorf("the page behind the parked one went first: %q", got)
-	}
+	onFakeClock(t, func(t *testing.T) {
+		c := prepare(t)
+		groups := c.startWithHomes(2)
+		c.shop.fail("/page", http.StatusInternalServerError)
+		c.once(idAt(1, "first"), "page", "{'key':'1'}")
+		c.once(idAt(2, "second"), "page", "{'key':'2'}")
+		effect := c.firstParked(1).has("workflow", idAt(1, "first"), "in_doubt", "true").Get("effect").Raw
+		c.shop.fail("/page", 0)
+		groups[1].powerOff(groups[1].leader())
+		c.curl("Resolve", "{'round':1,'action':'RETRY','effect':"+effect+"}")
+		if got := c.delivered("page 1", "page 2"); got[0] != "page 1" {
+			t.Errorf("the page behind the parked one went first: %q", got)
+		}
+	})
 }
 
 func TestADrainWaitsForAHomesDeliveryThatCannotBeResent(t *testing.T) {
-	t.Parallel()
-	c := prepare(t)
-	c.config.Drain = maxWait
-	c.startWithHomes(1)
-	c.stops[1]() // so that the first gateway gets the job
-	arrived, release := c.shop.stall("/page")
-	defer release()
-	c.once("sent", "page", "{'key':'1'}")
-	<-arrived
-	c.gateways, c.stops = c.gateways[:1], c.stops[:1]
-	c.addGateway()
-	stopped := c.startDraining()
-	time.AfterFunc(2*time.Second, release)
-	stopped()
-	c.delivered("page 1")
+	onFakeClock(t, func(t *testing.T) {
+		c := prepare(t)
+		c.config.Drain = maxWait
+		c.startWithHomes(1)
+		c.stops[1]() // so that the first gateway gets the job
+		arrived, release := c.shop.stall("/page")
+		defer release()
+		c.once("sent", "page", "{'key':'1'}")
+		<-arrived
+		c.gateways, c.stops = c.gateways[:1], c.stops[:1]
+		c.addGateway()
+		stopped := c.startDraining()
+		time.AfterFunc(2*time.Second, release)
+		stopped()
+		c.delivered("page 1")
+	})
 }
 
 // A group that was founded anew has no outcomes, and would call every id new.
 func TestAnotherGroupAtAHomesAddressesIsNotBelieved(t *testing.T) {
-	t.Parallel()
-	c := prepare(t, forgetful)
-	home := c.startWithHomes(1)[1]
-	c.once("w", "mail", "{'key':'1'}")
-	c.drain()
-	c.awaitForgetting()
-	home.powerOff(1, 2, 3)
-	disks := map[uint64]*crashDisk{}
-	for id, m := range home.members {
-		disks[id], m.disk = m.disk, newCrashDisk()
-	}
-	home.found().leader()
-	c.restartGateways() // which have never seen the real one
-	c.await("the gateway sees it", func() bool { return strings.Contains(home.described().Get("trouble").Str, "another group") })
-	home.askToAdd().fails(http.StatusBadRequest, "INVALID", "another group")
-	discard := func(uint32) (io.Writer, error) { return io.Discard, nil }
-	if err := node.Backup(t.Context(), c.config.Replicas[1], nil, discard); err == nil {
-		t.Error("a backup took the other group for the home")
-	}
-	if got := c.begins("w"); got == "OPEN" {
-		t.Fatal("a committed id has begun again")
-	}
+	onFakeClock(t, func(t *testing.T) {
+		c := prepare(t, forgetful)
+		home := c.startWithHomes(1)[1]
+		c.once("w", "mail", "{'key':'1'}")
+		c.drain()
+		c.awaitForgetting()
+		home.powerOff(1, 2, 3)
+		disks := map[uint64]*crashDisk{}
+		for id, m := range home.members {
+			disks[id], m.disk = m.disk, newCrashDisk()
+		}
+		home.found().leader()
+		c.restartGateways() // which have never seen the real one
+		c.await("the gateway sees it", func() bool { return strings.Contains(home.described().Get("trouble").Str, "another group") })
+		home.askToAdd().fails(http.StatusBadRequest, "INVALID", "another group")
+		discard := func(uint32) (io.Writer, error) { return io.Discard, nil }
+		if err := node.Backup(t.Context(), c.config.Replicas[1], nil, discard); err == nil {
+			t.Error("a backup took the other group for the home")
+		}
+		if got := c.begins("w"); got == "OPEN" {
+			t.Fatal("a committed id has begun again")
+		}
 
-	home.powerOff(1, 2, 3)
-	for id, m := range home.members {
-		m.disk = disks[id]
-	}
-	home.powerOn(1, 2, 3)
-	c.restartGateways()
-	c.await("the id is known again", func() bool { return c.begins("w") == "COMMITTED" })
+		home.powerOff(1, 2, 3)
+		for id, m := range home.members {
+			m.disk = disks[id]
+		}
+		home.powerOn(1, 2, 3)
+		c.restartGateways()
+		c.await("the id is known again", func() bool { return c.begins("w") == "COMMITTED" })
+	})
 }
 
 func (c *cluster) restartGateways() {
@@ -320,75 +328,79 @@ func (c *cluster) restartGateways() {
 }
 
 func TestADiskIsRefusedInAnotherGroup(t *testing.T) {
-	t.Parallel()
-	c := prepare(t)
-	home := c.newGroup(1)
-	config := home.replicaConfig(1)
-	must(t, node.Found(config))
-	config.Home, config.Listener = 0, c.listen()
-	if err := node.RunReplica(t.Context(), config); err == nil || !strings.Contains(err.Error(), "belongs to home 1") {
-		t.Errorf("running a home's disk as the orderer's: %v", err)
-	}
+	onFakeClock(t, func(t *testing.T) {
+		c := prepare(t)
+		home := c.newGroup(1)
+		config := home.replicaConfig(1)
+		must(t, node.Found(config))
+		config.Home, config.Listener = 0, c.listen()
+		if err := node.RunReplica(t.Context(), config); err == nil || !strings.Contains(err.Error(), "belongs to home 1") {
+			t.Errorf("running a home's disk as the orderer's: %v", err)
+		}
+	})
 }
 
 func TestAFollowerCopiesForAHomesLeaderThatCannotReachTheOrderer(t *testing.T) {
-	t.Parallel()
-	c := prepare(t)
-	c.startWithHomes(0)
-	home := c.newGroup(1)
-	home.members[1].apart, home.members[2].apart = true, true
-	home.found()
-	for home.awaitCaughtUp(); home.leader() == 3; home.awaitCaughtUp() {
-		home.powerOff(3)
-		home.leader()
-		home.powerOn(3)
-	}
-	home.add()
-	c.once("w", "mail", "{'key':'1'}")
-	c.delivered("mail 1")
+	onFakeClock(t, func(t *testing.T) {
+		c := prepare(t)
+		c.startWithHomes(0)
+		home := c.newGroup(1)
+		home.members[1].apart, home.members[2].apart = true, true
+		home.found()
+		for home.awaitCaughtUp(); home.leader() == 3; home.awaitCaughtUp() {
+			home.powerOff(3)
+			home.leader()
+			home.powerOn(3)
+		}
+		home.add()
+		c.once("w", "mail", "{'key':'1'}")
+		c.delivered("mail 1")
+	})
 }
 
 // The orderer's next chunks would stop the home. Here none comes, and the home still has the page as unsent.
 func TestAGatewayRefusesAHomeWhoseDisksHaveAllGoneBack(t *testing.T) {
-	t.Parallel()
-	c := prepare(t)
-	home := c.startWithHomes(1)[1]
-	c.shop.fail("/page", http.StatusServiceUnavailable)
-	c.once("w", "page", "{'key':'1'}")
-	c.await("the page waits in the home", func() bool { return home.described().Get("services.0.postponed").Int() == 1 })
-	home.powerOff(1, 2, 3)
-	old := map[uint64]*crashDisk{}
-	for id, m := range home.members {
-		old[id] = m.disk.afterCrash()
-	}
-	c.shop.fail("/page", 0)
-	home.powerOn(1, 2, 3)
-	c.delivered("page 1")
-	c.await("both gateways have heard from the home since", func() bool {
-		return home.described().Get("answers").Bool() && c.curlAt(1, "GetStatus", "{'members':true}").Get("homes.0.answers").Bool()
-	})
+	onFakeClock(t, func(t *testing.T) {
+		c := prepare(t)
+		home := c.startWithHomes(1)[1]
+		c.shop.fail("/page", http.StatusServiceUnavailable)
+		c.once("w", "page", "{'key':'1'}")
+		c.await("the page waits in the home", func() bool { return home.described().Get("services.0.postponed").Int() == 1 })
+		home.powerOff(1, 2, 3)
+		old := map[uint64]*crashDisk{}
+		for id, m := range home.members {
+			old[id] = m.disk.afterCrash()
+		}
+		c.shop.fail("/page", 0)
+		home.powerOn(1, 2, 3)
+		c.delivered("page 1")
+		c.await("both gateways have heard from the home since", func() bool {
+			return home.described().Get("answers").Bool() && c.curlAt(1, "GetStatus", "{'members':true}").Get("homes.0.answers").Bool()
+		})
 
-	home.powerOff(1, 2, 3)
-	for id, m := range home.members {
-		m.disk, m.apart = old[id], true
-	}
-	home.powerOn(1, 2, 3)
-	c.await("the gateway has made up its mind", func() bool {
-		shown := home.described()
-		return shown.Get("answers").Bool() || strings.Contains(shown.Raw, "earlier time")
+		home.powerOff(1, 2, 3)
+		for id, m := range home.members {
+			m.disk, m.apart = old[id], true
+		}
+		home.powerOn(1, 2, 3)
+		c.await("the gateway has made up its mind", func() bool {
+			shown := home.described()
+			return shown.Get("answers").Bool() || strings.Contains(shown.Raw, "earlier time")
+		})
+		home.described().has("answers", "false")
+		if effects, _ := c.shop.seen(); len(effects) != 1 {
+			t.Errorf("the shop saw %q", effects)
+		}
 	})
-	home.described().has("answers", "false")
-	if effects, _ := c.shop.seen(); len(effects) != 1 {
-		t.Errorf("the shop saw %q", effects)
-	}
 }
 
 // The second group has a leader, but waiting for that one would never end.
 func TestAHomeIsRefusedAtAddressesWhereItHasNoLeader(t *testing.T) {
-	t.Parallel()
-	c := prepare(t)
-	orderer := c.startWithHomes(0)[0]
-	absent, mistaken := c.newGroup(1), &group{cluster: c, home: 1, addresses: orderer.addresses}
-	absent.askToAdd().fails(http.StatusBadRequest, "INVALID", "no leader of home 1")
-	mistaken.askToAdd().fails(http.StatusBadRequest, "INVALID", "no leader of home 1")
+	onFakeClock(t, func(t *testing.T) {
+		c := prepare(t)
+		orderer := c.startWithHomes(0)[0]
+		absent, mistaken := c.newGroup(1), &group{cluster: c, home: 1, addresses: orderer.addresses}
+		absent.askToAdd().fails(http.StatusBadRequest, "INVALID", "no leader of home 1")
+		mistaken.askToAdd().fails(http.StatusBadRequest, "INVALID", "no leader of home 1")
+	})
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -20,7 +19,7 @@ const queued = 30
 
 // unread sends a request on a connection of its own, and never looks at the answer.
 func (t attempt) unread(method, more string) net.Conn {
-	conn, err := net.Dial("tcp", t.gateways[t.gateway])
+	conn, err := dialTCP(t.gateways[t.gateway])
 	must(t.t, err)
 	t.t.Cleanup(func() { conn.Close() })
 	body := doubleQuotes("{" + t.id + more + "}")
@@ -45,7 +44,7 @@ func (c *cluster) pausable() (address string, pause func()) {
 	}
 	go func() {
 		for in, err := listener.Accept(); err == nil; in, err = listener.Accept() {
-			if out, err := net.Dial("tcp", c.gateways[0]); err == nil {
+			if out, err := dialTCP(c.gateways[0]); err == nil {
 				go pipe(in, out)
 				go pipe(out, in)
 			}
@@ -97,8 +96,6 @@ func pausedInAnRPC(w attempt, workflow string) func() {
 
 func TestADeadCallersQueuedAttemptsDoNotEachGetTheIdleLimit(t *testing.T) {
 	t.Parallel()
-	var cases sync.WaitGroup // they mostly sleep, so all run at once however few the cores
-	defer cases.Wait()
 	for name, caller := range map[string]deadCaller{
 		"killed":                    {claims: "begin", queue: killedInACall},
 		"paused":                    {claims: "begin", queue: pausedInACall},
@@ -106,7 +103,7 @@ func TestADeadCallersQueuedAttemptsDoNotEachGetTheIdleLimit(t *testing.T) {
 		"paused with lazy scopes":   {claims: "lazy", scope: "'scope':['seat']", queue: pausedInACall},
 		"paused before its repairs": {claims: "lazy", scope: "'scope':['seat','stock/a']", stale: true, queue: pausedInACommit},
 	} {
-		cases.Go(func() { t.Run(name, caller.letsOthersCommit) })
+		t.Run(name, func(t *testing.T) { onFakeClock(t, caller.letsOthersCommit) })
 	}
 }
 
@@ -161,55 +158,57 @@ func (d deadCaller) letsOthersCommit(t *testing.T) {
 }
 
 func TestALiveCallerMayWaitLongerThanTheIdleLimitAndThenThink(t *testing.T) {
-	t.Parallel()
-	const idle = 4 * time.Second
-	c := start(t, "idle = '4s'", "repair_budget = '1m'")
-	holder, patient := c.begin("holder"), c.named("patient")
-	holder.call("sit", "{'key':'1'}")
-	patient.send("Begin", "'scope':['stock/a']")
-	seated := make(chan response, 1)
-	go func() { seated <- patient.call("sit", "{'key':'1'}") }()
+	onFakeClock(t, func(t *testing.T) {
+		const idle = 4 * time.Second
+		c := start(t, "idle = '4s'", "repair_budget = '1m'")
+		holder, patient := c.begin("holder"), c.named("patient")
+		holder.call("sit", "{'key':'1'}")
+		patient.send("Begin", "'scope':['stock/a']")
+		seated := make(chan response, 1)
+		go func() { seated <- patient.call("sit", "{'key':'1'}") }()
 
-	// This one gives up on its commit's answer. Its seal needs nobody, though others wait for it.
-	hasty := c.named("hasty")
-	hasty.send("Begin", "'scope':['stock']")
-	hasty.call("put", "{'key':'a','n':1}")
-	conn := hasty.unread("Commit", ","+hasty.count())
-	last := c.begin("last")
-	last.call("put", "{'key':'b','n':2}")
-	committed := make(chan response, 1)
-	go func() { committed <- last.commit() }()
-	holder.awaitWaiting(3)
-	conn.Close()
-	for start := time.Now(); time.Since(start) < idle+time.Second; {
+		// This one gives up on its commit's answer. Its seal needs nobody, though others wait for it.
+		hasty := c.named("hasty")
+		hasty.send("Begin", "'scope':['stock']")
+		hasty.call("put", "{'key':'a','n':1}")
+		conn := hasty.unread("Commit", ","+hasty.count())
+		last := c.begin("last")
+		last.call("put", "{'key':'b','n':2}")
+		committed := make(chan response, 1)
+		go func() { committed <- last.commit() }()
 		holder.awaitWaiting(3)
-	}
+		conn.Close()
+		for start := time.Now(); time.Since(start) < idle+time.Second; {
+			holder.awaitWaiting(3)
+		}
 
-	holder.send("Abort", "")
-	(<-seated).has("answer.kind", "OK")
-	time.Sleep(idle / 8)
-	patient.commit().has("outcome.state", "COMMITTED")
-	(<-committed).has("outcome.state", "COMMITTED")
-	c.delivered("sit 1", "stand 1", "sit 1", "a=1", "b=2")
+		holder.send("Abort", "")
+		(<-seated).has("answer.kind", "OK")
+		time.Sleep(idle / 8)
+		patient.commit().has("outcome.state", "COMMITTED")
+		(<-committed).has("outcome.state", "COMMITTED")
+		c.delivered("sit 1", "stand 1", "sit 1", "a=1", "b=2")
+	})
 }
 
 func TestAGatewayThatALiveCallerHasLeftCannotCallItAbsent(t *testing.T) {
-	t.Parallel()
-	const idle = 4 * time.Second
-	c := start(t, "idle = '4s'")
-	w := c.named("w")
-	w.send("Begin", "'scope':['stock/a']")
-	time.Sleep(idle / 4) // the answer is lost, and the same request goes elsewhere
-	w.gateway = 1
-	w.send("Begin", "'scope':['stock/a']").has("outcome.state", "OPEN")
-	next := c.begin("next")
-	next.call("put", "{'key':'a','n':1}")
-	next.unread("Commit", ","+next.count())
-	w.awaitWaiting(1)
-	for start := time.Now(); time.Since(start) < idle+time.Second; time.Sleep(idle / 16) {
-		w.call("mail", "{'key':'still here'}")
-	}
-	w.commit().has("outcome.state", "COMMITTED")
+	onFakeClock(t, func(t *testing.T) {
+		const idle = 4 * time.Second
+		c := start(t, "idle = '4s'")
+		w := c.named("w")
+		w.send("Begin", "'scope':['stock/a']")
+		time.Sleep(idle / 4) // the answer is lost, and the same request goes elsewhere
+		w.gateway = 1
+		w.send("Begin", "'scope':['stock/a']").has("outcome.state", "OPEN")
+		next := c.begin("next")
+		next.call("put", "{'key':'a','n':1}")
+		next.unread("Commit", ","+next.count())
+		w.awaitWaiting(1)
+		for start := time.Now(); time.Since(start) < idle+time.Second; time.Sleep(idle / 16) {
+			w.call("mail", "{'key':'still here'}")
+		}
+		w.commit().has("outcome.state", "COMMITTED")
+	})
 }
 
 func TestACallThatIsRepeatedWhileItWaitsGetsTheSameAnswer(t *testing.T) {

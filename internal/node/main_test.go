@@ -5,7 +5,6 @@ import (
 	"os"
 	"runtime"
 	"strconv"
-	"sync"
 	"testing"
 )
 
@@ -17,27 +16,4 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	os.Exit(m.Run())
-}
-
-// maxTestsOfHomes is how many of those tests may have homes. Under the race detector such a test needs most of a core for its
-// replicas' heartbeats. These tests also last longest, so with no bound they come to fill every place on a busy machine, and
-// then no group in the process keeps a leader.
-const maxTestsOfHomes = 4
-
-var (
-	turnsForHomes = make(chan struct{}, maxTestsOfHomes)
-	testsOfHomes  sync.Map // those that have a turn
-)
-
-// awaitTurnForHomes gives a test a turn until it ends, for all its clusters.
-// The test must have no parallel subtests, whose places could all be taken by tests that wait here.
-func awaitTurnForHomes(t testing.TB) {
-	if _, hasTurn := testsOfHomes.LoadOrStore(t, true); hasTurn {
-		return
-	}
-	turnsForHomes <- struct{}{}
-	t.Cleanup(func() {
-		testsOfHomes.Delete(t)
-		<-turnsForHomes
-	})
 }

@@ -39,31 +39,32 @@ func TestAPausedSubmissionIsChargedOnceAcrossARestoreOrARecovery(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := prepare(t)
-			loseAndMend := launch(c)
-			worker := c.serveBuying()
-			_, err := worker.Submit(t.Context(), client.Submission{Name: "buy", ID: "w"})
-			must(t, err)
-			c.awaitState(worker, api.Submission_PAUSED)
-			worker.Close()
+			onFakeClock(t, func(t *testing.T) {
+				c := prepare(t)
+				loseAndMend := launch(c)
+				worker := c.serveBuying()
+				_, err := worker.Submit(t.Context(), client.Submission{Name: "buy", ID: "w"})
+				must(t, err)
+				c.awaitState(worker, api.Submission_PAUSED)
+				worker.Close()
 
-			loseAndMend()
-			worker = c.serveBuying()
-			c.awaitState(worker, api.Submission_PARKED)
-			refund := c.firstParked(1).has("workflow", "w", "in_doubt", "true")
-			c.curl("Steer", "{'workflow':'w','action':'RETRY'}").has("code", "")
-			c.once("time passes", "note", "{'key':'new'}")
-			if waiting := c.awaitState(worker, api.Submission_WAITING); waiting.Starts != 1 {
-				t.Fatalf("it has run before its refund: %v", waiting)
-			}
-			c.resolveAfterTimeout("RETRY", refund.Result)
-			must(t, worker.Answer(t.Context(), "w", c.awaitState(worker, api.Submission_PAUSED).Question, true))
-			balance, err := client.Await[int](t.Context(), worker, "w")
-			if err != nil || balance != 100 {
-				t.Errorf("it saw a balance of %d before its charge: %v", balance, err)
-			}
-			c.delivered("ann-5", "note new", "ann+5", "ann-5", "mail paid")
+				loseAndMend()
+				worker = c.serveBuying()
+				c.awaitState(worker, api.Submission_PARKED)
+				refund := c.firstParked(1).has("workflow", "w", "in_doubt", "true")
+				c.curl("Steer", "{'workflow':'w','action':'RETRY'}").has("code", "")
+				c.once("time passes", "note", "{'key':'new'}")
+				if waiting := c.awaitState(worker, api.Submission_WAITING); waiting.Starts != 1 {
+					t.Fatalf("it has run before its refund: %v", waiting)
+				}
+				c.resolveAfterTimeout("RETRY", refund.Result)
+				must(t, worker.Answer(t.Context(), "w", c.awaitState(worker, api.Submission_PAUSED).Question, true))
+				balance, err := client.Await[int](t.Context(), worker, "w")
+				if err != nil || balance != 100 {
+					t.Errorf("it saw a balance of %d before its charge: %v", balance, err)
+				}
+				c.delivered("ann-5", "note new", "ann+5", "ann-5", "mail paid")
+			})
 		})
 	}
 }

@@ -23,59 +23,61 @@ func (c *cluster) serveJob(slots int) (worker *client.Client, runs *atomic.Int32
 }
 
 func TestADeadHomesSubmissionsKeepNoWorkersSlots(t *testing.T) {
-	t.Parallel()
-	c := prepare(t, forgetful)
-	dead := c.startWithHomes(2)[2]
-	worker, runs := c.serveJob(2)
-	var children []string
-	for i := range 3 { // of the kind that a commit submits without asking its home
-		id := ""
-		for n := i << 20; id == "" || idAt(2, id) != id; n++ {
-			id = fmt.Sprintf("job/%032x", n)
+	onFakeClock(t, func(t *testing.T) {
+		c := prepare(t, forgetful)
+		dead := c.startWithHomes(2)[2]
+		worker, runs := c.serveJob(2)
+		var children []string
+		for i := range 3 { // of the kind that a commit submits without asking its home
+			id := ""
+			for n := i << 20; id == "" || idAt(2, id) != id; n++ {
+				id = fmt.Sprintf("job/%032x", n)
+			}
+			children = append(children, "{'workflow':'"+id+"','name':'job'}")
 		}
-		children = append(children, "{'workflow':'"+id+"','name':'job'}")
-	}
-	parent := c.begin(idAt(1, "parent"))
-	dead.powerOff(1, 2, 3)
-	parent.send("Commit", "'calls':0,'submissions':["+strings.Join(children, ",")+"]").has("outcome.state", "COMMITTED")
-	_, err := worker.Submit(t.Context(), client.Submission{ID: idAt(1, "healthy"), Name: "job"})
-	must(t, err)
-	c.await("the healthy home's submission commits", func() bool {
-		return c.curl("GetOutcome", "{'workflow':'"+idAt(1, "healthy")+"'}").Get("state").Str == "COMMITTED"
+		parent := c.begin(idAt(1, "parent"))
+		dead.powerOff(1, 2, 3)
+		parent.send("Commit", "'calls':0,'submissions':["+strings.Join(children, ",")+"]").has("outcome.state", "COMMITTED")
+		_, err := worker.Submit(t.Context(), client.Submission{ID: idAt(1, "healthy"), Name: "job"})
+		must(t, err)
+		c.await("the healthy home's submission commits", func() bool {
+			return c.curl("GetOutcome", "{'workflow':'"+idAt(1, "healthy")+"'}").Get("state").Str == "COMMITTED"
+		})
+		dead.powerOn(1, 2, 3)
+		c.await("the others run too", func() bool { return c.status().Get("submissions").Int() == 0 && runs.Load() >= 4 })
 	})
-	dead.powerOn(1, 2, 3)
-	c.await("the others run too", func() bool { return c.status().Get("submissions").Int() == 0 && runs.Load() >= 4 })
 }
 
 func TestASecondCommitOfAnIDDoesNotLoseItsChild(t *testing.T) {
-	t.Parallel()
-	const child = "job/0123456789abcdef0123456789abcdef"
-	// Two parents with one child's id stand for the two lives of one parent.
-	submit := func(c *cluster, parent string, delay time.Duration) response {
-		return c.begin(parent).send("Commit", fmt.Sprintf("'calls':0,'submissions':[{'workflow':'%s','name':'job','delay_ms':%d}]", child, delay.Milliseconds()))
-	}
-	ended := func(c *cluster) func() bool { return func() bool { return c.status().Get("submissions").Int() == 0 } }
-	for _, delay := range []time.Duration{0, time.Hour} {
-		c := start(t)
-		c.serveJob(0)
-		submit(c, "first", delay).has("outcome.state", "COMMITTED")
-		if delay == 0 {
-			c.await("the first child ends", ended(c))
+	onFakeClock(t, func(t *testing.T) {
+		const child = "job/0123456789abcdef0123456789abcdef"
+		// Two parents with one child's id stand for the two lives of one parent.
+		submit := func(c *cluster, parent string, delay time.Duration) response {
+			return c.begin(parent).send("Commit", fmt.Sprintf("'calls':0,'submissions':[{'workflow':'%s','name':'job','delay_ms':%d}]", child, delay.Milliseconds()))
 		}
-		submit(c, "second", delay).has("outcome.state", "ABORTED", "outcome.error.code", "ID_REUSED")
-	}
+		ended := func(c *cluster) func() bool { return func() bool { return c.status().Get("submissions").Int() == 0 } }
+		for _, delay := range []time.Duration{0, time.Hour} {
+			c := start(t)
+			c.serveJob(0)
+			submit(c, "first", delay).has("outcome.state", "COMMITTED")
+			if delay == 0 {
+				c.await("the first child ends", ended(c))
+			}
+			submit(c, "second", delay).has("outcome.state", "ABORTED", "outcome.error.code", "ID_REUSED")
+		}
 
-	c := prepare(t, forgetful)
-	c.startWithHomes(1)
-	c.serveJob(0)
-	submit(c, "first", 0).has("outcome.state", "COMMITTED")
-	c.await("the first child ends", ended(c))
-	c.awaitForgetting()
-	if submit(c, "second", 0).Get("outcome.error.code").Str == "ID_REUSED" { // the orderer has been slow to forget
-		return
-	}
-	c.await("the second child waits for the first one's outcome to expire", func() bool {
-		return strings.Contains(c.curl("ListSubmissions", "{}").Get("submissions.0.reason").Str, "has committed before")
+		c := prepare(t, forgetful)
+		c.startWithHomes(1)
+		c.serveJob(0)
+		submit(c, "first", 0).has("outcome.state", "COMMITTED")
+		c.await("the first child ends", ended(c))
+		c.awaitForgetting()
+		if submit(c, "second", 0).Get("outcome.error.code").Str == "ID_REUSED" { // the orderer has been slow to forget
+			return
+		}
+		c.await("the second child waits for the first one's outcome to expire", func() bool {
+			return strings.Contains(c.curl("ListSubmissions", "{}").Get("submissions.0.reason").Str, "has committed before")
+		})
 	})
 }
 

@@ -1,8 +1,10 @@
 package node_test
 
 import (
+	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"regexp"
@@ -26,7 +28,9 @@ func startSteady(t *testing.T) *cluster {
 
 // get fetches a path from the first gateway.
 func (c *cluster) get(path string) (status int, body string) {
-	web := http.Client{Timeout: maxWait, Transport: &http.Transport{TLSClientConfig: c.clientTLS(), DisableKeepAlives: true}}
+	transport := &http.Transport{TLSClientConfig: c.clientTLS(), DisableKeepAlives: true}
+	transport.DialContext = func(_ context.Context, _, address string) (net.Conn, error) { return dialTCP(address) }
+	web := http.Client{Timeout: maxWait, Transport: transport}
 	request, err := http.NewRequest(http.MethodGet, c.address(path), nil)
 	must(c.t, err)
 	request.Header.Set("Authorization", "Bearer "+c.token)
@@ -114,25 +118,26 @@ func TestTheHottestResourcesAreThoseThatHoldWorkflowsUp(t *testing.T) {
 }
 
 func TestTheMetricsCountWhatHappenedAndHaveAllThatTheAlertsUse(t *testing.T) {
-	t.Parallel()
-	c := start(t)
-	c.newGroup(1).found().add()
-	c.repaired()
-	c.begin("undone").send("Abort", "")
-	c.curl("Begin", "{}")
-	c.shop.fail("/page", http.StatusInternalServerError)
-	c.once("parked", "page", "{'key':'1'}")
-	scrape := c.awaitMetrics("sluice_commits_total 3", "sluice_gateway_wait_seconds_count 3", "sluice_repairs_total 1", "sluice_gateway_repairs_total 1",
-		`sluice_gateway_refusals_total{code="REFUSED"} 1`, `sluice_gateway_refusals_total{code="INVALID"} 1`, `sluice_gateway_aborts_total{code="REQUESTED"} 1`,
-		"sluice_parked_effects 1", `sluice_outbox_owed{service="pager"} 1`, `sluice_outbox_limit{service="pager"} 2`, `sluice_replica_caught_up{replica="3"} 1`,
-		`sluice_home_up{home="1"} 1`, `sluice_home_owed{home="1"} 1`, `sluice_home_replica_caught_up{home="1",replica="3"} 1`)
-	alerts, err := os.ReadFile("../../docs/alerts.yml")
-	must(t, err)
-	for _, name := range regexp.MustCompile(`sluice_\w+`).FindAllString(string(alerts), -1) {
-		if !regexp.MustCompile(`\n` + name + `[ {]`).MatchString(scrape) {
-			t.Errorf("an alert uses %s, which is not a metric", name)
+	onFakeClock(t, func(t *testing.T) {
+		c := start(t)
+		c.newGroup(1).found().add()
+		c.repaired()
+		c.begin("undone").send("Abort", "")
+		c.curl("Begin", "{}")
+		c.shop.fail("/page", http.StatusInternalServerError)
+		c.once("parked", "page", "{'key':'1'}")
+		scrape := c.awaitMetrics("sluice_commits_total 3", "sluice_gateway_wait_seconds_count 3", "sluice_repairs_total 1", "sluice_gateway_repairs_total 1",
+			`sluice_gateway_refusals_total{code="REFUSED"} 1`, `sluice_gateway_refusals_total{code="INVALID"} 1`, `sluice_gateway_aborts_total{code="REQUESTED"} 1`,
+			"sluice_parked_effects 1", `sluice_outbox_owed{service="pager"} 1`, `sluice_outbox_limit{service="pager"} 2`, `sluice_replica_caught_up{replica="3"} 1`,
+			`sluice_home_up{home="1"} 1`, `sluice_home_owed{home="1"} 1`, `sluice_home_replica_caught_up{home="1",replica="3"} 1`)
+		alerts, err := os.ReadFile("../../docs/alerts.yml")
+		must(t, err)
+		for _, name := range regexp.MustCompile(`sluice_\w+`).FindAllString(string(alerts), -1) {
+			if !regexp.MustCompile(`\n` + name + `[ {]`).MatchString(scrape) {
+				t.Errorf("an alert uses %s, which is not a metric", name)
+			}
 		}
-	}
+	})
 }
 
 func TestTheMembersAreShownEvenWithoutALeader(t *testing.T) {

@@ -39,7 +39,7 @@ func main() {
 
 	began := time.Now()
 	runAll(jobs, cores, func(j *job) { j.execute(logs) }, func(j *job) {
-		fmt.Printf("=== %s: %s after %.0f s\n%s", j.name, j.verdict(), j.took.Seconds(), j.output)
+		fmt.Printf("=== %s: %s after %.0f s, with %.0f s of CPU\n%s", j.name, j.verdict(), j.took.Seconds(), j.cpu.Seconds(), j.output)
 	})
 	if !report(os.Stdout, jobs, began) {
 		os.Exit(1)

@@ -19,5 +19,5 @@
 // All processes share one clock, a write to a connection never waits, and a paused process still sees its timers
 // fire, though it can neither read, send nor sync. The simulator has clocks that jump, and true pauses.
 //
-// CONTRIBUTING.md says how to run many seeds.
+// [OnFakeClock] lends the clock and the network to the tests of other packages. CONTRIBUTING.md says how to run many seeds.
 package faulttest

@@ -8,12 +8,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime/debug"
 	"strings"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"sluice/internal/lab/seeds"
 )
@@ -25,11 +21,7 @@ var (
 	childDir  = flag.String("child", "", "run -seed in this process, with its history in this directory")
 )
 
-const (
-	// frozenAfter is how long, in real time, the fake clock may stand still.
-	frozenAfter = time.Minute
-	verdictMark = "FAILED: "
-)
+const verdictMark = "FAILED: "
 
 func TestFixedSeeds(t *testing.T) {
 	runSeeds(t, 1, 12)
@@ -95,28 +87,11 @@ func TestChild(t *testing.T) {
 	if *childDir == "" {
 		t.Skip("the other tests run this one, in a process for each seed")
 	}
-	var ticks atomic.Int64
-	go watchClock(&ticks)
-	synctest.Test(t, func(*testing.T) {
-		go func() {
-			for range time.Tick(pollEvery) {
-				ticks.Add(1)
-			}
-		}()
+	inBubble(t, func(*testing.T) {
 		if err := runChild(); err != nil {
 			fmt.Fprintln(os.Stderr, verdictMark+err.Error())
 			os.Exit(1)
 		}
 		os.Exit(0)
 	})
-}
-
-func watchClock(ticks *atomic.Int64) {
-	for moved := time.Now(); time.Since(moved) < frozenAfter; time.Sleep(time.Second) {
-		if ticks.Swap(0) > 0 {
-			moved = time.Now()
-		}
-	}
-	debug.SetTraceback("all")
-	panic("the fake clock has stopped: look for a goroutine that spins, or that waits for a mutex or a file descriptor")
 }

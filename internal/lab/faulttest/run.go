@@ -2,12 +2,9 @@ package faulttest
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"log/slog"
-	"net"
 	"os"
 	"slices"
 	"sync"
@@ -22,7 +19,6 @@ import (
 	"sluice/internal/lab/stub"
 	"sluice/internal/lab/workload"
 	"sluice/internal/node"
-	"sluice/internal/transport/socket"
 )
 
 const (
@@ -71,18 +67,7 @@ func RunSubmitted(seed uint64, dir string) error {
 func (p *plan) run(file []byte, dir string, judge func(*run) error) error {
 	r := &run{plan: p, file: file, dir: dir, verdict: make(chan error, 1)}
 	r.network = newNetwork(r.plan)
-	socket.Dial = func(ctx context.Context, d net.Dialer, address string) (net.Conn, error) {
-		if d.Timeout != 0 {
-			d.Deadline = time.Now().Add(d.Timeout)
-		}
-		ctx, cancel := context.WithDeadline(ctx, cmp.Or(d.Deadline, time.Now().Add(time.Hour)))
-		defer cancel()
-		return r.network.dial(ctx, address)
-	}
-	socket.Pipe = func() (io.ReadCloser, io.WriteCloser, error) {
-		out, in := io.Pipe()
-		return out, in, nil
-	}
+	r.network.install()
 	slog.SetDefault(slog.New(processLog{slog.NewTextHandler(os.Stderr, nil), r.network}))
 	fmt.Fprintf(os.Stderr, "%+v\n", *r.plan)
 

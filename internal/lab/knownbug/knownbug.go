@@ -13,10 +13,9 @@ package knownbug
 import (
 	"bytes"
 	"os"
-	"os/exec"
-	"regexp"
-	"strings"
 	"testing"
+
+	"sluice/internal/lab/testbuild"
 )
 
 const plainly = "SLUICE_KNOWN_BUGS"
@@ -40,9 +39,7 @@ func expectFailure(t *testing.T, bug string, onPass func(format string, args ...
 		return false
 	}
 	t.Parallel()
-	child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.timeout=10m", "-test.run="+exactly(t.Name()))
-	child.Env = append(os.Environ(), plainly+"=fail")
-	output, err := child.CombinedOutput()
+	output, err := testbuild.Again(t, plainly+"=fail").CombinedOutput()
 	switch {
 	case !bytes.Contains(output, []byte("=== RUN   "+t.Name())):
 		t.Errorf("the test of the open bug %s did not start: %v\n%s", bug, err, output)
@@ -52,13 +49,4 @@ func expectFailure(t *testing.T, bug string, onPass func(format string, args ...
 		t.Logf("it fails as expected, because %s is open", bug)
 	}
 	return true
-}
-
-// exactly returns the pattern for -test.run that selects one test or subtest.
-func exactly(name string) string {
-	parts := strings.Split(name, "/")
-	for i, part := range parts {
-		parts[i] = "^" + regexp.QuoteMeta(part) + "$"
-	}
-	return strings.Join(parts, "/")
 }

@@ -1,10 +1,12 @@
-// Package testbuild gives tests the programs of this checkout.
+// Package testbuild gives tests the programs of this checkout, and a second process of their own.
 package testbuild
 
 import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"strings"
 	"testing"
 )
 
@@ -30,4 +32,15 @@ func Command(t testing.TB, pkg string) string {
 		t.Fatalf("go build %s: %v\n%s", pkg, err, out)
 	}
 	return binary
+}
+
+// Again returns a command that runs only this test or subtest, verbosely, with more variables in its environment.
+func Again(t *testing.T, variables ...string) *exec.Cmd {
+	parts := strings.Split(t.Name(), "/")
+	for i, part := range parts {
+		parts[i] = "^" + regexp.QuoteMeta(part) + "$"
+	}
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.timeout=10m", "-test.run="+strings.Join(parts, "/"))
+	child.Env = append(os.Environ(), variables...)
+	return child
 }
