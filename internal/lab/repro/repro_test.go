@@ -531,5 +531,5 @@ func TestOpenFiles(t *testing.T) {
 }
 
 func TestUpgradeFinish(t *testing.T) {
-	play(t, "python3 $SCRIPTS/upgrade.py $SLUICE finish")
+	play(t, "python3 $SCRIPTS/upgrade.py $SLUICE")
 }
