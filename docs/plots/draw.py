@@ -1,4 +1,6 @@
-"""Draws the plots of docs/performance.md from that page's own tables. It needs Matplotlib: python3 docs/plots/draw.py"""
+"""Draws the plots of docs/performance.md from that page's own tables. It needs Matplotlib: python3
+docs/plots/draw.py
+"""
 
 import re
 from pathlib import Path
@@ -10,7 +12,13 @@ PAGE = (HERE.parent / "performance.md").read_text()
 BLUE, GREY = "#1f6fb2", "#9aa0a6"
 
 plt.rcParams.update(
-    {"svg.fonttype": "none", "svg.hashsalt": "", "font.size": 10, "axes.titlesize": 10, "figure.constrained_layout.use": True}
+    {
+        "svg.fonttype": "none",
+        "svg.hashsalt": "",
+        "font.size": 10,
+        "axes.titlesize": 10,
+        "figure.constrained_layout.use": True,
+    }
     | {"axes.spines.top": False, "axes.spines.right": False}
 )
 

@@ -54,9 +54,13 @@ def on_files(files, config):
             continue
         sources[address(source)] = source
         if source.parent != DOCS:
-            files.append(File.generated(config, address(source), content=content(source), inclusion=InclusionLevel.NOT_IN_NAV))
+            files.append(
+                File.generated(config, address(source), content=content(source), inclusion=InclusionLevel.NOT_IN_NAV)
+            )
         if source.suffix == ".md":
-            waiting += [target(source, link["path"]) for link in CODE_OR_LINK.finditer(source.read_text()) if link["path"]]
+            waiting += [
+                target(source, link["path"]) for link in CODE_OR_LINK.finditer(source.read_text()) if link["path"]
+            ]
     return files
 
 

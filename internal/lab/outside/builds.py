@@ -1,4 +1,5 @@
 """The other builds of Sluice that some trials need. Neither changes the checkout."""
+
 import json
 import re
 import subprocess
@@ -24,9 +25,15 @@ func poisonOnPurpose(entry proto.Message) {
 
 def last_release(c):
     with tempfile.TemporaryDirectory() as source:
-        archive = subprocess.run(["git", "archive", LAST_RELEASE], cwd=c.tools.checkout, check=True, capture_output=True).stdout
+        archive = subprocess.run(
+            ["git", "archive", LAST_RELEASE], cwd=c.tools.checkout, check=True, capture_output=True
+        ).stdout
         subprocess.run(["tar", "x"], input=archive, cwd=source, check=True)
-        subprocess.run(["go", "build", "-trimpath", "-buildvcs=false", "-o", c.folder / "sluice", "./cmd/sluice"], cwd=source, check=True)
+        subprocess.run(
+            ["go", "build", "-trimpath", "-buildvcs=false", "-o", c.folder / "sluice", "./cmd/sluice"],
+            cwd=source,
+            check=True,
+        )
     return c.folder / "sluice"
 
 
@@ -34,17 +41,28 @@ def with_steppable_clock(c):
     """Its time of day is off by the seconds in the file $CLOCK_STEP."""
     sys.path.append(str(HERE.parent / "repro/scripts"))
     from rig import build_with_steppable_clock
+
     return build_with_steppable_clock(c.tools.checkout, str(c.folder))
 
 
 def with_poison(c):
-    """Its state machine panics at the very end of an entry that holds $POISON, when it has made all its changes and replies."""
+    """Its state machine panics at the very end of an entry that holds $POISON, when it has made all its changes and
+    replies.
+    """
     original = c.tools.checkout / "internal/txn/machine.go"
-    text, found = re.subn(r"(?m)^func \(\w+ \*Machine\) Apply\((\w+) .*\{$", r"\g<0>\n\tdefer poisonOnPurpose(\1)", original.read_text())
+    text, found = re.subn(
+        r"(?m)^func \(\w+ \*Machine\) Apply\((\w+) .*\{$", r"\g<0>\n\tdefer poisonOnPurpose(\1)", original.read_text()
+    )
     assert found == 1, "the state machine applies its entries in another way"
     files = {original: text, original.with_name("zz_poison.go"): POISON}
     for i, text in enumerate(files.values()):
         (c.folder / f"overlay{i}.txt").write_text(text)
-    (c.folder / "overlay.json").write_text(json.dumps({"Replace": {str(path): str(c.folder / f"overlay{i}.txt") for i, path in enumerate(files)}}))
-    subprocess.run(["go", "build", "-overlay", c.folder / "overlay.json", "-o", c.folder / "sluice", "./cmd/sluice"], cwd=c.tools.checkout, check=True)
+    (c.folder / "overlay.json").write_text(
+        json.dumps({"Replace": {str(path): str(c.folder / f"overlay{i}.txt") for i, path in enumerate(files)}})
+    )
+    subprocess.run(
+        ["go", "build", "-overlay", c.folder / "overlay.json", "-o", c.folder / "sluice", "./cmd/sluice"],
+        cwd=c.tools.checkout,
+        check=True,
+    )
     return c.folder / "sluice"

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 """Holds one trial's record against the rules: python3 check.py FOLDER. It knows only what clients and services saw."""
+
 import bisect
 import gc
 import itertools
@@ -14,14 +15,48 @@ HELD = {"note", "mail", "fax", "wire", "pay", "book", "h_set", "h_once", "h_pay"
 REVERSIBLE = {"debit", "credit", "swap", "bump", "hold", "h_swap", "h_poke"}
 SERVICE_OF = {"debit": "bank", "credit": "bank", "swap": "board", "bump": "board", "h_swap": "h_swap"}
 UNKEYED = {"fax", "h_poke", "h_once"}
-READS = {"get", "safe_get", "check", "pad_get", "count_get", "balance", "covers", "tally", "notes", "h_get", "pg_get", "pg_orders", "docs.get", "docs.find", "ask", "child", "spoil"}
+READS = {
+    "get",
+    "safe_get",
+    "check",
+    "pad_get",
+    "count_get",
+    "balance",
+    "covers",
+    "tally",
+    "notes",
+    "h_get",
+    "pg_get",
+    "pg_orders",
+    "docs.get",
+    "docs.find",
+    "ask",
+    "child",
+    "spoil",
+}
 FIRST = {"s": 20, "a": 5000, "p": 40, "q": 20, "f": 20, "t": 0, "e": 0, "n": 0}
-RULE_OF_KEY = {"a": "balances replay", "p": "balances replay", "d": "collections replay", "u": "collections replay", "e": "hosted functions replay",
-               "j": "a deciding store replays", "f": "a deciding store replays", "g": "the database replays", "q": "the database replays", "o": "the database replays"}
-CODES = "UNSPECIFIED INVALID UNKNOWN_TOOL TOO_LARGE ID_REUSED NOT_FOUND SEALED REFUSED SERVICE_FAILED OVERLOADED LEASE_LOST DEADLINE DEADLOCK REQUESTED".split()
+RULE_OF_KEY = {
+    "a": "balances replay",
+    "p": "balances replay",
+    "d": "collections replay",
+    "u": "collections replay",
+    "e": "hosted functions replay",
+    "j": "a deciding store replays",
+    "f": "a deciding store replays",
+    "g": "the database replays",
+    "q": "the database replays",
+    "o": "the database replays",
+}
+CODES = (
+    "UNSPECIFIED INVALID UNKNOWN_TOOL TOO_LARGE ID_REUSED NOT_FOUND SEALED REFUSED SERVICE_FAILED "
+    "OVERLOADED LEASE_LOST DEADLINE DEADLOCK REQUESTED"
+).split()
 CODES += "EXTERNAL_WRITE UNAVAILABLE DENIED REFUSED_AT_COMMIT SUSPENDED FAILED FORGOTTEN".split()
 # What the workload itself asks for. Any other ending that is not to be retried is the system's doing.
-OWN_ENDINGS = re.compile(r"on purpose|already in use with other input|other input|db answered (23514|23505)|venue answered 422|denied|said no|held until the commit: call it first")
+OWN_ENDINGS = re.compile(
+    r"on purpose|already in use with other input|other input|db answered (23514|23505)|venue answered 422"
+    r"|denied|said no|held until the commit: call it first"
+)
 ANY = object()
 
 
@@ -34,10 +69,21 @@ def lines(path):
 def read(folder):
     def whole(name):
         return json.loads((folder / name).read_text()) if (folder / name).exists() else None
-    clients = [event | {"worker": path.stem} for path in sorted(folder.glob("[gpth][oyst][0-9].jsonl")) for event in lines(path)]
-    return SimpleNamespace(harness=lines(folder / "harness.jsonl"), clients=clients, services=lines(folder / "services.jsonl"), state=whole("state.json"),
-                           outcomes={outcome["id"]: outcome for outcome in lines(folder / "outcomes.jsonl")},
-                           restored=lines(folder / "restored.jsonl"), restored_state=whole("restored.json"))
+
+    clients = [
+        event | {"worker": path.stem}
+        for path in sorted(folder.glob("[gpth][oyst][0-9].jsonl"))
+        for event in lines(path)
+    ]
+    return SimpleNamespace(
+        harness=lines(folder / "harness.jsonl"),
+        clients=clients,
+        services=lines(folder / "services.jsonl"),
+        state=whole("state.json"),
+        outcomes={outcome["id"]: outcome for outcome in lines(folder / "outcomes.jsonl")},
+        restored=lines(folder / "restored.jsonl"),
+        restored_state=whole("restored.json"),
+    )
 
 
 def of(events, kind):
@@ -48,7 +94,12 @@ class World:
     """The services, as one workflow at a time would leave them. A copy shares nothing that it changes."""
 
     def __init__(self, versions, values=None):
-        self.versions, self.values, self.own, self.commits = versions, {} if values is None else values, {}, values is None
+        self.versions, self.values, self.own, self.commits = (
+            versions,
+            {} if values is None else values,
+            {},
+            values is None,
+        )
 
     def get(self, key, default=None):
         return self.own[key] if key in self.own else self.values.get(key, FIRST.get(key[0], default))
@@ -83,7 +134,7 @@ class World:
                 self.put_document(key, args.get("value"))
             case "docs.find":
                 keys = sorted(self.get("=" + args["equals"] if "field" in args else "/" + args["prefix"][:-1], ()))
-                return [{"key": key, "value": self.get(key)} for key in keys[:args.get("limit")]]
+                return [{"key": key, "value": self.get(key)} for key in keys[: args.get("limit")]]
             case "take" | "safe_take" | "debit" | "pg_take":
                 return self.add(key, -n, low=0)
             case "give":
@@ -116,15 +167,18 @@ class World:
                 return self.own.get("+" + key) or self.pg_get(key, told)
             case "pg_put":
                 versions, place, self.own["+" + key] = self.versions[key], self.get(key, 0) + 1, args["value"]
-                if self.commits and versions[place:place + 1] != [args["value"]]:
-                    return f"a write that directly follows version {place - 1}, where the database has {versions[place:place + 1]}"
+                if self.commits and versions[place : place + 1] != [args["value"]]:
+                    found = versions[place : place + 1]
+                    return f"a write that directly follows version {place - 1}, where the database has {found}"
                 self.own[key] = place if self.commits else place - 1
             case _:
                 return ANY
 
     def pg_get(self, key, told):
         versions, place = self.versions[key], self.get(key, 0)
-        while versions[place] != told and place + 1 < len(versions) and versions[place + 1]["by"].startswith("outsider"):
+        while (
+            versions[place] != told and place + 1 < len(versions) and versions[place + 1]["by"].startswith("outsider")
+        ):
             place += 1
         self.own[key] = place
         return versions[place]
@@ -135,7 +189,9 @@ class World:
         return not trial.wrong({"calls": calls})
 
     def wrong(self, trace):
-        """Replays a run, and returns the calls whose answers it does not give. Calls that were made at once may take effect in any order."""
+        """Replays a run, and returns the calls whose answers it does not give. Calls that were made at once may take
+        effect in any order.
+        """
         found, calls, groups = [], list(trace["calls"]), dict(trace.get("groups", ()))
         for i in range(len(calls)):
             if end := groups.get(i):
@@ -151,16 +207,34 @@ class Check:
         self.r, self.counts, self.violations, self.figures = record, Counter(), defaultdict(list), Counter()
         self.harness()
         if record.state:
-            self.commits = sorted((o for o in record.outcomes.values() if o.get("state") == "COMMITTED"), key=lambda o: o["epoch"])
+            self.commits = sorted(
+                (o for o in record.outcomes.values() if o.get("state") == "COMMITTED"), key=lambda o: o["epoch"]
+            )
             self.committed = {o["id"]: o for o in self.commits}
             self.begins = {event["call"]: event for event in of(record.clients, "begin")}
             self.ends = of(record.clients, "end")
             self.first_begin = {}
             for begin in sorted(self.begins.values(), key=lambda begin: begin["t"], reverse=True):
                 self.first_begin[begin["id"]] = begin["t"]
-            self.figures |= {"workflows": len(record.outcomes), "committed": len(self.commits), "calls": sum(len(o["result"]["calls"]) for o in self.commits)}
+            self.figures |= {
+                "workflows": len(record.outcomes),
+                "committed": len(self.commits),
+                "calls": sum(len(o["result"]["calls"]) for o in self.commits),
+            }
             self.figures.update("committed by " + o["result"]["by"][:2] for o in self.commits)
-            for part in (self.answers, self.real_time, self.replay, self.effects, self.undo_order, self.database, self.people, self.parked, self.endings, self.history, self.backup):
+            for part in (
+                self.answers,
+                self.real_time,
+                self.replay,
+                self.effects,
+                self.undo_order,
+                self.database,
+                self.people,
+                self.parked,
+                self.endings,
+                self.history,
+                self.backup,
+            ):
                 part()
 
     def rule(self, name, held, *detail):
@@ -175,7 +249,9 @@ class Check:
             elif event["k"] == "fault":
                 self.figures["faults"] += 1
                 self.figures[f"fault: {event['lane'].split()[0]} {event['fault']}"] += 1
-                self.figures["real power loss"] += event["fault"] in ("power_loss", "blackout") and self.r.harness[0]["power"]
+                self.figures["real power loss"] += (
+                    event["fault"] in ("power_loss", "blackout") and self.r.harness[0]["power"]
+                )
                 self.rule("no process ends by itself", True)
                 if event["fault"] == "restart":
                     self.rule("a node ends after SIGTERM", True)
@@ -192,35 +268,86 @@ class Check:
             if "error" not in end:
                 self.rule("a confirmed commit stays", outcome, end)
                 if outcome:
-                    self.rule("an id commits once, and all hear the same", end["nonce"] == trace["nonce"] and end.get("epoch", 0) in (0, outcome["epoch"]) and epochs[outcome["epoch"]] == 1, end, outcome)
-                    self.rule("a caller is told the truth", trace["salt"] == self.begins[end["call"]]["salt"], "other input", end)
+                    self.rule(
+                        "an id commits once, and all hear the same",
+                        end["nonce"] == trace["nonce"]
+                        and end.get("epoch", 0) in (0, outcome["epoch"])
+                        and epochs[outcome["epoch"]] == 1,
+                        end,
+                        outcome,
+                    )
+                    self.rule(
+                        "a caller is told the truth",
+                        trace["salt"] == self.begins[end["call"]]["salt"],
+                        "other input",
+                        end,
+                    )
             elif end["error"] == "FailedError":
                 self.rule("a submitted workflow ends once", not outcome, end)
             elif end["error"] != "UnknownOutcomeError":
                 self.rule("a caller is told the truth", trace.get("call") != end["call"], "it committed", end)
         for lost in of(self.r.clients, "lost_track"):
-            self.rule("a plain caller's calls are counted", not lost.get("careful") or lost["reply"]["code"] == "NOT_FOUND", "it neither hung up nor began again", lost)
+            self.rule(
+                "a plain caller's calls are counted",
+                not lost.get("careful") or lost["reply"]["code"] == "NOT_FOUND",
+                "it neither hung up nor began again",
+                lost,
+            )
         for asked in of(self.r.clients, "asked"):
-            self.rule("an id commits once, and all hear the same", asked["state"] == "COMMITTED" and asked["epoch"] == self.committed.get(asked["id"], {}).get("epoch"), "stale", asked)
-        children = {told: args["id"] for o in self.commits for tool, args, told in o["result"]["calls"] if tool == "child"}
+            self.rule(
+                "an id commits once, and all hear the same",
+                asked["state"] == "COMMITTED" and asked["epoch"] == self.committed.get(asked["id"], {}).get("epoch"),
+                "stale",
+                asked,
+            )
+        children = {
+            told: args["id"] for o in self.commits for tool, args, told in o["result"]["calls"] if tool == "child"
+        }
         for id in [event["id"] for event in of(self.r.clients, "submitted")] + list(children):
             outcome = self.r.outcomes.get(id, {})
-            self.rule("a submitted workflow is not lost", id in self.committed or outcome.get("error", {}).get("code") in ("FAILED", "DENIED"), outcome or id)
+            self.rule(
+                "a submitted workflow is not lost",
+                id in self.committed or outcome.get("error", {}).get("code") in ("FAILED", "DENIED"),
+                outcome or id,
+            )
         delays = defaultdict(list)
         for begin in self.begins.values():
             delays[begin["id"]].append(begin["t"] + (begin.get("delay") or 0) / 1000)
         for outcome in self.commits:
             trace = outcome["result"]
             if trace["id"].endswith("child"):
-                self.rule("a submitted workflow starts only when it may", children.get(outcome["id"]) == trace["id"], "its parent did not commit", outcome["id"])
+                self.rule(
+                    "a submitted workflow starts only when it may",
+                    children.get(outcome["id"]) == trace["id"],
+                    "its parent did not commit",
+                    outcome["id"],
+                )
             elif not trace["call"]:
-                self.rule("a submitted workflow starts only when it may", trace["t1"] + 0.01 > min(delays[outcome["id"]]), "early", outcome["id"])
+                self.rule(
+                    "a submitted workflow starts only when it may",
+                    trace["t1"] + 0.01 > min(delays[outcome["id"]]),
+                    "early",
+                    outcome["id"],
+                )
         for stall in of(self.r.harness, "stall"):
-            woke = [o["id"] for o in self.commits if (t := o["result"])["by"] == stall["name"] and t["call"] and 0 < t["t0"] < stall["began"] and t["t1"] > stall["t"]]
-            self.rule("a stalled worker loses its lease and its workflows within 5 s", not woke, "it woke and committed", woke)
+            woke = [
+                o["id"]
+                for o in self.commits
+                if (t := o["result"])["by"] == stall["name"]
+                and t["call"]
+                and 0 < t["t0"] < stall["began"]
+                and t["t1"] > stall["t"]
+            ]
+            self.rule(
+                "a stalled worker loses its lease and its workflows within 5 s", not woke, "it woke and committed", woke
+            )
 
     def real_time(self):
-        acks = sorted((end["t"], self.committed[end["id"]]["epoch"]) for end in self.ends if "error" not in end and end["id"] in self.committed)
+        acks = sorted(
+            (end["t"], self.committed[end["id"]]["epoch"])
+            for end in self.ends
+            if "error" not in end and end["id"] in self.committed
+        )
         times, highest = [t for t, _ in acks], [0, *itertools.accumulate((epoch for _, epoch in acks), max)]
         self.epoch_before = lambda t: highest[bisect.bisect_left(times, t)]
         began, scoped, writers = [], [], defaultdict(list)
@@ -228,15 +355,26 @@ class Check:
             trace = outcome["result"]
             if begin := self.begins.get(trace["call"]):
                 start, tools = begin["t"], {tool for tool, _, _ in trace["calls"]}
-                scoped += [(key.split("/")[1], trace["t0"], outcome) for key in begin.get("scope") or () if "wire" not in tools]
+                scoped += [
+                    (key.split("/")[1], trace["t0"], outcome) for key in begin.get("scope") or () if "wire" not in tools
+                ]
             elif not (start := self.first_begin.get(outcome["id"])):
                 continue
-            self.rule("epochs follow real time", outcome["epoch"] > self.epoch_before(start), outcome["id"], outcome["epoch"], self.epoch_before(start))
+            self.rule(
+                "epochs follow real time",
+                outcome["epoch"] > self.epoch_before(start),
+                outcome["id"],
+                outcome["epoch"],
+                self.epoch_before(start),
+            )
             began.append((start, outcome["epoch"]))
             for key in (args["key"] for tool, args, _ in trace["calls"] if tool == "put"):
                 writers[key].append((start, outcome["id"], outcome["epoch"]))
         began.sort()
-        starts, lowest = [t for t, _ in began], [*itertools.accumulate((epoch for _, epoch in reversed(began)), min)][::-1] + [float("inf")]
+        starts, lowest = (
+            [t for t, _ in began],
+            [*itertools.accumulate((epoch for _, epoch in reversed(began)), min)][::-1] + [float("inf")],
+        )
         self.epoch_after = lambda t: lowest[bisect.bisect_right(starts, t)]
         for key, begun, outcome in scoped:
             passed = [id for start, id, epoch in writers[key] if start > begun and epoch < outcome["epoch"]]
@@ -247,8 +385,16 @@ class Check:
         for row in self.r.state["tables"]["versions"]:
             versions[row["key"]].append({"n": row["n"], "by": row["by"], "prev": row["prev"]})
         world = self.world = World(versions)
-        # A run that declined must be right in some state between the commits that ended before it and those that began after it.
-        declines = sorted(((self.epoch_before(self.begins[end["call"]]["t"]), self.epoch_after(end["t"]), end) for end in self.ends if end.get("error") == "declined"), key=lambda d: -d[0])
+        # A run that declined must be right in some state between the commits that ended before it and those that began
+        # after it.
+        declines = sorted(
+            (
+                (self.epoch_before(self.begins[end["call"]]["t"]), self.epoch_after(end["t"]), end)
+                for end in self.ends
+                if end.get("error") == "declined"
+            ),
+            key=lambda d: -d[0],
+        )
         watching, unproven = defaultdict(list), {}
 
         def prove(last, end):
@@ -270,19 +416,45 @@ class Check:
             calls = outcome["result"]["calls"]
             wrong = world.wrong(outcome["result"])
             for tool, args, _ in calls:
-                self.counts[RULE_OF_KEY.get(args.get("key", "d" if tool == "docs.find" else "-")[0], "records and tools replay")] += 1
+                self.counts[
+                    RULE_OF_KEY.get(args.get("key", "d" if tool == "docs.find" else "-")[0], "records and tools replay")
+                ] += 1
                 if tool == "spoil":
                     self.counts["a function that raises writes nothing"] += 1
             for tool, args, told, due in wrong:
-                self.rule(RULE_OF_KEY.get(args.get("key", "d")[0], "records and tools replay"), False, outcome["id"], outcome["epoch"], tool, args, "was told", told, "and not", due)
+                self.rule(
+                    RULE_OF_KEY.get(args.get("key", "d")[0], "records and tools replay"),
+                    False,
+                    outcome["id"],
+                    outcome["epoch"],
+                    tool,
+                    args,
+                    "was told",
+                    told,
+                    "and not",
+                    due,
+                )
                 if "spoiled" in str(told):
                     self.rule("a function that raises writes nothing", False, outcome["id"])
-            for (read, _, old), (write, args, _) in zip(calls, calls[1:]):
+            for (_read, _, old), (write, args, _) in zip(calls, calls[1:], strict=False):
                 if write in ("put", "safe_put", "pg_put", "docs.put") and "n" in args["value"]:
-                    self.rule("a step is reused only for its own input", args["value"]["n"] == (old or {}).get("n", 0) + 1 and args["value"]["prev"] == (old or {}).get("by"), outcome["id"], old, args)
+                    self.rule(
+                        "a step is reused only for its own input",
+                        args["value"]["n"] == (old or {}).get("n", 0) + 1
+                        and args["value"]["prev"] == (old or {}).get("by"),
+                        outcome["id"],
+                        old,
+                        args,
+                    )
             for key, value in world.own.items():
                 if key[0] in "qfo":
-                    self.rule("a broken constraint commits nothing", value <= 40 if key[0] != "o" else len(set(value)) == len(value), outcome["id"], key, value)
+                    self.rule(
+                        "a broken constraint commits nothing",
+                        value <= 40 if key[0] != "o" else len(set(value)) == len(value),
+                        outcome["id"],
+                        key,
+                        value,
+                    )
             changed = [*world.own, *(["find"] if any(key[0] in "=/" for key in world.own) else [])]
             world.keep()
             for last, end in [waiter for key in changed for waiter in watching.pop(key, ())]:
@@ -294,22 +466,38 @@ class Check:
             self.rule("a decline saw one moment", False, id, wrong)
 
         state = self.r.state
-        real = {key: record["value"] for key, record in state["records"].items()} | {key: n for key, n in state["counters"].items() if "/" not in key}
+        real = {key: record["value"] for key, record in state["records"].items()} | {
+            key: n for key, n in state["counters"].items() if "/" not in key
+        }
         real |= {row["key"]: row["qty"] for row in state["tables"]["stock"]} | state["documents"]
         for key in real.keys() | {key for key in world.values if key[0] not in "=/+go"}:
-            self.rule("the final state is that of the replay", real.get(key, FIRST.get(key[0])) == world.get(key), key, "is", real.get(key), "and not", world.get(key))
+            self.rule(
+                "the final state is that of the replay",
+                real.get(key, FIRST.get(key[0])) == world.get(key),
+                key,
+                "is",
+                real.get(key),
+                "and not",
+                world.get(key),
+            )
 
     def documents(self):
         return {key: value for key, value in self.world.values.items() if key[0] in "du" and value}
 
     def effects(self):
-        made, undos, fenced = defaultdict(list), defaultdict(list), {event["memo"] for event in of(self.r.services, "fenced")}
+        made, undos, fenced = (
+            defaultdict(list),
+            defaultdict(list),
+            {event["memo"] for event in of(self.r.services, "fenced")},
+        )
         effects = {event["id"]: event for event in of(self.r.services, "effect")}
         for effect in effects.values():
             made[effect["tool"], effect["args"]["memo"]].append(effect)
         for undo in of(self.r.services, "undo"):
             undos[undo["id"]].append(undo)
-            self.rule("what does not commit is undone once", len(undos[undo["id"]]) == 1, "undone twice", effects[undo["id"]])
+            self.rule(
+                "what does not commit is undone once", len(undos[undo["id"]]) == 1, "undone twice", effects[undo["id"]]
+            )
         for call, times in Counter(effect["args"]["memo"].split("~")[0] for effect in effects.values()).items():
             if times >= 100:
                 self.rule("a repair ends", False, call, "was made", times, "times")
@@ -324,26 +512,64 @@ class Check:
                 standing = [effect for effect in made.get((tool, args["memo"]), ()) if effect["id"] not in undos]
                 owned.update(effect["id"] for effect in standing)
                 if tool in UNKEYED:
-                    self.rule("an effect without a key appears at most once, or is parked", len(standing) == 1 or (tool in HELD and not standing and args["memo"] in fenced), outcome["id"], tool, args, standing)
+                    self.rule(
+                        "an effect without a key appears at most once, or is parked",
+                        len(standing) == 1 or (tool in HELD and not standing and args["memo"] in fenced),
+                        outcome["id"],
+                        tool,
+                        args,
+                        standing,
+                    )
                 else:
-                    self.rule(f"each {'hosted ' * tool.startswith('h_')}effect of a commit appears once", len(standing) == 1, outcome["id"], tool, args, standing)
+                    self.rule(
+                        f"each {'hosted ' * tool.startswith('h_')}effect of a commit appears once",
+                        len(standing) == 1,
+                        outcome["id"],
+                        tool,
+                        args,
+                        standing,
+                    )
                 if len(standing) != 1:
                     booked = booked if tool != "book" else None
                     continue
                 effect = standing[0]
                 due = args | ({"ref": booked} if "ref" in args else {})
-                self.rule("an effect has the committed arguments", all(effect["args"].get(name) == value for name, value in due.items()) and (tool in HELD or not told or told["id"] == effect["id"]), effect, due, told)
+                self.rule(
+                    "an effect has the committed arguments",
+                    all(effect["args"].get(name) == value for name, value in due.items())
+                    and (tool in HELD or not told or told["id"] == effect["id"]),
+                    effect,
+                    due,
+                    told,
+                )
                 if tool == "book":
                     booked = effect["id"]
                     owned.add(hold := effect["args"]["hold"])
-                    self.rule("each effect of a commit appears once", hold not in undos and effects[hold]["args"]["memo"] == args["memo"], "its hold was undone", effect)
+                    self.rule(
+                        "each effect of a commit appears once",
+                        hold not in undos and effects[hold]["args"]["memo"] == args["memo"],
+                        "its hold was undone",
+                        effect,
+                    )
                 if tool in HELD:
                     self.rule("nothing is released early", effect["arrived"] > trace["t1"], effect)
                 if tool in HELD - {"note", "pay", "h_pay"}:
-                    self.rule("effects go out in order", not before or before["t"] < effect["t"], "within a workflow", before, effect)
+                    self.rule(
+                        "effects go out in order",
+                        not before or before["t"] < effect["t"],
+                        "within a workflow",
+                        before,
+                        effect,
+                    )
                     before = effect
                 if tool in ("mail", "note", "book", "h_set", "pay", "h_pay"):
-                    self.rule("effects go out in order", args["key"] not in last or last[args["key"]]["t"] < effect["t"], "on one key", last.get(args["key"]), effect)
+                    self.rule(
+                        "effects go out in order",
+                        args["key"] not in last or last[args["key"]]["t"] < effect["t"],
+                        "on one key",
+                        last.get(args["key"]),
+                        effect,
+                    )
                     last[args["key"]] = effect
         for effect in effects.values():
             if effect["tool"] in HELD:
@@ -351,20 +577,40 @@ class Check:
             elif effect["id"] not in owned:
                 self.rule("what does not commit is undone once", effect["id"] in undos, "never undone", effect)
             if effect["tool"] in UNKEYED:
-                # Sluice may undo a call, and then make a new one with the same arguments. A call that is sent twice has no undo in between.
-                earlier = [other for other in made[effect["tool"], effect["args"]["memo"]] if other["id"] != effect["id"] and other["t"] <= effect["t"]]
-                withdrawn = all(any(undo["t"] < effect["arrived"] and not undo.get("by_hand") for undo in undos.get(other["id"], ())) for other in earlier)
-                known = not earlier or effect["id"] in owned or effect["id"] in undos  # which a copy that lands after the undo is not
-                self.rule("an effect without a key appears at most once, or is parked", withdrawn and known, "twice", effect)
+                # Sluice may undo a call, and then make a new one with the same arguments. A call that is sent twice has
+                # no undo in between.
+                earlier = [
+                    other
+                    for other in made[effect["tool"], effect["args"]["memo"]]
+                    if other["id"] != effect["id"] and other["t"] <= effect["t"]
+                ]
+                withdrawn = all(
+                    any(
+                        undo["t"] < effect["arrived"] and not undo.get("by_hand") for undo in undos.get(other["id"], ())
+                    )
+                    for other in earlier
+                )
+                known = (
+                    not earlier or effect["id"] in owned or effect["id"] in undos
+                )  # which a copy that lands after the undo is not
+                self.rule(
+                    "an effect without a key appears at most once, or is parked", withdrawn and known, "twice", effect
+                )
         for write in of(self.r.services, "write"):
             if isinstance(value := write["value"], dict):
-                self.rule("nothing held appears without its commit", (write["key"], value["by"], value.get("n")) in written, write)
+                self.rule(
+                    "nothing held appears without its commit",
+                    (write["key"], value["by"], value.get("n")) in written,
+                    write,
+                )
         self.counts["no purchase leaves without its hold"] += sum(tool == "book" for tool, _ in made)
         for unheld in of(self.r.services, "unheld"):
             self.rule("no purchase leaves without its hold", False, unheld)
 
     def undo_order(self):
-        """Takes the runs that declined with nothing that a repair would repeat, so that all their calls stood until the abort."""
+        """Takes the runs that declined with nothing that a repair would repeat, so that all their calls stood until the
+        abort.
+        """
         made, undone = defaultdict(list), {undo["id"]: undo for undo in of(self.r.services, "undo")}
         refused, self.undo_pairs = {event["id"] for event in of(self.r.services, "undo_refused")}, []
         for effect in of(self.r.services, "effect"):
@@ -373,12 +619,26 @@ class Check:
             calls = end["trace"]["calls"] if end.get("error") == "declined" else []
             if any(told == "refused" or tool in ("tally", "notes", "h_get", "pg_orders") for tool, _, told in calls):
                 continue
-            effects = [found[0] for tool, args, _ in calls if tool in SERVICE_OF and len(found := made.get((tool, args["memo"]), ())) == 1 and found[0]["id"] in undone and found[0]["id"] not in refused]
-            groups = [{args.get("memo") for _, args, _ in calls[start:stop]} for start, stop in end.get("trace", {}).get("groups", ())]
+            effects = [
+                found[0]
+                for tool, args, _ in calls
+                if tool in SERVICE_OF
+                and len(found := made.get((tool, args["memo"]), ())) == 1
+                and found[0]["id"] in undone
+                and found[0]["id"] not in refused
+            ]
+            groups = [
+                {args.get("memo") for _, args, _ in calls[start:stop]}
+                for start, stop in end.get("trace", {}).get("groups", ())
+            ]
             for older, newer in itertools.combinations(effects, 2):
-                if older["t"] < newer["arrived"] and not any({older["args"]["memo"], newer["args"]["memo"]} <= group for group in groups):
+                if older["t"] < newer["arrived"] and not any(
+                    {older["args"]["memo"], newer["args"]["memo"]} <= group for group in groups
+                ):
                     first, second = undone[newer["id"]], undone[older["id"]]
-                    lapsed = SERVICE_OF[older["tool"]] != SERVICE_OF[newer["tool"]] and second["t"] > newer["t"] + self.r.harness[0].get("retry_timeout", 30)
+                    lapsed = SERVICE_OF[older["tool"]] != SERVICE_OF[newer["tool"]] and second["t"] > newer[
+                        "t"
+                    ] + self.r.harness[0].get("retry_timeout", 30)
                     self.rule("undos go newest first", first["t"] < second["t"] or lapsed, older, second, newer, first)
                     self.undo_pairs.append((first, second))
 
@@ -392,17 +652,42 @@ class Check:
                     due[tool][args["key"] + " " + args["value"]["by"]] += 1
                 elif tool == "pg_hold":
                     holds.add(told["rows"][0]["id"])
-        real = {"pg_order": Counter(row["memo"] for row in tables["orders"]), "pg_send": Counter(row["memo"] for row in tables["sent"]),
-                "pg_put": Counter(row["key"] + " " + row["by"] for row in tables["versions"] if row["by"][0] == "w")}
+        real = {
+            "pg_order": Counter(row["memo"] for row in tables["orders"]),
+            "pg_send": Counter(row["memo"] for row in tables["sent"]),
+            "pg_put": Counter(row["key"] + " " + row["by"] for row in tables["versions"] if row["by"][0] == "w"),
+        }
         for tool, rows in real.items():
             for name in rows.keys() | due[tool].keys():
-                self.rule("the database has the rows of the commits, and no others", rows[name] == due[tool][name], tool, name, "is there", rows[name], "times")
+                self.rule(
+                    "the database has the rows of the commits, and no others",
+                    rows[name] == due[tool][name],
+                    tool,
+                    name,
+                    "is there",
+                    rows[name],
+                    "times",
+                )
         for row in tables["holds"]:
-            self.rule("the database has the rows of the commits, and no others", row["undone"] == (row["id"] not in holds), row)
-        self.rule("the database has the rows of the commits, and no others", holds <= {row["id"] for row in tables["holds"]}, "a hold is missing")
+            self.rule(
+                "the database has the rows of the commits, and no others",
+                row["undone"] == (row["id"] not in holds),
+                row,
+            )
+        self.rule(
+            "the database has the rows of the commits, and no others",
+            holds <= {row["id"] for row in tables["holds"]},
+            "a hold is missing",
+        )
         for key, versions in self.world.versions.items():
-            for old, new in zip(versions, versions[1:]):
-                self.rule("another program's write is not lost", new["prev"] == old["by"] and new["n"] == old["n"] + 1, key, old, new)
+            for old, new in zip(versions, versions[1:], strict=False):
+                self.rule(
+                    "another program's write is not lost",
+                    new["prev"] == old["by"] and new["n"] == old["n"] + 1,
+                    key,
+                    old,
+                    new,
+                )
                 self.figures["writes of another program"] += new["by"].startswith("outsider")
 
     def people(self):
@@ -411,37 +696,77 @@ class Check:
             if event["k"] == "judge" and event["word"] == "APPROVE":
                 approved[event["id"]].append(event["effects"])
             elif event["k"] == "judge_reply" and event["word"] == "DENY" and event["failed"] is None:
-                self.rule("nothing commits without its yes", event["id"] not in self.committed, "after a no", event["id"])
+                self.rule(
+                    "nothing commits without its yes", event["id"] not in self.committed, "after a no", event["id"]
+                )
             elif event["k"] == "answer":
                 words[event["id"]].add(event["word"])
             elif event["k"] == "cancel_reply" and event["failed"] is None:
-                self.rule("a cancellation says which came first", event["state"] == ("COMMITTED" if event["id"] in self.committed else "FAILED"), event)
+                self.rule(
+                    "a cancellation says which came first",
+                    event["state"] == ("COMMITTED" if event["id"] in self.committed else "FAILED"),
+                    event,
+                )
         for outcome in self.commits:
             calls = outcome["result"]["calls"]
             if any(tool == "wire" for tool, _, _ in calls):
                 self.rule("a workflow that is approved is not starved", True)
                 effects = [[tool, args] for tool, args, told in calls if tool not in READS and told != "refused"]
-                self.rule("nothing commits without its yes", effects in approved[outcome["id"]], outcome["id"], effects, approved[outcome["id"]])
+                self.rule(
+                    "nothing commits without its yes",
+                    effects in approved[outcome["id"]],
+                    outcome["id"],
+                    effects,
+                    approved[outcome["id"]],
+                )
             for told in (told for tool, _, told in calls if tool == "ask"):
-                self.rule("a workflow goes on with the answer that it was given", told in words[outcome["id"]], outcome["id"], told)
+                self.rule(
+                    "a workflow goes on with the answer that it was given",
+                    told in words[outcome["id"]],
+                    outcome["id"],
+                    told,
+                )
 
     def parked(self):
         self.rule("only calls without a key are parked", True)
         for parked in of(self.r.harness, "parked"):
             self.figures["parked"] += 1
-            self.rule("a recovered home needs only a resend" if of(self.r.harness, "recover") else "only calls without a key are parked", parked.get("tool") in UNKEYED, {k: v for k, v in parked.items() if k not in ("k", "followers")})
+            self.rule(
+                "a recovered home needs only a resend"
+                if of(self.r.harness, "recover")
+                else "only calls without a key are parked",
+                parked.get("tool") in UNKEYED,
+                {k: v for k, v in parked.items() if k not in ("k", "followers")},
+            )
         stopped = {(parked["workflow"], parked["effect"]) for parked in of(self.r.harness, "parked")}
         left = {(parked["workflow"], parked["effect"]) for parked in self.r.state.get("parked", ())}
         for call in of(self.r.harness, "resent"):
             self.figures["listed while resent"] += 1
             keyed = call["tool"] in (REVERSIBLE | {"pg_hold"}) - UNKEYED and not call["compensation"]
-            self.rule("a call that is listed and resent needs no operator", keyed and (call["workflow"], call["effect"]) not in stopped | left, call)
-            if self.r.harness[0].get("name") != "clocks" and (began := self.first_begin.get(call["workflow"])):  # a step of a gateway's clock ages its calls
-                self.rule("only an overdue call is listed while it is resent", call["t"] > began + self.r.harness[0].get("retry_timeout", 30) / 2, began, call)
-        self.figures["parked submissions"] += len({event["workflow"] for event in of(self.r.harness, "parked_submission")})
+            self.rule(
+                "a call that is listed and resent needs no operator",
+                keyed and (call["workflow"], call["effect"]) not in stopped | left,
+                call,
+            )
+            if self.r.harness[0].get("name") != "clocks" and (
+                began := self.first_begin.get(call["workflow"])
+            ):  # a step of a gateway's clock ages its calls
+                self.rule(
+                    "only an overdue call is listed while it is resent",
+                    call["t"] > began + self.r.harness[0].get("retry_timeout", 30) / 2,
+                    began,
+                    call,
+                )
+        self.figures["parked submissions"] += len(
+            {event["workflow"] for event in of(self.r.harness, "parked_submission")}
+        )
 
     def endings(self):
-        failures = [("submitted", o["id"], o["error"]["message"]) for o in self.r.outcomes.values() if o.get("error", {}).get("code") == "FAILED"]
+        failures = [
+            ("submitted", o["id"], o["error"]["message"])
+            for o in self.r.outcomes.values()
+            if o.get("error", {}).get("code") == "FAILED"
+        ]
         for end in self.ends:
             self.counts["a repair ends"] += bool(end.get("repairs"))
             if "error" in end and end["error"] not in ("declined", "FailedError") and not end.get("impatient"):
@@ -456,15 +781,28 @@ class Check:
             if "does not hold what Sluice committed" in message and of(self.r.harness, "recover") and how == "run":
                 continue  # docs/operations.md says that a record with something withheld is refused
             excused = re.search("h_poke|passed its deadline", message)
-            self.figures[f"{how} ended by {excused[0]}" if excused else "ended on purpose"] += bool(excused or OWN_ENDINGS.search(message))
-            name = "a submitted workflow fails only for a stated cause" if how == "submitted" else "a fault gives no final error"
+            self.figures[f"{how} ended by {excused[0]}" if excused else "ended on purpose"] += bool(
+                excused or OWN_ENDINGS.search(message)
+            )
+            name = (
+                "a submitted workflow fails only for a stated cause"
+                if how == "submitted"
+                else "a fault gives no final error"
+            )
             self.rule(name, OWN_ENDINGS.search(message) or excused, id, message)
 
     def history(self):
         listed = Counter(map(tuple, self.r.state["listed"]))
         commits = {(o["id"], o["epoch"]) for o in self.commits if o["id"][0] == "w"}
         for row in listed.keys() | commits:
-            self.rule("the history lists each commit", listed[row] == 1 and row in commits, row, "is listed", listed[row], "times")
+            self.rule(
+                "the history lists each commit",
+                listed[row] == 1 and row in commits,
+                row,
+                "is listed",
+                listed[row],
+                "times",
+            )
         for text in self.r.state["histories"]:
             self.rule("the history shows nothing that is redacted", not re.search(r'prev\\*": ?\\*"[^(]', text), text)
 
@@ -477,9 +815,18 @@ class Check:
         for outcome in self.commits:
             if outcome["epoch"] <= last:
                 self.rule("a backup has all that was confirmed", kept.get(outcome["id"]) == outcome, outcome["id"])
-        self.rule("a backup has all that was confirmed", self.r.restored_state["documents"] == self.documents_at_backup, "the embedded records differ")
+        self.rule(
+            "a backup has all that was confirmed",
+            self.r.restored_state["documents"] == self.documents_at_backup,
+            "the embedded records differ",
+        )
         sent = [event for event in self.r.services if event["t"] > restoring]
-        self.rule("a restored cluster sends nothing by itself", not sent and self.r.restored_state["epoch"] > self.commits[-1]["epoch"], sent[:3], self.r.restored_state["epoch"])
+        self.rule(
+            "a restored cluster sends nothing by itself",
+            not sent and self.r.restored_state["epoch"] > self.commits[-1]["epoch"],
+            sent[:3],
+            self.r.restored_state["epoch"],
+        )
 
 
 def check_folder(folder, forge=False):
@@ -488,16 +835,27 @@ def check_folder(folder, forge=False):
     check = Check(record)
     if forge and record.state:
         import forgeries
+
         for name, caught in forgeries.try_all(record, check):
             check.rule("the checker catches a forged record", caught, name)
-    return {"trial": folder.name, "counts": check.counts, "figures": +check.figures,
-            "violations": {rule: {"count": len(found), "examples": found[:20]} for rule, found in check.violations.items()}}
+    return {
+        "trial": folder.name,
+        "counts": check.counts,
+        "figures": +check.figures,
+        "violations": {rule: {"count": len(found), "examples": found[:20]} for rule, found in check.violations.items()},
+    }
 
 
 def report(result):
-    text = ["  " + ", ".join(f"{name} {n}" for name, n in sorted(result["figures"].items()) if not name.startswith("fault:"))]
+    text = [
+        "  "
+        + ", ".join(f"{name} {n}" for name, n in sorted(result["figures"].items()) if not name.startswith("fault:"))
+    ]
     for rule, found in result["violations"].items():
-        text += [f"  BROKEN {found['count']} times in {result['counts'][rule]}: {rule}", *("    " + example for example in found["examples"][:4])]
+        text += [
+            f"  BROKEN {found['count']} times in {result['counts'][rule]}: {rule}",
+            *("    " + example for example in found["examples"][:4]),
+        ]
     return "\n".join(text)
 
 

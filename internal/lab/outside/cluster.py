@@ -1,10 +1,10 @@
 """Real processes on loopback, with a proxy on every link so that either direction can be cut."""
+
 import fcntl
 import glob
 import json
 import os
 import random
-import re
 import shutil
 import socket
 import struct
@@ -41,7 +41,9 @@ def free_port():
 
 def post(url, body, patience=3, **headers):
     """Returns the answer, with "failed" set to its status if that is an error. Without an answer that is 0."""
-    request = urllib.request.Request("http://" + url, json.dumps(body).encode(), {"Content-Type": "application/json"} | headers)
+    request = urllib.request.Request(
+        "http://" + url, json.dumps(body).encode(), {"Content-Type": "application/json"} | headers
+    )
     try:
         try:
             reply = urllib.request.urlopen(request, timeout=patience)
@@ -72,7 +74,13 @@ def members(group):
 class Cluster:
     def __init__(self, tools, folder, seed, words=None, power=False):
         self.tools, self.folder, self.seed, self.power = tools, folder, seed, power
-        self.words = {"IDLE": "30s", "MEMORY": "5s", "HOLD": "10m", "CLAIMS": "lazy", "LEDGER": "exact_bounds = true, may_refuse = true"} | (words or {})
+        self.words = {
+            "IDLE": "30s",
+            "MEMORY": "5s",
+            "HOLD": "10m",
+            "CLAIMS": "lazy",
+            "LEDGER": "exact_bounds = true, may_refuse = true",
+        } | (words or {})
         self.processes, self.commands, self.addresses, self.cuts = {}, {}, {}, {}
         self.groups, self.workers, self.lock, self.over = [], [], threading.RLock(), False
         self.may_end, self.binary, self.env, self.headers = {"postgres"}, tools.binary, {}, {}
@@ -93,7 +101,9 @@ class Cluster:
             return self.addresses[name]
 
     def link(self, source, target):
-        return post(self.address("network") + "/link", {"source": source, "target": target, "address": self.address(target)}, 30)
+        return post(
+            self.address("network") + "/link", {"source": source, "target": target, "address": self.address(target)}, 30
+        )
 
     def ask(self, method, gateway=None, patience=3, **body):
         return post(f"{self.address(gateway or random.choice(GATEWAYS))}/v1/{method}", body, patience, **self.headers)
@@ -109,14 +119,24 @@ class Cluster:
 
     def cli(self, *args, patience=20):
         try:
-            done = subprocess.run([self.tools.binary, *map(str, args)], timeout=patience, text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+            done = subprocess.run(
+                [self.tools.binary, *map(str, args)],
+                timeout=patience,
+                text=True,
+                stdout=subprocess.PIPE,
+                stderr=subprocess.STDOUT,
+            )
             return done.returncode == 0, done.stdout
         except subprocess.TimeoutExpired:
             return False, "no answer"
 
     def sql(self, text):
-        return subprocess.run([self.tools.postgres / "psql", "-qAtX", "-v", "ON_ERROR_STOP=1", self.database(self.address("postgres"))],
-                              input=text, text=True, capture_output=True)
+        return subprocess.run(
+            [self.tools.postgres / "psql", "-qAtX", "-v", "ON_ERROR_STOP=1", self.database(self.address("postgres"))],
+            input=text,
+            text=True,
+            capture_output=True,
+        )
 
     def database(self, address):
         return f"postgres://postgres@{address}/postgres?sslmode=disable"
@@ -136,8 +156,16 @@ class Cluster:
         assert until(lambda: "records" in self.services("/state"), 30), self.tail("services")
         self.boot_group(0)
         for name in GATEWAYS:
-            self.run(name, *self.serve(name), "--config", self.folder / "sluice.toml", "--listen", self.address(name),
-                     LAB_URL="http://" + self.link(name, "services"), LAB_POSTGRES=self.database(self.link(name, "postgres")))
+            self.run(
+                name,
+                *self.serve(name),
+                "--config",
+                self.folder / "sluice.toml",
+                "--listen",
+                self.address(name),
+                LAB_URL="http://" + self.link(name, "services"),
+                LAB_POSTGRES=self.database(self.link(name, "postgres")),
+            )
         for name in GATEWAYS:
             assert until(lambda: "failed" not in self.ask("GetStatus", name), 40), self.tail(name)
         threading.Thread(target=self.supervise, daemon=True).start()
@@ -148,9 +176,40 @@ class Cluster:
         if os.getuid() == 0:
             shutil.chown(data, "postgres", "postgres")
             become = ["setpriv", "--reuid=postgres", "--regid=postgres", "--clear-groups", "--pdeathsig=KILL"]
-        subprocess.run([*become, self.tools.postgres / "initdb", "-NA", "trust", "-U", "postgres", "--locale=C", "-E", "UTF8", data], check=True, capture_output=True, cwd="/")
-        self.run("postgres", *become, self.tools.postgres / "postgres", "-D", data, "-p", self.address("postgres").split(":")[1],
-                 "-k", "", "-c", "max_connections=300", "-c", "log_min_messages=fatal", "-c", "log_checkpoints=off")
+        subprocess.run(
+            [
+                *become,
+                self.tools.postgres / "initdb",
+                "-NA",
+                "trust",
+                "-U",
+                "postgres",
+                "--locale=C",
+                "-E",
+                "UTF8",
+                data,
+            ],
+            check=True,
+            capture_output=True,
+            cwd="/",
+        )
+        self.run(
+            "postgres",
+            *become,
+            self.tools.postgres / "postgres",
+            "-D",
+            data,
+            "-p",
+            self.address("postgres").split(":")[1],
+            "-k",
+            "",
+            "-c",
+            "max_connections=300",
+            "-c",
+            "log_min_messages=fatal",
+            "-c",
+            "log_checkpoints=off",
+        )
         assert until(lambda: self.sql("SELECT 1").returncode == 0, 30), self.tail("postgres")
         assert (done := self.sql((HERE / "schema.sql").read_text())).returncode == 0, done.stderr
 
@@ -164,27 +223,67 @@ class Cluster:
         for name in members(group):
             (self.folder / name).mkdir()
             if self.power:
-                subprocess.run(["mkfs.ext4", "-q", "-F", self.folder / f"{name}.img", "8G"], check=True, capture_output=True)
+                subprocess.run(
+                    ["mkfs.ext4", "-q", "-F", self.folder / f"{name}.img", "8G"], check=True, capture_output=True
+                )
                 self.mount(name)
             home = ["--home", group, "--home-replicas", self.peers(name, group)] if group else []
-            self.run(name, *self.serve(name), *home, "--id", name[-1], "--data", self.data(name), "--peer-listen", self.address(name))
-        assert until(lambda: self.cli("found", self.address(members(group)[0]))[0] or self.caught_up(members(group)[0]), 90, 0.3), self.tail(members(group)[0])
+            self.run(
+                name,
+                *self.serve(name),
+                *home,
+                "--id",
+                name[-1],
+                "--data",
+                self.data(name),
+                "--peer-listen",
+                self.address(name),
+            )
+        assert until(
+            lambda: self.cli("found", self.address(members(group)[0]))[0] or self.caught_up(members(group)[0]), 90, 0.3
+        ), self.tail(members(group)[0])
         assert until(lambda: all(map(self.caught_up, members(group))), 60), "a new group did not start"
         if group:  # all gateways share a home's addresses, and so its links
             addresses = self.peers("gateways", group)
-            added = until(lambda: self.cli("homes", "add", group, addresses, "--gateway", self.address(random.choice(GATEWAYS)))[0], 120, 1)
+            added = until(
+                lambda: self.cli("homes", "add", group, addresses, "--gateway", self.address(random.choice(GATEWAYS)))[
+                    0
+                ],
+                120,
+                1,
+            )
             self.judge("a home can be added under load", added, self.cli("homes", "--gateway", self.address("g1"))[1])
         self.groups.append(group)
 
     def boot_worker(self, name, gateways=GATEWAYS, local=False):
         env = {}
         if local:
-            self.run("local", *self.serve("local"), "--local", "--listen", self.address("local"),
-                     LAB_URL="http://" + self.link("local", "services"), LAB_POSTGRES=self.database(self.link("local", "postgres")))
+            self.run(
+                "local",
+                *self.serve("local"),
+                "--local",
+                "--listen",
+                self.address("local"),
+                LAB_URL="http://" + self.link("local", "services"),
+                LAB_POSTGRES=self.database(self.link("local", "postgres")),
+            )
             env = {"LOCAL_GATEWAY": self.link(name, "local")}
-        common = [self.folder, name, self.address("services"), ",".join(self.link(name, gateway) for gateway in gateways)]
-        self.run(name, *{"go": [self.tools.lab, "worker", *common], "py": [self.tools.python, HERE / "worker.py", *common], "ht": [self.tools.python, HERE / "plain.py", *common],
-                         "ts": ["node", HERE / "worker.mjs", *common, self.tools.checkout / "sdk/typescript"]}[name[:2]], **env)
+        common = [
+            self.folder,
+            name,
+            self.address("services"),
+            ",".join(self.link(name, gateway) for gateway in gateways),
+        ]
+        self.run(
+            name,
+            *{
+                "go": [self.tools.lab, "worker", *common],
+                "py": [self.tools.python, HERE / "worker.py", *common],
+                "ht": [self.tools.python, HERE / "plain.py", *common],
+                "ts": ["node", HERE / "worker.mjs", *common, self.tools.checkout / "sdk/typescript"],
+            }[name[:2]],
+            **env,
+        )
         self.workers.append(name)
         assert until(lambda: self.last_word(name), 60), self.tail(name)
 
@@ -192,7 +291,11 @@ class Cluster:
         """Says whether a worker has last "started" or "drained"."""
         path = self.folder / f"{worker}.jsonl"
         text = path.read_bytes() if path.exists() else b""
-        return max(("started", "drained"), key=lambda word: text.rfind(f'"{word}"'.encode())) if b'"started"' in text else None
+        return (
+            max(("started", "drained"), key=lambda word: text.rfind(f'"{word}"'.encode()))
+            if b'"started"' in text
+            else None
+        )
 
     def data(self, name):
         return self.folder / name / "data"
@@ -207,7 +310,9 @@ class Cluster:
             disk = os.open(self.folder / name, os.O_RDONLY)
             device = os.fstat(disk).st_dev
             assert os.major(device) == LOOP_DEVICES and device != os.stat(self.folder).st_dev
-            assert Path(f"/sys/dev/block/7:{os.minor(device)}/loop/backing_file").read_text().strip() == str(self.folder / f"{name}.img")
+            assert Path(f"/sys/dev/block/7:{os.minor(device)}/loop/backing_file").read_text().strip() == str(
+                self.folder / f"{name}.img"
+            )
             fcntl.ioctl(disk, EXT4_SHUTDOWN, struct.pack("I", WITHOUT_FLUSHING))
             os.close(disk)
         self.kill(*names)
@@ -225,8 +330,15 @@ class Cluster:
             own = {"GOMAXPROCS": "3", "PYTHONDONTWRITEBYTECODE": "1", "CLOCK_STEP": str(self.folder / f"{name}.step")}
             with open(self.folder / f"{name}.log", "ab") as output, self.lock:
                 if name not in self.processes and not self.over:
-                    self.processes[name] = SPAWNER.submit(subprocess.Popen, ["setpriv", "--pdeathsig=KILL", *command], stdout=output, stderr=output,
-                                                          cwd="/", start_new_session=True, env=os.environ | self.env | env | own).result()
+                    self.processes[name] = SPAWNER.submit(
+                        subprocess.Popen,
+                        ["setpriv", "--pdeathsig=KILL", *command],
+                        stdout=output,
+                        stderr=output,
+                        cwd="/",
+                        start_new_session=True,
+                        env=os.environ | self.env | env | own,
+                    ).result()
 
     def signal(self, number, *names):
         for name in names:
@@ -264,14 +376,23 @@ class Cluster:
     def tail(self, name):
         text = (self.folder / f"{name}.log").read_text(errors="replace")
         panic = max(text.rfind("panic:"), text.rfind("fatal error:"), text.rfind("state machine failed"))
-        return text[panic:panic + 1500] if panic > 0 else text[-700:]
+        return text[panic : panic + 1500] if panic > 0 else text[-700:]
 
     def cut(self, owner, sources=(), targets=(), both=True, mode="cut"):
         """Replaces the cuts of one owner."""
         pairs = {(a, b) for a in sources for b in targets if a != b}
         with self.lock:
             self.cuts[owner] = {f"{a}>{b}": mode for a, b in pairs | {(b, a) for a, b in pairs if both}}
-            post(self.address("network") + "/cut", dict(sorted((item for cuts in self.cuts.values() for item in cuts.items()), key=lambda item: item[1] == "cut")), 30)
+            post(
+                self.address("network") + "/cut",
+                dict(
+                    sorted(
+                        (item for cuts in self.cuts.values() for item in cuts.items()),
+                        key=lambda item: item[1] == "cut",
+                    )
+                ),
+                30,
+            )
 
     def everyone(self):
         return [*self.commands, "gateways"]
@@ -283,7 +404,9 @@ class Cluster:
         for _ in range(5):
             status = self.ask("GetStatus", members=True)
             homes = status.get("homes", [])
-            for replica in (status if not group else homes[group - 1] if len(homes) >= group else {}).get("replicas", []):
+            for replica in (status if not group else homes[group - 1] if len(homes) >= group else {}).get(
+                "replicas", []
+            ):
                 if replica.get("state") == "LEADER":
                     return members(group)[int(replica["id"]) - 1]
         return members(group)[0]
@@ -293,7 +416,9 @@ class Cluster:
         gateway, names = gateway or random.choice(GATEWAYS), {"workflow": id, "attempt": random.randrange(1, 2**31)}
         if "failed" in (begun := self.ask("Begin", gateway, patience, **names)):
             return [], begun
-        answers = [self.ask("Call", gateway, patience, **names, tool=tool, arguments=arguments) for tool, arguments in calls]
+        answers = [
+            self.ask("Call", gateway, patience, **names, tool=tool, arguments=arguments) for tool, arguments in calls
+        ]
         return answers, self.ask("Commit", gateway, patience, **names, calls=len(calls))
 
     def close(self):

@@ -1,4 +1,7 @@
-"""Probes of the corners where two rules meet: undos behind a failing call, declines, refusals over a wait, tokens' shares, versions and a panic."""
+"""Probes of the corners where two rules meet: undos behind a failing call, declines, refusals over a wait, tokens'
+shares, versions and a panic.
+"""
+
 import itertools
 import json
 import random
@@ -23,8 +26,16 @@ def history(c, id):
     """What the services did for a workflow, in order: a call's memo, or its memo after a minus for its undo."""
     c.services("/state")
     events = lines(c.folder / "services.jsonl")
-    memos = {event["id"]: event["args"]["memo"] for event in events if event["k"] == "effect" and event["args"]["memo"].startswith(id + "#")}
-    return ["-" * (event["k"] == "undo") + memos[event["id"]][len(id) + 1:] for event in events if event["k"] in ("effect", "undo") and event["id"] in memos]
+    memos = {
+        event["id"]: event["args"]["memo"]
+        for event in events
+        if event["k"] == "effect" and event["args"]["memo"].startswith(id + "#")
+    }
+    return [
+        "-" * (event["k"] == "undo") + memos[event["id"]][len(id) + 1 :]
+        for event in events
+        if event["k"] in ("effect", "undo") and event["id"] in memos
+    ]
 
 
 def listed(c, id):
@@ -32,7 +43,9 @@ def listed(c, id):
 
 
 def failing(c, _):
-    """The last of three calls to one service keeps failing, and its workflow aborts. Then the failures end by themselves, or an operator settles the call, while nodes are killed."""
+    """The last of three calls to one service keeps failing, and its workflow aborts. Then the failures end by
+    themselves, or an operator settles the call, while nodes are killed.
+    """
     c.boot()
 
     def abort(id, mishap):
@@ -53,12 +66,19 @@ def failing(c, _):
         if kill:
             c.boot_group(1)
         alone = {f"alone-{mishap}-{kill}": mishap for mishap in ("error", "broken", "busy", "lost")}
-        settled = {f"{word}-{kill}": mishap for word, mishap in (("DONE", "broken"), ("GIVE_UP", "error"), ("RETRY", "error"), ("raced", "error"))}
+        settled = {
+            f"{word}-{kill}": mishap
+            for word, mishap in (("DONE", "broken"), ("GIVE_UP", "error"), ("RETRY", "error"), ("raced", "error"))
+        }
         c.log("fault", lane="services", fault="failing")
         with ThreadPoolExecutor(8) as pool:
             list(pool.map(lambda each: abort(*each), (alone | settled).items()))
         for id in settled:
-            c.judge("a call that always fails is listed, and can be settled", until(lambda: listed(c, id), 40, 0.5), [id, history(c, id)])
+            c.judge(
+                "a call that always fails is listed, and can be settled",
+                until(lambda: listed(c, id), 40, 0.5),
+                [id, history(c, id)],
+            )
         if kill:
             c.log("fault", lane="nodes", fault="kill_all")
             c.kill(*GATEWAYS, *members(0))
@@ -67,7 +87,9 @@ def failing(c, _):
             word, replies = id.split("-")[0], []
             for turn in range(2):
                 for parked in until(lambda: listed(c, id), 0 if turn else 40, 0.5):
-                    if word == "raced" and not turn:  # a resend lands after the operator has found that the call had no effect
+                    if (
+                        word == "raced" and not turn
+                    ):  # a resend lands after the operator has found that the call had no effect
                         c.services("/control", failing={id + "#c": "broken"})
                         until(lambda: "c" in history(c, id), 20)
                     made = "c" in history(c, id) and (turn or word != "raced")
@@ -75,19 +97,40 @@ def failing(c, _):
                     action = "DONE" if made else "GIVE_UP" if word == "raced" else word
                     if action == "RETRY" and turn:
                         c.services("/control", failing={id + "#c": ""})
-                    replies.append([parked, c.insist("Resolve", effect=parked["effect"], round=parked["round"], action=action, **result)])
+                    replies.append(
+                        [
+                            parked,
+                            c.insist(
+                                "Resolve", effect=parked["effect"], round=parked["round"], action=action, **result
+                            ),
+                        ]
+                    )
                     time.sleep(2)
             c.log("settled", id=id, replies=replies)
             c.services("/control", failing={id + "#c": ""})
-            c.judge("a call that always fails is listed, and can be settled", replies and "failed" not in replies[-1][1] and not listed(c, id), [id, replies])
+            c.judge(
+                "a call that always fails is listed, and can be settled",
+                replies and "failed" not in replies[-1][1] and not listed(c, id),
+                [id, replies],
+            )
             judge_order(id, word != "GIVE_UP")
-        with ThreadPoolExecutor(8) as pool:  # the same ids and the same accounts are used again, while their calls are listed
-            again = [pool.submit(c.workflow, name, [change("debit", f"a{id}a", "again")], None, 60) for id in alone for name in (id, id + "-rival")]
+        with ThreadPoolExecutor(
+            8
+        ) as pool:  # the same ids and the same accounts are used again, while their calls are listed
+            again = [
+                pool.submit(c.workflow, name, [change("debit", f"a{id}a", "again")], None, 60)
+                for id in alone
+                for name in (id, id + "-rival")
+            ]
             time.sleep(RETRY_TIMEOUT)
             for id in alone:
                 c.services("/control", failing={id + "#c": ""})
         for answers, end in (job.result() for job in again):
-            errors = [error for reply in (*answers, end) if (error := reply if "failed" in reply else reply.get("outcome", {}).get("error"))]
+            errors = [
+                error
+                for reply in (*answers, end)
+                if (error := reply if "failed" in reply else reply.get("outcome", {}).get("error"))
+            ]
             c.judge("a fault gives no final error", not errors or errors[0].get("retryable"), errors[:1])
         for id in alone:
             judge_order(id, True)
@@ -95,7 +138,9 @@ def failing(c, _):
 
 
 def declines(c, _):
-    """Another program counts up two rows, two balances and two tallies in turn. Workflows read some of them and decline, while nodes fail. What they saw must have held at one moment of their attempt."""
+    """Another program counts up two rows, two balances and two tallies in turn. Workflows read some of them and
+    decline, while nodes fail. What they saw must have held at one moment of their attempt.
+    """
     c.boot()
     reads = [("pg_get", "g1"), ("balance", "a1"), ("tally", "t1"), ("pg_get", "g2"), ("balance", "a2"), ("tally", "t2")]
     steps, end, seen = [0, 0], time.time() + 60, []  # how many of its writes have begun, and how many have ended
@@ -104,16 +149,33 @@ def declines(c, _):
         for tool, key in itertools.takewhile(lambda _: time.time() < end, itertools.cycle(reads)):
             steps[0] += 1
             if tool == "tally":
-                assert "id" in post(c.address("services") + "/board/bump", {"key": key, "n": 1, "memo": "outsider"}, 60, **{"Idempotency-Key": str(steps[0])})
+                assert "id" in post(
+                    c.address("services") + "/board/bump",
+                    {"key": key, "n": 1, "memo": "outsider"},
+                    60,
+                    **{"Idempotency-Key": str(steps[0])},
+                )
             else:
-                assert c.services("/enter", key=key, n=1) if tool == "balance" else c.sql(f"UPDATE registers SET n = n + 1 WHERE key = '{key}'").returncode == 0
+                assert (
+                    c.services("/enter", key=key, n=1)
+                    if tool == "balance"
+                    else c.sql(f"UPDATE registers SET n = n + 1 WHERE key = '{key}'").returncode == 0
+                )
             steps[1] += 1
             time.sleep(random.choice([0, 0, 0.02, 0.1, 0.4]))
 
     def decline(id, rng):
         gateway, names, first = rng.choice(GATEWAYS), {"workflow": id, "attempt": 1}, steps[1]
         calls = [(tool, {"key": key}) for tool, key in rng.sample(reads, rng.randint(1, 4))]
-        for extra in rng.sample([change("debit", "a" + id, id), ("get", {"key": "r1"}), ("pg_give", {"key": "q1", "n": 1}), change("bump", "t" + id, id)], rng.randint(0, 2)):
+        for extra in rng.sample(
+            [
+                change("debit", "a" + id, id),
+                ("get", {"key": "r1"}),
+                ("pg_give", {"key": "q1", "n": 1}),
+                change("bump", "t" + id, id),
+            ],
+            rng.randint(0, 2),
+        ):
             calls.insert(rng.randint(0, len(calls)), extra)
         if "failed" in c.ask("Begin", gateway, 20, **names):
             return time.sleep(0.1)
@@ -128,8 +190,15 @@ def declines(c, _):
                 break
         seen.append(declined := reply.get("outcome", {}).get("declined"))
         if declined:
-            counts = {i: told[read] - 5000 if read[0] == "balance" else told[read]["n"] for i, read in enumerate(reads) if read in told}
-            held = any(all(n == (step + len(reads) - 1 - i) // len(reads) for i, n in counts.items()) for step in range(first, steps[0] + 1))
+            counts = {
+                i: told[read] - 5000 if read[0] == "balance" else told[read]["n"]
+                for i, read in enumerate(reads)
+                if read in told
+            }
+            held = any(
+                all(n == (step + len(reads) - 1 - i) // len(reads) for i, n in counts.items())
+                for step in range(first, steps[0] + 1)
+            )
             c.judge("a decline saw one moment", held, [id, calls, counts, "between the writes", first, steps[0]])
 
     def caller(number):
@@ -137,30 +206,63 @@ def declines(c, _):
         for i in itertools.takewhile(lambda _: time.time() < end, itertools.count()):
             decline(f"d{number}-{i}", rng)
 
-    lanes = [Replicas(c, 0, ["kill", "restart", "pause"], rest=(5, 10)), Gateways(c, ["restart", "pause", "resets", "slow_links"], rest=(2, 5))]
+    lanes = [
+        Replicas(c, 0, ["kill", "restart", "pause"], rest=(5, 10)),
+        Gateways(c, ["restart", "pause", "resets", "slow_links"], rest=(2, 5)),
+    ]
     lanes[1].nodes = lambda: GATEWAYS
     with ThreadPoolExecutor(11) as pool:
-        for job in [pool.submit(count), *(pool.submit(lane.play, end) for lane in lanes), *(pool.submit(caller, number) for number in range(8))]:
+        for job in [
+            pool.submit(count),
+            *(pool.submit(lane.play, end) for lane in lanes),
+            *(pool.submit(caller, number) for number in range(8)),
+        ]:
             job.result()
     c.log("declines", ended=len(seen), validated=sum(map(bool, seen)))
     assert any(seen), "no decline was validated"
 
 
 def outlasted(c, _):
-    """Four services are down for several times their `retry_for`, while nodes are killed. Nothing may be parked meanwhile, and the backlog must drain with nobody's help."""
+    """Four services are down for several times their `retry_for`, while nodes are killed. Nothing may be parked
+    meanwhile, and the backlog must drain with nobody's help.
+    """
     c.boot()
     c.boot_group(1)
     ids, listings = [f"owed-{i}" for i in range(40)], []
     for id in ids:  # these are undone during the outage
         c.ask("Begin", "g1", workflow="un" + id, attempt=1)
         for tool, key in (("debit", "a"), ("swap", "t"), ("credit", "p")):
-            c.ask("Call", "g1", 20, workflow="un" + id, attempt=1, **dict(zip(("tool", "arguments"), change(tool, key + id, f"un{id}#{tool}"))))
+            c.ask(
+                "Call",
+                "g1",
+                20,
+                workflow="un" + id,
+                attempt=1,
+                **dict(zip(("tool", "arguments"), change(tool, key + id, f"un{id}#{tool}"), strict=False)),
+            )
     c.log("fault", lane="services", fault="outage")
     c.services("/control", down=["post", "board", "depot", "bank"])
     for id in ids:
         c.insist("Abort", workflow="un" + id, attempt=1)
-        assert state(c.workflow(id, [change("note", "n" + id, id), change("mail", id[-1], id), ("count_add", {"key": "c" + id, "n": 1})], patience=20)[1]) == "COMMITTED"
-    lanes, end = [Replicas(c, group, ["kill", "restart"], rest=(4, 8)) for group in (0, 1)] + [Gateways(c, ["kill", "restart"], rest=(4, 8))], time.time() + 4 * RETRY_FOR
+        assert (
+            state(
+                c.workflow(
+                    id,
+                    [
+                        change("note", "n" + id, id),
+                        change("mail", id[-1], id),
+                        ("count_add", {"key": "c" + id, "n": 1}),
+                    ],
+                    patience=20,
+                )[1]
+            )
+            == "COMMITTED"
+        )
+    lanes, end = (
+        [Replicas(c, group, ["kill", "restart"], rest=(4, 8)) for group in (0, 1)]
+        + [Gateways(c, ["kill", "restart"], rest=(4, 8))],
+        time.time() + 4 * RETRY_FOR,
+    )
     lanes[2].nodes = lambda: GATEWAYS
 
     def drained():
@@ -175,13 +277,23 @@ def outlasted(c, _):
     c.judge("an outage parks nothing", not listings, [len(listings), listings[:2]])
     counts = c.services("/state")["records"]
     for id in ids:
-        c.judge("each effect of a commit appears once", standing(c, id) == ["mail", "note"] and counts.get("c" + id, {}).get("value") == 1, [id, standing(c, id)])
+        c.judge(
+            "each effect of a commit appears once",
+            standing(c, id) == ["mail", "note"] and counts.get("c" + id, {}).get("value") == 1,
+            [id, standing(c, id)],
+        )
         told = history(c, "un" + id)
-        c.judge("undos go newest first", sorted(told[3:]) == ["-credit", "-debit", "-swap"] and told.index("-credit") < told.index("-debit"), [id, told])
+        c.judge(
+            "undos go newest first",
+            sorted(told[3:]) == ["-credit", "-debit", "-swap"] and told.index("-credit") < told.index("-debit"),
+            [id, told],
+        )
 
 
 def refusals(c, _):
-    """A call is refused, a later one on its resource is not, and people are asked three times. The refusal's cause ends before one of their answers, or never."""
+    """A call is refused, a later one on its resource is not, and people are asked three times. The refusal's cause ends
+    before one of their answers, or never.
+    """
     c.boot()
     c.boot_worker("go1")
     shapes = list(itertools.product(("debit", "h_swap", "book"), ("ask", "wire"), (0, 1, 2, None)))
@@ -189,25 +301,55 @@ def refusals(c, _):
     c.services("/control", refusing=list(refusing))
     for i, (tool, last, lifted) in enumerate(shapes):
         id, key = f"no{i}", {"debit": "p", "h_swap": "e", "book": "v"}[tool] + str(i)
-        submit(c, id, change(tool, key, id + "#first", 100), change(tool, key + "b" * (tool == "book"), id + "#second", 30), {"do": "ask"}, {"do": "ask"}, {"do": "ask"} if last == "ask" else change("wire", "z", id + "#wire"))
+        submit(
+            c,
+            id,
+            change(tool, key, id + "#first", 100),
+            change(tool, key + "b" * (tool == "book"), id + "#second", 30),
+            {"do": "ask"},
+            {"do": "ask"},
+            {"do": "ask"} if last == "ask" else change("wire", "z", id + "#wire"),
+        )
         for wait in range(3):
             status = reaches(c, id, "PAUSED", "AWAITING_APPROVAL", "COMMITTED", "FAILED", "PARKED")
             if wait == lifted:
                 refusing.discard(id + "#first~0")
-                c.services("/enter", key=key, n=100) if tool == "debit" else c.services("/control", refusing=list(refusing))
+                c.services("/enter", key=key, n=100) if tool == "debit" else c.services(
+                    "/control", refusing=list(refusing)
+                )
             if wait < 2 and "question" in status:
                 c.insist("Steer", workflow=id, action="ANSWER", key=status["question"]["key"], answer="yes")
         if c.judge("a repair ends", (status := say_yes(c, id)).get("state") == "COMMITTED", [shapes[i], status]):
             first, second = (told for _, _, told in status["outcome"]["result"]["calls"][:2])
-            c.judge("no answer is kept over a wait for a person", (first == "refused") == (lifted is None) and second != "refused", [shapes[i], first, second])
+            c.judge(
+                "no answer is kept over a wait for a person",
+                (first == "refused") == (lifted is None) and second != "refused",
+                [shapes[i], first, second],
+            )
             if tool == "h_swap":
-                c.judge("hosted functions replay", second["n"] == (0 if first == "refused" else 100), [shapes[i], first, second])
+                c.judge(
+                    "hosted functions replay",
+                    second["n"] == (0 if first == "refused" else 100),
+                    [shapes[i], first, second],
+                )
             due = [tool, "hold"] if tool == "book" else [tool]
-            c.judge("each effect of a commit appears once", until(lambda: (standing(c, id + "#first~0"), standing(c, id + "#second~0")) == (due * (first != "refused"), due), 20), [shapes[i], history(c, id)])
+            c.judge(
+                "each effect of a commit appears once",
+                until(
+                    lambda: (
+                        (standing(c, id + "#first~0"), standing(c, id + "#second~0"))
+                        == (due * (first != "refused"), due)
+                    ),
+                    20,
+                ),
+                [shapes[i], history(c, id)],
+            )
 
 
 def kept(c, _):
-    """Submitted workflows charge, and then read a store that is down for many passes. Meanwhile others change what they have used, some are cancelled, and nodes are killed."""
+    """Submitted workflows charge, and then read a store that is down for many passes. Meanwhile others change what they
+    have used, some are cancelled, and nodes are killed.
+    """
     c.boot()
     c.boot_worker("go1")
     c.log("fault", lane="services", fault="outage")
@@ -215,11 +357,26 @@ def kept(c, _):
     cases = list(enumerate(["left", "rival", "paid", "cancelled"] * 3))
     for i, _ in cases:
         id = f"kept{i}"
-        submit(c, id, ("balance", {"key": f"a{i}"}), change("debit", f"a{i}", id + "#debit"), change("swap", f"t{i}", id + "#swap", 7), ("get", {"key": f"r{i}"}), change("mail", f"m{i}", id + "#mail"))
+        submit(
+            c,
+            id,
+            ("balance", {"key": f"a{i}"}),
+            change("debit", f"a{i}", id + "#debit"),
+            change("swap", f"t{i}", id + "#swap", 7),
+            ("get", {"key": f"r{i}"}),
+            change("mail", f"m{i}", id + "#mail"),
+        )
     time.sleep(8 * RETRY_TIMEOUT)
     for i, case in cases:
         if case == "rival":
-            rival = until(lambda: state((made := c.workflow(f"rival{i}", [change("swap", f"t{i}", "rival", 5)], patience=30))[1]) == "COMMITTED" and made, 60)
+            rival = until(
+                lambda: (
+                    state((made := c.workflow(f"rival{i}", [change("swap", f"t{i}", "rival", 5)], patience=30))[1])
+                    == "COMMITTED"
+                    and made
+                ),
+                60,
+            )
             c.judge("records and tools replay", rival and rival[0][0]["answer"]["value"]["n"] == 0, rival)
         elif case == "paid":
             c.services("/enter", key=f"a{i}", n=100)
@@ -232,9 +389,17 @@ def kept(c, _):
     c.services("/control", down=[])
     for i, case in cases:
         id, status = f"kept{i}", reaches(c, f"kept{i}", "COMMITTED", "FAILED")
-        c.judge("a submitted workflow fails only for a stated cause", status.get("state") == ("FAILED" if case == "cancelled" else "COMMITTED"), [case, status])
+        c.judge(
+            "a submitted workflow fails only for a stated cause",
+            status.get("state") == ("FAILED" if case == "cancelled" else "COMMITTED"),
+            [case, status],
+        )
         due = [[tool] * (status.get("state") == "COMMITTED") for tool in ("debit", "swap", "mail")]
-        c.judge("each effect of a commit appears once", until(lambda: [standing(c, f"{id}#{tool}~0") for tool in ("debit", "swap", "mail")] == due, 30), [case, history(c, id)])
+        c.judge(
+            "each effect of a commit appears once",
+            until(lambda: [standing(c, f"{id}#{tool}~0") for tool in ("debit", "swap", "mail")] == due, 30),
+            [case, history(c, id)],
+        )
         c.log("kept", case=case, history=history(c, id))
         if status.get("state") == "COMMITTED":
             told = [told for _, _, told in status["outcome"]["result"]["calls"]]
@@ -243,7 +408,9 @@ def kept(c, _):
 
 
 def shares(c, _):
-    """One token takes all the room for approvals, and then as much of a small gateway's memory as it can. Another must still get its work done."""
+    """One token takes all the room for approvals, and then as much of a small gateway's memory as it can. Another must
+    still get its work done.
+    """
     c.boot()
     tokens, rule = c.folder / "tokens.toml", "a token that fills a bound leaves others their share"
     ann, eve = (c.cli("token", tokens, name, "worker", "--tools", "*")[1].split()[0] for name in ("ann", "eve"))
@@ -259,13 +426,22 @@ def shares(c, _):
 
     def run(token, id, calls, commit=True, patience=30):
         names = {"workflow": id, "attempt": 1}
-        for method, body in [("Begin", {}), *(("Call", {"tool": tool, "arguments": arguments}) for tool, arguments in calls), *[("Commit", {"calls": len(calls)})] * commit]:
-            if "failed" in (reply := ask(token, method, patience, **names, **body)) or state(reply) not in (None, "OPEN"):
+        for method, body in [
+            ("Begin", {}),
+            *(("Call", {"tool": tool, "arguments": arguments}) for tool, arguments in calls),
+            *[("Commit", {"calls": len(calls)})] * commit,
+        ]:
+            if "failed" in (reply := ask(token, method, patience, **names, **body)) or state(reply) not in (
+                None,
+                "OPEN",
+            ):
                 break
         return reply
 
     def overloaded(reply):
-        return (error := reply.get("outcome", {}).get("error", reply)).get("code") == "OVERLOADED" and error.get("retryable")
+        return (error := reply.get("outcome", {}).get("error", reply)).get("code") == "OVERLOADED" and error.get(
+            "retryable"
+        )
 
     def pending():
         return {each["workflow"]: each["digest"] for each in ask(boss, "ListApprovals", limit=1000).get("pending", [])}
@@ -273,12 +449,23 @@ def shares(c, _):
     c.log("fault", lane="workers", fault="greedy")
     with ThreadPoolExecutor(40) as pool:
         greedy = [pool.submit(run, eve, f"wire{i}", [change("wire", "z", "eve")]) for i in range(24)]
-        c.judge(rule, until(lambda: sum(job.done() for job in greedy) == 8 and len(pending()) == 16, 20) and all(overloaded(job.result()) for job in greedy if job.done()), ["the bound", pending()])
+        c.judge(
+            rule,
+            until(lambda: sum(job.done() for job in greedy) == 8 and len(pending()) == 16, 20)
+            and all(overloaded(job.result()) for job in greedy if job.done()),
+            ["the bound", pending()],
+        )
         modest = pool.submit(run, ann, "wire", [change("wire", "z", "ann")])
         c.judge(rule, until(lambda: "ann:wire" in pending(), 10), ["an approval", modest.done() and modest.result()])
         for id, digest in pending().items():
             ask(boss, "Judge", workflow=id, digest=digest, kind="APPROVE" if id == "ann:wire" else "DENY", reason="no")
-        c.judge(rule, state(modest.result()) == "COMMITTED" and until(lambda: standing(c, "ann") == ["wire"], 10) and not standing(c, "eve"), modest.result())
+        c.judge(
+            rule,
+            state(modest.result()) == "COMMITTED"
+            and until(lambda: standing(c, "ann") == ["wire"], 10)
+            and not standing(c, "eve"),
+            modest.result(),
+        )
 
     def large(i):
         return [("docs.put", {"key": f"big/{i}/{k}", "value": "x" * 60000}) for k in range(10)]
@@ -286,12 +473,26 @@ def shares(c, _):
     with ThreadPoolExecutor(8) as pool:
         replies = list(pool.map(lambda i: run(eve, f"large{i}", large(i), commit=False), range(600)))
     failures = [reply for reply in replies if "answer" not in reply]
-    c.judge(rule, failures and all(map(overloaded, failures)), ["memory", len(failures), [reply for reply in failures if not overloaded(reply)][:2]])
+    c.judge(
+        rule,
+        failures and all(map(overloaded, failures)),
+        ["memory", len(failures), [reply for reply in failures if not overloaded(reply)][:2]],
+    )
     c.judge(rule, state(reply := run(ann, "large", large("ann"))) == "COMMITTED", ["beside a full share", reply])
-    c.log("memory", refused=len(failures), peak=[line for line in Path(f"/proc/{c.processes['g1'].pid}/status").read_text().splitlines() if "VmHWM" in line])
+    c.log(
+        "memory",
+        refused=len(failures),
+        peak=[
+            line for line in Path(f"/proc/{c.processes['g1'].pid}/status").read_text().splitlines() if "VmHWM" in line
+        ],
+    )
     for i in range(600):
         ask(eve, "Abort", workflow=f"large{i}", attempt=1)
-    c.judge(rule, until(lambda: state(run(eve, f"again{random.random()}", large("eve"))) == "COMMITTED", 20, 1), "the share was not given back")
+    c.judge(
+        rule,
+        until(lambda: state(run(eve, f"again{random.random()}", large("eve"))) == "COMMITTED", 20, 1),
+        "the share was not given back",
+    )
 
 
 def steps(c, _):
@@ -310,11 +511,17 @@ def steps(c, _):
     made = Counter(event["args"]["memo"] for event in lines(c.folder / "services.jsonl") if event["k"] == "effect")
     for step, times in json.loads(done.result()).items():
         id = step.split("/")[0]
-        c.judge("a lost node repeats no step and no call", times == made[id + "#debit"] == made[id + "#mail"] == 1, [step, times, made[id + "#debit"], made[id + "#mail"]])
+        c.judge(
+            "a lost node repeats no step and no call",
+            times == made[id + "#debit"] == made[id + "#mail"] == 1,
+            [step, times, made[id + "#debit"], made[id + "#mail"]],
+        )
 
 
 def contracts(c, _):
-    """A function's worker ends while a call of it is open, and the workflow aborts. Then workers with another contract, another version and the old one start."""
+    """A function's worker ends while a call of it is open, and the workflow aborts. Then workers with another contract,
+    another version and the old one start.
+    """
     c.boot()
     names, rule = {"workflow": "loan", "attempt": 1}, "a contract is fixed, and an undo keeps its version"
     with ThreadPoolExecutor(1) as pool:
@@ -330,11 +537,17 @@ def contracts(c, _):
     c.start(*GATEWAYS, *members(0))
     until(lambda: all(c.cli("ready", c.address(name))[0] for name in GATEWAYS), 60)
     for version, contract, due in ((1, "other", "refused"), (2, "other", ""), (1, "shelf", "undo 1 of1")):
-        c.judge(rule, (said := python(c, "offer", version, contract, 8)) == due, ["while it is owed", version, contract, said])
+        c.judge(
+            rule,
+            (said := python(c, "offer", version, contract, 8)) == due,
+            ["while it is owed", version, contract, said],
+        )
 
 
 def remembered(c, _):
-    """`outcome_memory` is 10 s. An id stays committed for that long, and for as long as its mail is owed, while a home is added and every node is killed."""
+    """`outcome_memory` is 10 s. An id stays committed for that long, and for as long as its mail is owed, while a home
+    is added and every node is killed.
+    """
     c.boot()
     c.services("/control", down=["post"])
     ids, rule = [], "an id commits once, and all hear the same"
@@ -342,7 +555,11 @@ def remembered(c, _):
     def ask_again(id, calls, epoch, end):
         while time.time() < end:
             reply = c.workflow(id, calls)[1]
-            c.judge(rule, time.time() > end or state(reply) != "COMMITTED" or reply["outcome"]["epoch"] == epoch, [id, epoch, reply])
+            c.judge(
+                rule,
+                time.time() > end or state(reply) != "COMMITTED" or reply["outcome"]["epoch"] == epoch,
+                [id, epoch, reply],
+            )
             reply = c.ask("GetOutcome", workflow=id)
             c.judge(rule, time.time() > end or "failed" in reply or reply.get("epoch") == epoch, [id, epoch, reply])
             time.sleep(0.3)
@@ -385,19 +602,39 @@ def certified(c, _):
     c.start(*members(0))
 
     def reach(command, authority, *args):
-        return c.cli(command, c.address("r1"), *args, *["--certs", c.folder / f"{authority}/127.0.0.1"] * bool(authority), patience=8)
+        return c.cli(
+            command,
+            c.address("r1"),
+            *args,
+            *["--certs", c.folder / f"{authority}/127.0.0.1"] * bool(authority),
+            patience=8,
+        )
 
-    assert until(lambda: reach("replica", "ours")[0] and reach("backup", "ours", c.folder / "allowed.backup")[0], 40), reach("replica", "ours")
-    shutil.copytree(c.folder / "theirs", c.folder / "trusting")  # a stranger who trusts our replicas, so that the refusal is theirs
+    assert until(lambda: reach("replica", "ours")[0] and reach("backup", "ours", c.folder / "allowed.backup")[0], 40), (
+        reach("replica", "ours")
+    )
+    shutil.copytree(
+        c.folder / "theirs", c.folder / "trusting"
+    )  # a stranger who trusts our replicas, so that the refusal is theirs
     shutil.copy(c.folder / "ours/ca.pem", c.folder / "trusting/127.0.0.1/ca.pem")
     for authority in (None, "theirs", "trusting"):
-        c.judge("strangers stay out", not reach("replica", authority)[0] and not reach("backup", authority, c.folder / "stolen.backup")[0], authority)
+        c.judge(
+            "strangers stay out",
+            not reach("replica", authority)[0] and not reach("backup", authority, c.folder / "stolen.backup")[0],
+            authority,
+        )
     c.start("g1")
-    c.judge("strangers stay out", not until(lambda: state(c.workflow("stranger", [], "g1", 1)[1]) == "COMMITTED", 5), "a gateway with no certificate")
+    c.judge(
+        "strangers stay out",
+        not until(lambda: state(c.workflow("stranger", [], "g1", 1)[1]) == "COMMITTED", 5),
+        "a gateway with no certificate",
+    )
 
 
 def poisoned(c, _):
-    """Under load, the state machine panics on one workflow's id. A build without that fault then takes over, or the entry is left out, as docs/operations.md says."""
+    """Under load, the state machine panics on one workflow's id. A build without that fault then takes over, or the
+    entry is left out, as docs/operations.md says.
+    """
     faulty, rule = builds.with_poison(c), "a panic of the state machine stops it, and loses no commit"
     c.binary = faulty
     c.boot()
@@ -407,13 +644,38 @@ def poisoned(c, _):
     def work(name, over):
         for i in itertools.takewhile(lambda _: not over, itertools.count()):
             id = f"{name}-{i}"
-            if state(end := c.workflow(id, [("docs.put", {"key": id, "value": 1}), change("mail", id, id)], patience=2)[1]) == "COMMITTED":
+            if (
+                state(
+                    end := c.workflow(id, [("docs.put", {"key": id, "value": 1}), change("mail", id, id)], patience=2)[
+                        1
+                    ]
+                )
+                == "COMMITTED"
+            ):
                 confirmed[id] = end["outcome"]["epoch"]
 
     def recover(name, poison, *flags):
         replicas = ",".join(f"{each[-1]}={c.address(each)}" for each in members(0))
-        done = subprocess.run([faulty, "recover", "--cluster", "check", "--replicas", replicas, "--id", name[-1], "--data", c.data(name), *flags],
-                              env={"POISON": poison}, text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, timeout=60)
+        done = subprocess.run(
+            [
+                faulty,
+                "recover",
+                "--cluster",
+                "check",
+                "--replicas",
+                replicas,
+                "--id",
+                name[-1],
+                "--data",
+                c.data(name),
+                *flags,
+            ],
+            env={"POISON": poison},
+            text=True,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            timeout=60,
+        )
         c.log("recover", name=name, said=done.stdout)
         return done.stdout
 
@@ -430,7 +692,16 @@ def poisoned(c, _):
             until(lambda: len(confirmed) > before + 100, 60)
             c.log("fault", lane="orderer", fault="panic")
             end = c.workflow(poison, [change("mail", "m", poison)])[1]
-            stopped = until(lambda: sum("the state machine failed on entry" in (c.folder / f"{name}.log").read_text() for name in members(0)) >= 2, 30)
+            stopped = until(
+                lambda: (
+                    sum(
+                        "the state machine failed on entry" in (c.folder / f"{name}.log").read_text()
+                        for name in members(0)
+                    )
+                    >= 2
+                ),
+                30,
+            )
             over.append(True)
         c.judge(rule, stopped and state(end) != "COMMITTED" and not standing(c, poison), [end, c.tail("r1")])
         c.kill(*members(0), *GATEWAYS)
@@ -450,19 +721,35 @@ def poisoned(c, _):
         mails = [event["args"]["memo"] for event in lines(c.folder / "services.jsonl") if event["k"] == "effect"]
         owed = {parked["workflow"] for parked in c.insist("ListParked", limit=1000)["parked"] if way == "left-out"}
         for id, epoch in confirmed.items():
-            c.judge(rule, c.insist("GetOutcome", workflow=id).get("epoch") == epoch and (mails.count(id) == 1 or (id in owed and id not in mails)), [way, id, mails.count(id)])
+            c.judge(
+                rule,
+                c.insist("GetOutcome", workflow=id).get("epoch") == epoch
+                and (mails.count(id) == 1 or (id in owed and id not in mails)),
+                [way, id, mails.count(id)],
+            )
 
 
 PROBES = {
     "failing": (failing, {"words": IMPATIENT}),
-    "outlasted": (outlasted, {"words": {'timeout = "1500ms"': f'timeout = "1500ms"\nretry_timeout = "{RETRY_TIMEOUT}s"\nretry_for = "{RETRY_FOR}s"'}}),
+    "outlasted": (
+        outlasted,
+        {
+            "words": {
+                'timeout = "1500ms"': f'timeout = "1500ms"\nretry_timeout = "{RETRY_TIMEOUT}s"\n'
+                f'retry_for = "{RETRY_FOR}s"'
+            }
+        },
+    ),
     "declines": (declines, {}),
     "refusals": (refusals, {}),
     "kept": (kept, {"words": IMPATIENT}),
     "shares": (shares, {"words": {"# RUNTIME": "max_approvals = 16"}}),
     "steps": (steps, {}),
     "contracts": (contracts, {}),
-    "remembered": (remembered, {"words": {'timeout = "90s"': 'timeout = "10s"\nmax_timeout = "10s"\noutcome_memory = "10s"', "IDLE": "5s"}}),
+    "remembered": (
+        remembered,
+        {"words": {'timeout = "90s"': 'timeout = "10s"\nmax_timeout = "10s"\noutcome_memory = "10s"', "IDLE": "5s"}},
+    ),
     "certified": (certified, {}),
     "poisoned": (poisoned, {}),
 }

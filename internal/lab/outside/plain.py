@@ -1,4 +1,7 @@
-"""A worker with no SDK and no lease. It hangs up, repeats requests, begins an attempt again on another gateway, and walks away from some."""
+"""A worker with no SDK and no lease. It hangs up, repeats requests, begins an attempt again on another gateway, and
+walks away from some.
+"""
+
 import itertools
 import json
 import random
@@ -30,7 +33,12 @@ class Declined(Exception):
 
 
 def insist(method, enough=lambda reply: True, **body):
-    while (reply := post(f"{random.choice(gateways)}/v1/{method}", body, 8)).get("failed") in (0, 429, 503, 504) or not enough(reply):
+    while (reply := post(f"{random.choice(gateways)}/v1/{method}", body, 8)).get("failed") in (
+        0,
+        429,
+        503,
+        504,
+    ) or not enough(reply):
         time.sleep(0.2)
     return reply
 
@@ -39,8 +47,18 @@ class Visit:
     """One attempt on one gateway."""
 
     def __init__(self, job, call, attempt, incarnation):
-        self.job, self.call_id, self.gateway, self.names = job, call, random.choice(gateways), {"workflow": job["id"], "attempt": attempt}
-        self.numbered, self.hasty, self.run, self.incarnation = random.random() < 0.8, random.choice([0, 0, 0.05, 0.3]), 0, incarnation
+        self.job, self.call_id, self.gateway, self.names = (
+            job,
+            call,
+            random.choice(gateways),
+            {"workflow": job["id"], "attempt": attempt},
+        )
+        self.numbered, self.hasty, self.run, self.incarnation = (
+            random.random() < 0.8,
+            random.choice([0, 0, 0.05, 0.3]),
+            0,
+            incarnation,
+        )
         self.declined, self.hung_up = None, False
 
     def ask(self, method, **body):
@@ -92,18 +110,39 @@ class Visit:
                     if (told := self.call(tool, args)) == "refused" and op.get("must"):
                         raise Declined
                 case "together":
-                    group = [(each["tool"], each["args"] | ({"memo": f"{each['args']['memo']}~{fresh}"} if each.get("fresh") else {})) for each in op["ops"]]
+                    group = [
+                        (
+                            each["tool"],
+                            each["args"] | ({"memo": f"{each['args']['memo']}~{fresh}"} if each.get("fresh") else {}),
+                        )
+                        for each in op["ops"]
+                    ]
                     with ThreadPoolExecutor(len(group) if self.numbered else 1) as pool:
-                        made = list(pool.map(lambda each, index: [*each, self.call(*each, index)], group, itertools.count(self.count())))
+                        made = list(
+                            pool.map(
+                                lambda each, index: [*each, self.call(*each, index)],
+                                group,
+                                itertools.count(self.count()),
+                            )
+                        )
                     self.trace["groups"].append([len(calls), len(calls) + len(made)])
                     calls += made
                 case "update":
                     old = self.call(tool + "get", {"key": key}) or {}
                     seen = old.get("n", 0)
-                    self.call(tool + "put", {"key": key, "value": {"n": seen + 1, "by": self.job["id"], "prev": old.get("by")}})
+                    self.call(
+                        tool + "put",
+                        {"key": key, "value": {"n": seen + 1, "by": self.job["id"], "prev": old.get("by")}},
+                    )
                 case "room":
                     if len(found := self.call("docs.find", {"field": "owner", "equals": key})) < 3:
-                        self.call("docs.put", {"key": f"{key}/{self.job['id']}", "value": {"owner": key, "tag": key, "by": self.job["id"]}})
+                        self.call(
+                            "docs.put",
+                            {
+                                "key": f"{key}/{self.job['id']}",
+                                "value": {"owner": key, "tag": key, "by": self.job["id"]},
+                            },
+                        )
                     else:
                         self.call("docs.delete", {"key": found[0]["key"]})
                 case "think":
@@ -113,12 +152,23 @@ class Visit:
 
     def play(self):
         """Returns the last reply."""
-        self.begun = self.ask("Begin", input={"job": self.job}, scope=self.job.get("scope", []), incarnation=self.incarnation)
+        self.begun = self.ask(
+            "Begin", input={"job": self.job}, scope=self.job.get("scope", []), incarnation=self.incarnation
+        )
         if "failed" in self.begun or self.begun.get("outcome", {}).get("state") in ("COMMITTED", "ABORTED"):
             return self.begun
         while True:
             self.run, self.failures, decline = self.run + 1, 0, ""
-            self.trace = {"id": self.job["id"], "salt": self.job["salt"], "by": me, "call": self.call_id, "nonce": uuid.uuid4().hex[:12], "t0": 0, "calls": [], "groups": []}
+            self.trace = {
+                "id": self.job["id"],
+                "salt": self.job["salt"],
+                "by": me,
+                "call": self.call_id,
+                "nonce": uuid.uuid4().hex[:12],
+                "t0": 0,
+                "calls": [],
+                "groups": [],
+            }
             try:
                 self.interpret()
             except Declined:
@@ -127,12 +177,21 @@ class Visit:
                 return interruption.args[0]
             self.trace["t1"] = time.time()
             self.declined = decline and self.trace
-            if "repair" not in (reply := self.ask("Commit", run=self.run * self.numbered, calls=self.count(), result=self.trace, decline=decline)):
+            if "repair" not in (
+                reply := self.ask(
+                    "Commit", run=self.run * self.numbered, calls=self.count(), result=self.trace, decline=decline
+                )
+            ):
                 return reply
 
 
 def failure(error, kind="AbortedError"):
-    return {"error": kind, "code": error.get("code"), "message": error.get("message", ""), "retryable": error.get("retryable", False)}
+    return {
+        "error": kind,
+        "code": error.get("code"),
+        "message": error.get("message", ""),
+        "retryable": error.get("retryable", False),
+    }
 
 
 def run(job, call):
@@ -142,7 +201,11 @@ def run(job, call):
         while True:
             visits.append(visit := Visit(job, call, attempt, len(visits) * counts))
             reply = visit.play()
-            if (reply.get("failed") != 0 and reply.get("code") not in ("NOT_FOUND", "UNAVAILABLE")) or len(visits) == 3 or random.random() < 0.2:
+            if (
+                (reply.get("failed") != 0 and reply.get("code") not in ("NOT_FOUND", "UNAVAILABLE"))
+                or len(visits) == 3
+                or random.random() < 0.2
+            ):
                 break
         if (outcome := reply.get("outcome", {})).get("state") not in ("COMMITTED", "ABORTED"):
             if reply.get("failed") == 0 and random.random() < 0.03:
@@ -153,12 +216,30 @@ def run(job, call):
         if outcome.get("state") == "COMMITTED":
             # Without a digest from a Begin, the caller has only the result to tell whose input has committed.
             digests = {each.begun["input_digest"] for each in visits if "input_digest" in each.begun}
-            if "input_digest" in outcome and (outcome["input_digest"] not in digests if digests else outcome["result"]["salt"] != job["salt"] or outcome["result"]["by"][:2] != "ht"):
+            if "input_digest" in outcome and (
+                outcome["input_digest"] not in digests
+                if digests
+                else outcome["result"]["salt"] != job["salt"] or outcome["result"]["by"][:2] != "ht"
+            ):
                 return failure({"code": "ID_REUSED", "message": "other input"}, "UnknownOutcomeError")
-            return {"epoch": int(outcome["epoch"]), "nonce": outcome["result"]["nonce"], "repeat": outcome["result"]["call"] != call, "repairs": max(0, visit.run - 1)}
-        if outcome.get("declined") and visit.declined and not any(each.declined for each in visits[:-1]) and not abandoned:
+            return {
+                "epoch": int(outcome["epoch"]),
+                "nonce": outcome["result"]["nonce"],
+                "repeat": outcome["result"]["call"] != call,
+                "repairs": max(0, visit.run - 1),
+            }
+        if (
+            outcome.get("declined")
+            and visit.declined
+            and not any(each.declined for each in visits[:-1])
+            and not abandoned
+        ):
             return {"error": "declined", "trace": visit.declined}
-        if error.get("code") in LOST_TRACK and not error.get("retryable") and "cannot see the effect of call" not in error["message"]:
+        if (
+            error.get("code") in LOST_TRACK
+            and not error.get("retryable")
+            and "cannot see the effect of call" not in error["message"]
+        ):
             log("lost_track", id=job["id"], reply=error, careful=len(visits) == 1 and not visit.hung_up)
         elif error.get("failed") != 0 and not error.get("retryable") and not outcome.get("declined"):
             return failure(error, "UnknownOutcomeError" if abandoned else "AbortedError")
@@ -172,7 +253,9 @@ def play(job):
     try:
         log("end", id=job["id"], call=call, **run(job, call))
     except Exception:
-        log("end", id=job["id"], call=call, **failure({"message": traceback.format_exc()[-600:]}, "UnknownOutcomeError"))
+        log(
+            "end", id=job["id"], call=call, **failure({"message": traceback.format_exc()[-600:]}, "UnknownOutcomeError")
+        )
 
 
 log("started")

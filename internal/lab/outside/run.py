@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 """Checks Sluice's promises from outside, while its nodes fail under load. See README.md."""
+
 import argparse
 import glob
 import json
@@ -30,13 +31,17 @@ def options():
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="a new one by default")
     parser.add_argument("--minutes", type=float, default=2, help="of faults in each trial")
     parser.add_argument("--trials", nargs="+", choices=trials.TRIALS, default=list(trials.TRIALS))
-    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 6), help="trials at once; each wants 6 cores")
+    parser.add_argument(
+        "--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 6), help="trials at once; each wants 6 cores"
+    )
     parser.add_argument("--out", type=Path, help="keeps the records here; a new temporary folder by default")
     return parser.parse_args()
 
 
 def prepare(args, out):
-    """Builds the Go parts, and finds the other two SDKs and PostgreSQL. The binary is copied, so that a later build cannot change a run."""
+    """Builds the Go parts, and finds the other two SDKs and PostgreSQL. The binary is copied, so that a later build
+    cannot change a run.
+    """
     subprocess.run(["go", "build", "-o", out / "lab", "./lab"], cwd=HERE, check=True)
     shutil.copy(args.binary, out / "sluice")
     python = CHECKOUT / "sdk/python/.venv/bin/python"
@@ -44,8 +49,14 @@ def prepare(args, out):
     if not python.exists() or not (CHECKOUT / "sdk/typescript/dist/src/index.js").exists():
         sys.exit("the SDKs are not set up: run `make outside`")
     postgres = Path(max(glob.glob("/usr/lib/postgresql/*/bin/initdb"), default=shutil.which("initdb"))).parent
-    return SimpleNamespace(binary=out / "sluice", checkout=CHECKOUT, lab=out / "lab", python=python, postgres=postgres,
-                           can_mount="CHECK_HAS_OWN_MOUNTS" in os.environ)
+    return SimpleNamespace(
+        binary=out / "sluice",
+        checkout=CHECKOUT,
+        lab=out / "lab",
+        python=python,
+        postgres=postgres,
+        can_mount="CHECK_HAS_OWN_MOUNTS" in os.environ,
+    )
 
 
 def trial(tools, folder, name, seed, seconds):
@@ -58,15 +69,26 @@ def trial(tools, folder, name, seed, seconds):
 
 def main():
     args = options()
-    if os.getuid() == 0 and os.path.exists("/dev/loop-control") and "CHECK_HAS_OWN_MOUNTS" not in os.environ and not subprocess.run(["unshare", "-m", "true"]).returncode:
-        os.execvpe("unshare", ["unshare", "-m", sys.executable, *sys.argv, "--seed", str(args.seed)], os.environ | {"CHECK_HAS_OWN_MOUNTS": "1"})
+    if (
+        os.getuid() == 0
+        and os.path.exists("/dev/loop-control")
+        and "CHECK_HAS_OWN_MOUNTS" not in os.environ
+        and not subprocess.run(["unshare", "-m", "true"]).returncode
+    ):
+        os.execvpe(
+            "unshare",
+            ["unshare", "-m", sys.executable, *sys.argv, "--seed", str(args.seed)],
+            os.environ | {"CHECK_HAS_OWN_MOUNTS": "1"},
+        )
     out = (args.out or Path(tempfile.mkdtemp(prefix="sluice-check-"))).resolve()
     out.mkdir(parents=True, exist_ok=True)
     out.chmod(0o755)  # PostgreSQL runs as another user
     tools = prepare(args, out)
     print(f"seed {args.seed}, records in {out}", flush=True)
     with ProcessPoolExecutor(args.jobs, get_context("spawn"), max_tasks_per_child=1) as pool:
-        futures = {name: pool.submit(trial, tools, out / name, name, args.seed, args.minutes * 60) for name in args.trials}
+        futures = {
+            name: pool.submit(trial, tools, out / name, name, args.seed, args.minutes * 60) for name in args.trials
+        }
         results = {name: future.result() for name, future in futures.items()}
     (out / "summary.json").write_text(json.dumps(results, indent=1))
     return verdicts.show(list(results.values()))

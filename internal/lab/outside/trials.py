@@ -1,4 +1,5 @@
 """Each trial loads a new cluster, breaks it for a while, lets it drain, and leaves a record in its folder."""
+
 import json
 import random
 import subprocess
@@ -33,7 +34,9 @@ def load(c, rate, noise, postgres=0.15, keys=None, **mix):
 
 
 def set_rate(c, rate):
-    c.services("/plan", rates={"go": rate * 0.85 / 3, "python": min(40, rate * 0.05), "typescript": min(100, rate * 0.1)})
+    c.services(
+        "/plan", rates={"go": rate * 0.85 / 3, "python": min(40, rate * 0.05), "typescript": min(100, rate * 0.1)}
+    )
 
 
 def side_by_side(c, seconds, *lanes):
@@ -42,6 +45,7 @@ def side_by_side(c, seconds, *lanes):
             getattr(lane, "play", lane)(end)
         except Exception:
             c.judge("the harness works", False, traceback.format_exc())
+
     end = time.time() + seconds
     threads = [threading.Thread(target=play, args=[lane]) for lane in lanes]
     for thread in threads:
@@ -57,6 +61,7 @@ def added_home(c, group, share, **options):
         until(lambda: group - 1 in c.groups, 120)
         c.boot_group(group)
         Replicas(c, group, **options).play(end)
+
     return play
 
 
@@ -70,26 +75,62 @@ def single(c, seconds):
 def chaos(c, seconds):
     """Replicas, gateways, workers and services fail side by side."""
     load(c, 600, 0.01)
-    side_by_side(c, seconds, Replicas(c, 0, rest=(2, 8)), Gateways(c, rest=(1, 6)), Workers(c), Services(c, 0.01, rest=(3, 10)))
+    side_by_side(
+        c, seconds, Replicas(c, 0, rest=(2, 8)), Gateways(c, rest=(1, 6)), Workers(c), Services(c, 0.01, rest=(3, 10))
+    )
 
 
 def homes(c, seconds):
     """Two homes are added under load and under faults, and then fail too."""
     load(c, 500, 0.005)
-    side_by_side(c, seconds, Replicas(c, 0, rest=(5, 14)), added_home(c, 1, 0.05, rest=(3, 10)), added_home(c, 2, 0.35, rest=(3, 10)),
-                 Gateways(c, rest=(4, 10)), Workers(c, rest=(3, 8)), Services(c, 0.005, rest=(8, 20)))
+    side_by_side(
+        c,
+        seconds,
+        Replicas(c, 0, rest=(5, 14)),
+        added_home(c, 1, 0.05, rest=(3, 10)),
+        added_home(c, 2, 0.35, rest=(3, 10)),
+        Gateways(c, rest=(4, 10)),
+        Workers(c, rest=(3, 8)),
+        Services(c, 0.005, rest=(8, 20)),
+    )
 
 
 def recovery(c, seconds):
     """A home loses its majority under load, again and again."""
     load(c, 300, 0.005)
-    side_by_side(c, seconds, added_home(c, 1, 0, menu=["recover"], rest=(8, 15)), added_home(c, 2, 0.1, menu=["pause", "kill"], rest=(3, 10)), Workers(c, rest=(3, 8)))
+    side_by_side(
+        c,
+        seconds,
+        added_home(c, 1, 0, menu=["recover"], rest=(8, 15)),
+        added_home(c, 2, 0.1, menu=["pause", "kill"], rest=(3, 10)),
+        Workers(c, rest=(3, 8)),
+    )
 
 
 def survivor(c, seconds):
-    """The orderer loses its majority under load, with no home and then with one. A recovery leaves deciders, blind writes and functions in doubt, so these are left out.
-    So are ids that run twice at once, whose calls the operator could not tell apart."""
-    load(c, 150, 0, postgres=0, without=["twice", "pay", "h_pay", "safe_row", "safe_skew", "safe_stock", "blind", "hosted", "overlap", "unkeyed", "fax"])
+    """The orderer loses its majority under load, with no home and then with one. A recovery leaves deciders, blind
+    writes and functions in doubt, so these are left out. So are ids that run twice at once, whose calls the operator
+    could not tell apart.
+    """
+    load(
+        c,
+        150,
+        0,
+        postgres=0,
+        without=[
+            "twice",
+            "pay",
+            "h_pay",
+            "safe_row",
+            "safe_skew",
+            "safe_stock",
+            "blind",
+            "hosted",
+            "overlap",
+            "unkeyed",
+            "fax",
+        ],
+    )
     for turn in range(3):
         if turn == 1:
             c.boot_group(1)
@@ -99,39 +140,77 @@ def survivor(c, seconds):
 
 
 def backups(c, seconds):
-    """A cluster with two homes is backed up again and again while its nodes fail, and the last backup that succeeded is restored."""
+    """A cluster with two homes is backed up again and again while its nodes fail, and the last backup that succeeded is
+    restored.
+    """
     load(c, 150, 0.002)
     for group in (1, 2):
         c.boot_group(group)
     copies = Replicas(c, 0, ["back_up"], rest=(1, 3))
     copies.name, copies.settle = "backups", lambda _: None
-    side_by_side(c, seconds, copies, *(Replicas(c, group, ["kill", "restart", "hand_around"], rest=(5, 12)) for group in c.groups), Gateways(c, ["kill", "restart"], rest=(4, 10)))
+    side_by_side(
+        c,
+        seconds,
+        copies,
+        *(Replicas(c, group, ["kill", "restart", "hand_around"], rest=(5, 12)) for group in c.groups),
+        Gateways(c, ["kill", "restart"], rest=(4, 10)),
+    )
 
 
 def database(c, seconds):
     """The collections are in PostgreSQL, and most workflows are decided there."""
     load(c, 250, 0.005, postgres=0.8, RecordsInPostgres=True)
-    side_by_side(c, seconds, Replicas(c, 0, rest=(6, 14)), Gateways(c), Workers(c, rest=(2, 6)),
-                 Services(c, 0.005, ["kill", "kill", "pause", "end_sessions", "end_sessions", "outage", "alter", "alter"], rest=(3, 8)))
+    side_by_side(
+        c,
+        seconds,
+        Replicas(c, 0, rest=(6, 14)),
+        Gateways(c),
+        Workers(c, rest=(2, 6)),
+        Services(
+            c, 0.005, ["kill", "kill", "pause", "end_sessions", "end_sessions", "outage", "alter", "alter"], rest=(3, 8)
+        ),
+    )
 
 
 def crowded(c, seconds):
     """Few keys, so that most workflows conflict, and the same faults."""
     load(c, 150, 0.003, keys=40, postgres=0.3)
-    side_by_side(c, seconds, Replicas(c, 0, rest=(5, 12)), added_home(c, 1, 0.4, rest=(5, 12)), Gateways(c, rest=(3, 8)), Workers(c), Services(c, 0.003, rest=(8, 20)))
+    side_by_side(
+        c,
+        seconds,
+        Replicas(c, 0, rest=(5, 12)),
+        added_home(c, 1, 0.4, rest=(5, 12)),
+        Gateways(c, rest=(3, 8)),
+        Workers(c),
+        Services(c, 0.003, rest=(8, 20)),
+    )
 
 
 def wild(c, seconds):
     """Workflows that are not deterministic use a few resources again and again, while the faults are light."""
     in_database = "database" in c.folder.name
-    load(c, 100 if in_database else 200, 0.001, keys=60 if in_database else 120, wild=0.9, RecordsInPostgres=in_database)
-    side_by_side(c, seconds, added_home(c, 1, 0.5, menu=["kill", "pause"], rest=(5, 10)), Replicas(c, 0, ["kill", "pause", "hand_around"], rest=(10, 20)), Gateways(c, ["kill", "resets", "restart"], rest=(2, 6)), Workers(c, ["kill", "resets"], rest=(4, 10)))
+    load(
+        c, 100 if in_database else 200, 0.001, keys=60 if in_database else 120, wild=0.9, RecordsInPostgres=in_database
+    )
+    side_by_side(
+        c,
+        seconds,
+        added_home(c, 1, 0.5, menu=["kill", "pause"], rest=(5, 10)),
+        Replicas(c, 0, ["kill", "pause", "hand_around"], rest=(10, 20)),
+        Gateways(c, ["kill", "resets", "restart"], rest=(2, 6)),
+        Workers(c, ["kill", "resets"], rest=(4, 10)),
+    )
 
 
 def starved(c, seconds):
     """Gateways and replicas are short of CPU, and `idle` is short."""
     load(c, 300, 0.002)
-    side_by_side(c, seconds, Starved(c, ["starve", "starve_all", "pause", "reconfigure"], rest=(2, 5)), Replicas(c, 0, ["starve"], rest=(10, 20)))
+    side_by_side(
+        c,
+        seconds,
+        Starved(c, ["starve", "starve_all", "pause", "reconfigure"], rest=(2, 5)),
+        Replicas(c, 0, ["starve"], rest=(10, 20)),
+    )
 
 
 def ordered(c, seconds):
@@ -151,7 +230,14 @@ def waits(c, seconds):
     """Half of the workflows wait for a slow person, while others change what they have read."""
     load(c, 120, 0.002, keys=400, waits=0.4)
     c.people.pace = 1
-    side_by_side(c, seconds, Replicas(c, 0, rest=(6, 14)), Gateways(c, rest=(3, 8)), Workers(c, rest=(3, 8)), Services(c, 0.002, rest=(8, 20)))
+    side_by_side(
+        c,
+        seconds,
+        Replicas(c, 0, rest=(6, 14)),
+        Gateways(c, rest=(3, 8)),
+        Workers(c, rest=(3, 8)),
+        Services(c, 0.002, rest=(8, 20)),
+    )
 
 
 def wild_waits(c, seconds):
@@ -159,36 +245,69 @@ def wild_waits(c, seconds):
     load(c, 60, 0, keys=300, wild=0.9, waits=0.4)
     c.people.pace = 1.5
     c.services("/control", holdLifetime=6)
-    side_by_side(c, seconds, Services(c, 0, ["outage"], down=["post", "host", "board"], rest=(4, 10)), Replicas(c, 0, ["kill", "restart"], rest=(6, 12)),
-                 added_home(c, 1, 0.4, menu=["kill"], rest=(5, 10)), Gateways(c, ["kill", "restart", "reconfigure"], rest=(3, 8)), Workers(c, ["kill", "resets"], rest=(3, 8)))
+    side_by_side(
+        c,
+        seconds,
+        Services(c, 0, ["outage"], down=["post", "host", "board"], rest=(4, 10)),
+        Replicas(c, 0, ["kill", "restart"], rest=(6, 12)),
+        added_home(c, 1, 0.4, menu=["kill"], rest=(5, 10)),
+        Gateways(c, ["kill", "restart", "reconfigure"], rest=(3, 8)),
+        Workers(c, ["kill", "resets"], rest=(3, 8)),
+    )
 
 
 def holds(c, seconds):
     """Holds last for 6 s, and the purchases wait behind services that are down for longer. The venue is always up."""
     load(c, 150, 0, keys=1500)
     c.services("/control", holdLifetime=6)
-    side_by_side(c, seconds, Services(c, 0, ["outage"], down=["post", "post", "shop", "host", "vault"], rest=(1, 4)), added_home(c, 1, 0.5, menu=["kill"], rest=(5, 10)),
-                 Replicas(c, 0, ["kill", "restart", "kill_all"], rest=(6, 12)), Gateways(c, ["kill", "restart"], rest=(3, 8)), Workers(c, ["kill"], rest=(3, 8)))
+    side_by_side(
+        c,
+        seconds,
+        Services(c, 0, ["outage"], down=["post", "post", "shop", "host", "vault"], rest=(1, 4)),
+        added_home(c, 1, 0.5, menu=["kill"], rest=(5, 10)),
+        Replicas(c, 0, ["kill", "restart", "kill_all"], rest=(6, 12)),
+        Gateways(c, ["kill", "restart"], rest=(3, 8)),
+        Workers(c, ["kill"], rest=(3, 8)),
+    )
 
 
 def outages(c, seconds):
-    """Most workflows are submitted, and services are down for many times their `retry_timeout`. So calls are kept from run to run, and undos wait."""
+    """Most workflows are submitted, and services are down for many times their `retry_timeout`. So calls are kept from
+    run to run, and undos wait.
+    """
     load(c, 60, 0.002, keys=600, submits=0.6)
-    side_by_side(c, seconds, Services(c, 0.002, ["long_outage"], down=["shop", "shop", "depot", "bank", "board", "host"], rest=(3, 6)), Replicas(c, 0, ["kill", "restart"], rest=(10, 20)),
-                 Gateways(c, ["kill", "restart"], rest=(6, 12)), Workers(c, ["kill"], rest=(10, 20)))
+    side_by_side(
+        c,
+        seconds,
+        Services(c, 0.002, ["long_outage"], down=["shop", "shop", "depot", "bank", "board", "host"], rest=(3, 6)),
+        Replicas(c, 0, ["kill", "restart"], rest=(10, 20)),
+        Gateways(c, ["kill", "restart"], rest=(6, 12)),
+        Workers(c, ["kill"], rest=(10, 20)),
+    )
 
 
 def slow_reads(c, seconds):
     """A tenth of the reads take longer than `record_memory`, while others write what they have read."""
     load(c, 80, 0.001, keys=400, wild=0.3)
     c.services("/control", slowReads=0.1)
-    side_by_side(c, seconds, Replicas(c, 0, ["kill", "restart"], rest=(8, 16)), added_home(c, 1, 0.5, menu=["kill"], rest=(8, 16)), Gateways(c, ["kill", "restart"], rest=(4, 10)))
+    side_by_side(
+        c,
+        seconds,
+        Replicas(c, 0, ["kill", "restart"], rest=(8, 16)),
+        added_home(c, 1, 0.5, menu=["kill"], rest=(8, 16)),
+        Gateways(c, ["kill", "restart"], rest=(4, 10)),
+    )
 
 
 def retyped(c, seconds):
     """Most workflows are decided in PostgreSQL, whose columns keep changing their types."""
     load(c, 80, 0.001, keys=500, postgres=0.8)
-    side_by_side(c, seconds, Services(c, 0.001, ["retype", "retype", "alter"], rest=(0.5, 2)), Gateways(c, ["kill", "restart"], rest=(8, 16)))
+    side_by_side(
+        c,
+        seconds,
+        Services(c, 0.001, ["retype", "retype", "alter"], rest=(0.5, 2)),
+        Gateways(c, ["kill", "restart"], rest=(8, 16)),
+    )
 
 
 def plain(c, seconds):
@@ -197,22 +316,41 @@ def plain(c, seconds):
     for name in ("ht1", "ht2", "ht3"):
         c.boot_worker(name)
     c.services("/plan", rates={"http": 20})
-    side_by_side(c, seconds, Replicas(c, 0, ["kill", "restart", "pause"], rest=(6, 12)), added_home(c, 1, 0.5, menu=["kill"], rest=(6, 12)),
-                 Gateways(c, ["kill", "restart", "pause", "resets", "slow_links", "starve", "lose_replicas"], rest=(1, 4)), Workers(c, ["resets", "slow_links"], rest=(2, 5)))
+    side_by_side(
+        c,
+        seconds,
+        Replicas(c, 0, ["kill", "restart", "pause"], rest=(6, 12)),
+        added_home(c, 1, 0.5, menu=["kill"], rest=(6, 12)),
+        Gateways(c, ["kill", "restart", "pause", "resets", "slow_links", "starve", "lose_replicas"], rest=(1, 4)),
+        Workers(c, ["resets", "slow_links"], rest=(2, 5)),
+    )
 
 
 def bounded(c, seconds):
     """The bounds on open attempts, approvals and backlogs are so low that they are met all the time."""
     load(c, 120, 0.003, keys=400, waits=0.05, wild=0.2)
-    side_by_side(c, seconds, Services(c, 0.003, ["outage"], rest=(2, 5)), Replicas(c, 0, ["kill", "restart", "pause"], rest=(6, 12)), added_home(c, 1, 0.4, menu=["kill"], rest=(6, 12)),
-                 Gateways(c, ["kill", "restart", "resets"], rest=(3, 8)), Workers(c, ["kill", "resets"], rest=(4, 10)))
+    side_by_side(
+        c,
+        seconds,
+        Services(c, 0.003, ["outage"], rest=(2, 5)),
+        Replicas(c, 0, ["kill", "restart", "pause"], rest=(6, 12)),
+        added_home(c, 1, 0.4, menu=["kill"], rest=(6, 12)),
+        Gateways(c, ["kill", "restart", "resets"], rest=(3, 8)),
+        Workers(c, ["kill", "resets"], rest=(4, 10)),
+    )
 
 
 def clocks(c, seconds):
     """The time of day steps on one node at a time."""
     c.binary = builds.with_steppable_clock(c)
     load(c, 250, 0.005)
-    side_by_side(c, seconds, Clocks(c, rest=(1, 3)), added_home(c, 1, 0.4, menu=["hand_around"], rest=(20, 30)), Services(c, 0.005, ["outage"], rest=(4, 8)))
+    side_by_side(
+        c,
+        seconds,
+        Clocks(c, rest=(1, 3)),
+        added_home(c, 1, 0.4, menu=["hand_around"], rest=(20, 30)),
+        Services(c, 0.005, ["outage"], rest=(4, 8)),
+    )
 
 
 def upgrade(c, seconds):
@@ -236,10 +374,16 @@ def upgrade(c, seconds):
     for name, binary in [*((name, c.tools.binary) for name in nodes[:6]), *((name, old) for name in nodes[:2])]:
         replace(name, binary)
     for gateway in GATEWAYS:
-        c.judge("an upgrade can be made under load", not c.cli("upgrade", "finish", "--gateway", c.address(gateway))[0], f"{gateway} said that it had finished, while some nodes were old")
+        c.judge(
+            "an upgrade can be made under load",
+            not c.cli("upgrade", "finish", "--gateway", c.address(gateway))[0],
+            f"{gateway} said that it had finished, while some nodes were old",
+        )
     for name in nodes[:2] + nodes[6:]:
         replace(name, c.tools.binary)
-    c.services("/control", down=["post", "shop"])  # so that effects, questions and approvals of the old level are left for the new
+    c.services(
+        "/control", down=["post", "shop"]
+    )  # so that effects, questions and approvals of the old level are left for the new
     c.people.pace = 8
     time.sleep(4)
     c.log("fault", lane="upgrade", fault="finish")
@@ -256,7 +400,9 @@ def upgrade(c, seconds):
 
 
 def overload(c, seconds):
-    """The orderer's leader, a home's or a gateway has a quarter of its CPU time, under far more load than it can take. A plain caller goes on beside the SDKs."""
+    """The orderer's leader, a home's or a gateway has a quarter of its CPU time, under far more load than it can take.
+    A plain caller goes on beside the SDKs.
+    """
     load(c, 100, 0, postgres=0, keys=50000, without=["register", "together", "document", "fax", "unkeyed", "approval"])
     if at_home := c.folder.name == "overload_home":
         c.boot_group(1)
@@ -279,15 +425,27 @@ def overload(c, seconds):
             answers, last = c.workflow(id, [("get", {"key": "r" + id}), ("tally", {"key": "t" + id})], patience=30)
             if not answers:
                 refusals.append(last)
-                c.judge("an overload refuses only new work", last.get("code") == "OVERLOADED" and last.get("retryable") and last.get("retry_after_ms"), last)
+                c.judge(
+                    "an overload refuses only new work",
+                    last.get("code") == "OVERLOADED" and last.get("retryable") and last.get("retry_after_ms"),
+                    last,
+                )
             elif refusals:
-                c.judge("an overload refuses only new work", not any("failed" in answer for answer in answers) and probes.state(last) == "COMMITTED", [answers, last])
+                c.judge(
+                    "an overload refuses only new work",
+                    not any("failed" in answer for answer in answers) and probes.state(last) == "COMMITTED",
+                    [answers, last],
+                )
             time.sleep(0.1)
 
     side_by_side(c, min(seconds, 30), throttle, *[call] * 8)
     if refusals:
         after = leases()
-        c.judge("an overload costs no lease", before.keys() <= after.keys(), [before[id] for id in before.keys() - after.keys()])
+        c.judge(
+            "an overload costs no lease",
+            before.keys() <= after.keys(),
+            [before[id] for id in before.keys() - after.keys()],
+        )
 
 
 TRIALS = {
@@ -311,7 +469,15 @@ TRIALS = {
     "slow_reads": (slow_reads, {"words": {"MEMORY": "500ms"}}),
     "retyped": (retyped, {}),
     "plain": (plain, {"words": {"IDLE": "5s"}}),
-    "bounded": (bounded, {"words": {"# RUNTIME": "max_open = 60\nmax_cluster_open = 120\nmax_approvals = 4", 'timeout = "1500ms"': 'timeout = "1500ms"\nmax_backlog = 15'}}),
+    "bounded": (
+        bounded,
+        {
+            "words": {
+                "# RUNTIME": "max_open = 60\nmax_cluster_open = 120\nmax_approvals = 4",
+                'timeout = "1500ms"': 'timeout = "1500ms"\nmax_backlog = 15',
+            }
+        },
+    ),
     "clocks": (clocks, {}),
     "upgrade": (upgrade, {}),
     "overload": (overload, {}),
@@ -323,10 +489,18 @@ TRIALS = {
 
 def owed(c):
     status = c.ask("GetStatus", members=True, patience=5)
-    left = {key: status[key] for key in ("message", "open", "waiting", "held_effects", "parked", "approvals", "submissions") if status.get(key)}
+    left = {
+        key: status[key]
+        for key in ("message", "open", "waiting", "held_effects", "parked", "approvals", "submissions")
+        if status.get(key)
+    }
     for holder in [status, *status.get("homes", [])]:
         left |= {f"{holder.get('number', '')}:{s['name']}": s for s in holder.get("services", []) if s.get("owed")}
-    left |= {f"home {home['number']}": home.get("trouble") for home in status.get("homes", []) if not home.get("answers") or home.get("trouble") or int(home.get("lag_ms", 0)) > 1000}
+    left |= {
+        f"home {home['number']}": home.get("trouble")
+        for home in status.get("homes", [])
+        if not home.get("answers") or home.get("trouble") or int(home.get("lag_ms", 0)) > 1000
+    }
     return left | {name: "busy" for name in c.workers if c.last_word(name) != "drained"}
 
 
@@ -338,13 +512,21 @@ def drain(c):
     c.log("calm")
     drained = until(lambda: not owed(c) and not time.sleep(1.5) and not owed(c), DRAIN_LIMIT, 0.5)
     if not c.judge("everything drains", drained, owed(c)):
-        stuck = {method: c.ask(method) for method in ("ListWorkflows", "ListSubmissions", "ListParked", "ListLeases")} | {"status": c.ask("GetStatus", members=True)}
+        stuck = {
+            method: c.ask(method) for method in ("ListWorkflows", "ListSubmissions", "ListParked", "ListLeases")
+        } | {"status": c.ask("GetStatus", members=True)}
         (c.folder / "stuck.json").write_text(json.dumps(stuck, indent=1))
     c.log("drained", seconds=time.time() - began)
 
 
 def outcomes(c, ids, gateways):
-    done = subprocess.run([c.tools.lab, "collect", ",".join(map(c.address, gateways))], input="".join(id + "\n" for id in ids), text=True, capture_output=True, check=True)
+    done = subprocess.run(
+        [c.tools.lab, "collect", ",".join(map(c.address, gateways))],
+        input="".join(id + "\n" for id in ids),
+        text=True,
+        capture_output=True,
+        check=True,
+    )
     return done.stdout
 
 
@@ -352,7 +534,16 @@ def documents(c, gateway=None):
     found = []
     while True:
         query = {"after": found[-1]["key"] if found else "", "limit": 1000}
-        answers = until(lambda: (pair := c.workflow(f"last-look-{random.random()}", [("docs.find", query)], gateway))[1].get("outcome", {}).get("state") == "COMMITTED" and pair[0], 30)
+        answers = until(
+            lambda: (
+                (pair := c.workflow(f"last-look-{random.random()}", [("docs.find", query)], gateway))[1]
+                .get("outcome", {})
+                .get("state")
+                == "COMMITTED"
+                and pair[0]
+            ),
+            30,
+        )
         if not answers or not (page := answers[0]["answer"].get("value")):
             return {record["key"]: record["value"] for record in found}
         found += page
@@ -365,16 +556,37 @@ def collect(c):
         listed += [[row["workflow"], int(row["outcome"]["epoch"])] for row in page.get("finished", [])]
         if not (cursor := page.get("cursor")):
             break
-    ids = {json.loads(line)["id"] for name in c.workers for line in open(c.folder / f"{name}.jsonl") if '"begin"' in line} | {id for id, _ in listed}
+    ids = {
+        json.loads(line)["id"] for name in c.workers for line in open(c.folder / f"{name}.jsonl") if '"begin"' in line
+    } | {id for id, _ in listed}
     with open(c.folder / "outcomes.jsonl", "w") as file:
         fresh = ids
         while fresh:
             file.write(text := outcomes(c, fresh, GATEWAYS))
-            fresh = {answer for line in text.splitlines() if '["child"' in line for tool, _, answer in json.loads(line)["result"]["calls"] if tool == "child"} - ids
+            fresh = {
+                answer
+                for line in text.splitlines()
+                if '["child"' in line
+                for tool, _, answer in json.loads(line)["result"]["calls"]
+                if tool == "child"
+            } - ids
             ids |= fresh
-    tables = {table: json.loads(c.sql(f"SELECT coalesce(json_agg(t), '[]') FROM (SELECT * FROM {table} ORDER BY 1) t").stdout) for table in ("versions", "registers", "stock", "orders", "sent", "holds")}
-    shown = [json.dumps(c.ask("GetHistory", workflow=id)) for id, _ in listed if id.endswith("7") and random.random() < 2000 / len(listed)]
-    state = {"listed": listed, "documents": documents(c), "tables": tables, "histories": shown, "parked": c.insist("ListParked", limit=1000).get("parked", [])} | c.services("/state")
+    tables = {
+        table: json.loads(c.sql(f"SELECT coalesce(json_agg(t), '[]') FROM (SELECT * FROM {table} ORDER BY 1) t").stdout)
+        for table in ("versions", "registers", "stock", "orders", "sent", "holds")
+    }
+    shown = [
+        json.dumps(c.ask("GetHistory", workflow=id))
+        for id, _ in listed
+        if id.endswith("7") and random.random() < 2000 / len(listed)
+    ]
+    state = {
+        "listed": listed,
+        "documents": documents(c),
+        "tables": tables,
+        "histories": shown,
+        "parked": c.insist("ListParked", limit=1000).get("parked", []),
+    } | c.services("/state")
     (c.folder / "state.json").write_text(json.dumps(state))
 
 
@@ -392,7 +604,11 @@ def restore(c):
     until(lambda: all(c.cli("ready", c.address(name))[0] for name in GATEWAYS), 60)
     ids = [json.loads(line)["id"] for line in open(c.folder / "outcomes.jsonl")]
     (c.folder / "restored.jsonl").write_text(outcomes(c, ids, GATEWAYS))
-    (c.folder / "restored.json").write_text(json.dumps({"documents": documents(c), "epoch": c.workflow("first-after", [])[1].get("outcome", {}).get("epoch")}))
+    (c.folder / "restored.json").write_text(
+        json.dumps(
+            {"documents": documents(c), "epoch": c.workflow("first-after", [])[1].get("outcome", {}).get("epoch")}
+        )
+    )
     time.sleep(3)
     c.services("/state")
     remove(backup)
@@ -402,7 +618,13 @@ def run(tools, folder, name, seed, seconds):
     trial, options = TRIALS[name]
     c = Cluster(tools, folder, seed, **options | {"power": options.get("power", False) and tools.can_mount})
     try:
-        c.log("trial", name=name, seed=seed, power=c.power, retry_timeout=corners.RETRY_TIMEOUT if options.get("words") is corners.IMPATIENT else 30)
+        c.log(
+            "trial",
+            name=name,
+            seed=seed,
+            power=c.power,
+            retry_timeout=corners.RETRY_TIMEOUT if options.get("words") is corners.IMPATIENT else 30,
+        )
         trial(c, seconds)
         if name not in PROBES:
             drain(c)

@@ -1,4 +1,6 @@
-"""Directed probes: each plays one interleaving on a quiet cluster, over plain HTTP. A module's probes share one trial."""
+"""Directed probes: each plays one interleaving on a quiet cluster, over plain HTTP. A module's
+probes share one trial.
+"""
 
 from . import approvals, backlogs, callers, operations, ordering, races, turns
 from .desk import Suite

@@ -1,6 +1,5 @@
 """Only a yes to the very preview lets a run commit."""
 
-import time
 from concurrent.futures import Future
 from typing import Any
 

@@ -7,7 +7,7 @@ from signal import SIGCONT, SIGSTOP, SIGTERM
 
 from cluster import members
 
-from .desk import Attempt, Desk, Suite, end, eventually, expect, meanwhile, together
+from .desk import Attempt, Desk, Suite, end, eventually, expect, together
 
 probe = Suite()
 

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""A hold is made while its lifetime is raised, and its answer is lost. The lifetime is lowered again before an operator resolves it.
+"""A hold is made while its lifetime is raised, and its answer is lost. The lifetime is lowered again before an operator
+resolves it.
 
 usage: lowered_lifetime.py SLUICE [--stays-raised]
 It exits with 1 if the next workflow is refused the seat. --stays-raised is the control.
@@ -58,7 +59,10 @@ undo = {{ path = "/release" }}
 
 def apply(c, lifetime, replaces):
     open(c.path("next.toml"), "w").write(f"# after version {replaces}" + config(lifetime))
-    must(c.cli("config", "apply", c.path("next.toml"), "--replaces", str(replaces)).returncode == 0, "applying a lifetime")
+    must(
+        c.cli("config", "apply", c.path("next.toml"), "--replaces", str(replaces)).returncode == 0,
+        "applying a lifetime",
+    )
 
 
 venue = Venue()
@@ -71,7 +75,12 @@ with Cluster(sys.argv[1], config(BRIEF)) as c:
     parked = must(wait_for(c.parked, 30), "the hold is parked")[0]
     time.sleep(BRIEF)  # its undo is now late
     apply(c, LONG if "--stays-raised" in sys.argv else BRIEF, 1)
-    must(c.cli("resolve", f"{parked['effect']}.{parked['round']}", "done", "--result", '{"id":1}').returncode == 0, "resolving the hold")
-    answer = must(c.begin("second", timeout=180, timeout_ms=170_000).call("hold").get("answer"), "the second hold has no answer")
+    must(
+        c.cli("resolve", f"{parked['effect']}.{parked['round']}", "done", "--result", '{"id":1}').returncode == 0,
+        "resolving the hold",
+    )
+    answer = must(
+        c.begin("second", timeout=180, timeout_ms=170_000).call("hold").get("answer"), "the second hold has no answer"
+    )
     print("the second workflow's hold is", answer["kind"])
     sys.exit(answer["kind"] != "OK")

@@ -1,13 +1,16 @@
 #!/usr/bin/env python3
-"""SCRIPT BINARY: a workflow opens an order and adds a line, whose answer is lost as its service goes down. The workflow is aborted.
-The line must be listed while it holds up the order's undo. After the outage it must be undone first, with no operator."""
+"""SCRIPT BINARY: a workflow opens an order and adds a line, whose answer is lost as its service goes down. The workflow
+is aborted. The line must be listed while it holds up the order's undo. After the outage it must be undone first, with
+no operator.
+"""
 
 import sys
 import threading
 
 from rig import Cluster, KeyedService, background, finish, wait_for
 
-TOML = '[services.shop]\nurl = "URL"\ndedupe = "key"\ndone = { has = ["id"] }\nretry_timeout = "2s"\n' + ''.join(f'''
+TOML = '[services.shop]\nurl = "URL"\ndedupe = "key"\ndone = { has = ["id"] }\nretry_timeout = "2s"\n' + "".join(
+    f"""
 [tools.{name}]
 service = "shop"
 tier = "reversible"
@@ -15,13 +18,19 @@ undo_leaves_trace = false
 resources = []
 request = {{ path = "/{name}" }}
 undo = {{ path = "/undo/{name}" }}
-''' for name in ['order', 'line'])
+"""
+    for name in ["order", "line"]
+)
 up, undone = threading.Event(), []
 
+
 def serve(path, body):
-    if path != '/order' and not up.is_set(): return 503, dict(error='down')
-    if path.startswith('/undo/'): undone.append(path)
-    return 200, dict(id='1')
+    if path != "/order" and not up.is_set():
+        return 503, dict(error="down")
+    if path.startswith("/undo/"):
+        undone.append(path)
+    return 200, dict(id="1")
+
 
 shop = KeyedService(serve, forgotten=[503])
 with Cluster(sys.argv[1], TOML.replace("URL", shop.url), gateways=1) as c:
@@ -34,4 +43,7 @@ with Cluster(sys.argv[1], TOML.replace("URL", shop.url), gateways=1) as c:
     early = shop.sent("/undo/order")
     up.set()
     drained = wait_for(lambda: len(undone) == 2 and not c.parked(), 120)
-    finish(not listed or early or not drained or undone != ['/undo/line', '/undo/order'], f'{len(listed)} listed, {len(early)} undos sent early, and then {undone}')
+    finish(
+        not listed or early or not drained or undone != ["/undo/line", "/undo/order"],
+        f"{len(listed)} listed, {len(early)} undos sent early, and then {undone}",
+    )

@@ -1,4 +1,5 @@
 """Ports for the processes that a script starts. When this file is run, it prints one."""
+
 import random
 import socket
 

@@ -20,12 +20,14 @@ request = { path = "/mails" }
 """
 mails, working = [], []
 
+
 def serve(path, body):
     if working:
         mails.append(body)
         return 200, {"id": 1}
     working.append(background(lambda: (time.sleep(3), mails.append(body))))
     return 502, {}
+
 
 with Cluster(sys.argv[1], TOML.replace("URL", KeyedService(serve).url), gateways=1) as c:
     c.prepare("order", "g1", "mail", text="shipped").commit()
