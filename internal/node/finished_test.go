@@ -4,10 +4,13 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -16,6 +19,7 @@ import (
 	"sluice/internal/replica"
 	"sluice/internal/replica/core"
 	"sluice/internal/tools/admin"
+	"sluice/internal/transport/socket"
 )
 
 // withHistory prepares a cluster whose [history] has these lines, and in which no busy machine moves a job or ends a blocker.
@@ -392,4 +396,26 @@ func TestWhyFollowsAWaitToAParkedEffect(t *testing.T) {
 			t.Errorf("another parked effect is blamed: %s", text)
 		}
 	}
+}
+
+// A gateway connects to a follower when it first has details for it. Here no connection can be opened for two seconds.
+func TestDetailsOutlastAConnectionThatIsSlowToOpen(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		var slow atomic.Bool
+		dial := socket.Dial
+		socket.Dial = func(ctx context.Context, d net.Dialer, address string) (net.Conn, error) {
+			if slow.Load() && d.Timeout != 0 {
+				time.Sleep(d.Timeout)
+				return nil, context.DeadlineExceeded
+			}
+			return dial(ctx, d, address)
+		}
+		c := withHistory(t, "details = ['*']")
+		c.startWithHomes(2)
+		time.Sleep(time.Second) // by which both gateways have their links to the leaders
+		slow.Store(true)
+		time.AfterFunc(2*time.Second, func() { slow.Store(false) })
+		c.thinkAndRepair("w")
+		c.historyOf("w", 2, 1)
+	})
 }

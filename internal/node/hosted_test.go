@@ -34,7 +34,7 @@ func (c *cluster) hosting(tool client.Tool, fn func(), gateways ...string) (*cli
 	})
 	ctx, cancel := context.WithTimeout(c.t.Context(), maxWait)
 	defer cancel()
-	worker, err := app.Start(ctx, client.Config{Gateways: gateways, Token: c.token})
+	worker, err := app.Start(ctx, client.Config{Gateways: gateways, Token: c.token, Dialer: fakeDial})
 	if err == nil {
 		c.t.Cleanup(worker.Close)
 	}

@@ -186,8 +186,7 @@ type sender struct {
 	queuedBytes atomic.Int64
 	dropped     *atomic.Uint64
 
-	conn     *link.Conn
-	failedAt time.Time
+	conn *link.Conn
 }
 
 func (s *sender) offer(b encodedBatch) {
@@ -211,6 +210,7 @@ func (s *sender) run(ctx context.Context) {
 	}
 }
 
+// connect keeps trying until the gateway stops. Details wait meanwhile, as far as the queue has room.
 func (s *sender) connect(ctx context.Context) bool {
 	if s.conn != nil {
 		select {
@@ -220,15 +220,16 @@ func (s *sender) connect(ctx context.Context) bool {
 			return true
 		}
 	}
-	if time.Since(s.failedAt) < redialAfter {
-		return false
+	for ctx.Err() == nil {
+		if conn, err := s.to.group.DialHistory(ctx, s.to.id); err == nil {
+			s.conn = conn
+			go conn.Drain()
+			return true
+		}
+		select {
+		case <-time.After(redialAfter):
+		case <-ctx.Done():
+		}
 	}
-	conn, err := s.to.group.DialHistory(ctx, s.to.id)
-	if err != nil {
-		s.failedAt = time.Now()
-		return false
-	}
-	s.conn = conn
-	go conn.Drain()
-	return true
+	return false
 }
