@@ -91,7 +91,7 @@ func keptStream(b *testing.B, p pace) (stream [][]byte) {
 	path := filepath.Join(cmp.Or(*streams, b.TempDir()), p.name+".stream")
 	if _, err := os.Stat(path); err != nil {
 		var all []byte
-		for _, m := range recordStream(p) {
+		for _, m := range recordStream(p).moments {
 			all = protowire.AppendBytes(all, encodeMoment(m))
 		}
 		must(b, os.WriteFile(path, all, 0o666))

@@ -66,9 +66,10 @@ func driveGroup(b *testing.B, p pace) {
 		homes.Go(func() { playHome(ctx, p, n, link) })
 	}
 	var gateways []*fakeGateway
+	ledger := newFakeLedger()
 	for n := range streamGateways * p.scale {
 		g := &fakeGateway{link: dial(1 + n), number: n}
-		g.traffic = newTraffic(p, g, uint64(n))
+		g.traffic = newTraffic(p, g, ledger, uint64(n))
 		gateways = append(gateways, g)
 	}
 	start := time.Now()
@@ -206,7 +207,7 @@ func (h *fakeHome) log(_ int, _ uint64, command *wire.Command, _ func(*wire.Repl
 
 func playHome(ctx context.Context, p pace, number int, orderer *leaderclient.Link) {
 	machine, h, start := home.Load(table.Memory{}), &fakeHome{}, time.Now()
-	h.traffic = newTraffic(p, h, uint64(number))
+	h.traffic = newTraffic(p, h, nil, uint64(number))
 	pull := func(after uint64) *wire.Query {
 		return &wire.Query{Body: &wire.Query_Pull{Pull: &wire.Pull{Home: uint32(number), Group: groupOf(number), After: after}}}
 	}

@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"math"
 	"math/rand/v2"
+	"testing"
 
 	"sluice/api"
 	"sluice/internal/transport/wire"
@@ -56,10 +57,12 @@ type traffic struct {
 	rand    *rand.Rand
 	due     map[int][]func() // by millisecond
 	leases  []uint64
+	ledger  *fakeLedger
+	repairs int
 }
 
-func newTraffic(p pace, n network, seed uint64) *traffic {
-	return &traffic{pace: p, network: n, rand: rand.New(rand.NewPCG(seed, 2)), due: map[int][]func(){}}
+func newTraffic(p pace, n network, ledger *fakeLedger, seed uint64) *traffic {
+	return &traffic{pace: p, network: n, ledger: ledger, rand: rand.New(rand.NewPCG(seed, 2)), due: map[int][]func(){}}
 }
 
 func (r *traffic) runDue() {
@@ -87,9 +90,18 @@ type recordedGroup struct {
 	fed, returned uint64 // the last chunks that have been copied
 }
 
-func recordStream(p pace) []moment {
+// The benchmarks measure what Tidewater costs only if their workflows are repaired as seldom as its are.
+func TestAStreamsWorkflowsAreSeldomRepaired(t *testing.T) {
+	t.Parallel()
+	const ms = 40_000
+	if each := float64(recordStream(pace{scale: 1, warmUpMs: ms}).repairs) / (ms * startsPerMs); each == 0 || each > 0.2 {
+		t.Errorf("there are %.2f repairs for each workflow", each)
+	}
+}
+
+func recordStream(p pace) *recorder {
 	r := &recorder{machine: Load(table.Memory{}), handlers: map[uint64]func(*wire.Reply){}, followed: map[uint64]uint64{}}
-	r.traffic = newTraffic(p, r, 1)
+	r.traffic = newTraffic(p, r, newFakeLedger(), 1)
 	r.setUp()
 	for r.now < p.warmUpMs+p.measuredMs {
 		for i := range startsPerMs * p.scale {
@@ -99,7 +111,7 @@ func recordStream(p pace) []moment {
 		r.tendGateway(r.now % 100)
 		r.endMoment()
 	}
-	return r.moments
+	return r
 }
 
 func (p pace) join() *wire.Command {
@@ -235,6 +247,9 @@ func (r *traffic) think() int { return 100 + r.rand.IntN(1400) }
 func (r *traffic) latency() int { return int(50 * math.Pow(40, r.rand.Float64())) }
 
 func (r *traffic) deliver(gateway uint64, job *wire.Job, result *wire.Result, then func()) {
+	if e := job.Effects[0]; e.Undo && e.Service == "ledger" && !r.opaque {
+		result = r.ledger.undo(e.References[0].Result)
+	}
 	report := &wire.Report{Effect: job.Effects[0].Id, Grant: job.Grant, Result: result, Home: job.Home}
 	r.after(r.latency(), func() {
 		r.log(int(report.Home), gateway, &wire.Command{Body: &wire.Command_Report{Report: report}}, nil)

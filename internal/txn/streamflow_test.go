@@ -189,8 +189,12 @@ func (f *fakeWorkflow) readOpaquely() {
 
 func (f *fakeWorkflow) logCall() {
 	f.send(&wire.Command{Body: &wire.Command_LogCall{LogCall: &wire.LogCall{PendingCall: f.calls[0]}}}, func(reply *wire.Reply) {
+		call := f.calls[0]
 		f.calls, f.seal.PendingCalls = f.calls[1:], append(f.seal.PendingCalls, reply.PendingCalls[0].Effect)
-		result := &wire.Result{Value: []byte(`{"entry":"e-1234567","balance":999993}`), Balance: new(int64(999_993)), Version: 1}
+		result := &wire.Result{Value: []byte(`{"entry":"e-1234567","balance":999993}`)}
+		if call.Account {
+			result = f.ledger.enter(call.Resources[0], call.Delta)
+		}
 		f.deliver(f.gateway, reply.Jobs[0], result, func() { f.after(2*f.think(), f.proceed) })
 	})
 }
@@ -201,5 +205,6 @@ func (f *fakeWorkflow) repair(reply *wire.Reply) {
 	}
 	f.unread = len(reply.Stale.OpaqueReads) > 0
 	f.seal.Number++
+	f.repairs++
 	f.after(2, f.proceed)
 }
