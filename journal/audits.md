@@ -1,6 +1,6 @@
 # Audits: every run and every finding
 
-An outside check of Sluice's promises, made from the binary, the documents and `api/sluice.proto`, without reading the source. The harness in [internal/lab/audit](../internal/lab/audit) has its own clients, services, proxies and checker.
+An outside check of Sluice's promises, made from the binary, the documents and `api/sluice.proto`, without reading the source. The harness in `internal/lab/audit` had its own clients, services, proxies and checker. It is at 7b7186fe, and [its probes have moved](one-outside-checker.md) since.
 
 ```sh
 python3 internal/lab/audit/run.py --binary bin/sluice   # about 7 minutes; give it 16 free cores. It exits with 1 on a violation
@@ -142,7 +142,7 @@ Counts are checks in run 24, over both modes, or in runs 35 and 36. Names in *it
 | **Operations.** A drain is clean, and workers move with their workflows | *stops cleanly on SIGTERM*, *a drain aborts no leased attempt*; probes of `/ready` and of a second signal | 32; 2,402 |
 | Retiring a tool, `--park-unroutable`, backup and restore | 14 probes, with owed writes, `lookup` effects and `give-up` after a restore | 28 |
 
-**The checker can fail.** Every audit forges real records ([tamper.py](../internal/lab/audit/tamper.py)): a duplicated mail, a stale read and so on. All 54 forgeries of run 24's records break the rule that they should. `memory`, `overload` and `surge` also fail
+**The checker can fail.** Every audit forges real records (`tamper.py`): a duplicated mail, a stale read and so on. All 54 forgeries of run 24's records break the rule that they should. `memory`, `overload` and `surge` also fail
 if no read was overtaken, no request shared or no Begin refused. Probes, `hangups` and F21's rule have no forgeries.
 
 **Not checked:** aborts as idle where nodes are also killed or paused (run 40 has some in `memory` and `overload`); that a repair passes `max_backlog`; that a repair which outlasts half of `record_memory` is not starved; except by hand (run 37a), that waiting work passes `max_backlog`, even if an approval's compensations fill it; the automatic `drain_rate`; the scale of 20,000 open workflows and 3,000 a second (these runs commit tens to hundreds a second); loss of unsynced
