@@ -15,7 +15,7 @@ Values are never mended, since they are checked when they arrive. Recorded steps
 
 ## Tests
 
-The two tests in `internal/node/invalid_text_bug_test.go`, `TestHostileOneWorkersDescriptionDoesNotBreakEveryWelcome`, `TestInvalidUtf8` and `TestOnlyTextIsMended`.
+The two tests in `internal/node/stream_text_test.go`, `TestHostileOneWorkersDescriptionDoesNotBreakEveryWelcome`, `TestInvalidUtf8` and `TestOnlyTextIsMended`.
 
 ## Cost
 

@@ -14,7 +14,7 @@ A chunk that is too large for a frame is sent as `link.Part` frames of 1 MiB, wh
 
 ## Tests
 
-The three tests in `internal/node/largerow_bug_test.go`.
+The three tests in `internal/node/backup_large_rows_test.go`.
 
 ## Cost
 
