@@ -67,6 +67,7 @@ Entries keep the words of their time. [words](words.md) translates them.
 | [fault-runs](fault-runs.md), [separate-machines](separate-machines.md), [outage](outage.md) | faults at full load |
 | [outside-check](outside-check.md), [cost-of-the-fixes](cost-of-the-fixes.md) | the verdict on each of 81 promises; 1ecd375 against the fixes that followed it |
 | [reproductions](reproductions.md), [flaky-tests](flaky-tests.md) | each reproduction and its port; the tests that failed now and then |
+| [one-outside-checker](one-outside-checker.md) | where each probe of the first audit went |
 | [ci](ci.md) | stages side by side on their own cores, fixed seeds, and tests on the simulated clock |
 | [changed-tests](changed-tests.md) | a second reading of each test that was changed, and the five that were made strict again |
 | [closing-runs.md](closing-runs.md) | The last runs on one machine: no violation, and a quarter of `growth.toml` did not hold. |
@@ -85,3 +86,4 @@ Entries keep the words of their time. [words](words.md) translates them.
 | [giving-up](giving-up.md) | what an operator's `give-up` lets go: a mail, a second charge; a check that failed open |
 | [evidence](evidence.md), [failing-effects](failing-effects.md), [placeholders](placeholders.md), [services-audit](services-audit.md) | which answers are believed; a bad effect and an outage; quoting a held call; caches and hung servers |
 | [sdk](sdk.md), [agent-frameworks](agent-frameworks.md), [four-frameworks](four-frameworks.md), [finished-work](finished-work.md), [agents-contract](agents-contract.md), [repeated-calls](repeated-calls.md), [accounting-for-calls](accounting-for-calls.md), [mcp](mcp.md), [postgres](postgres.md) | clients and services |
+| [sdk-contract](sdk-contract.md) | six rules in place of the SDKs' guesses, the 27 bugs that they close, and the Go SDK |

@@ -1,5 +1,7 @@
 # set-rewrites-an-untouched-member: a `set` cannot tell an untouched member from one that was assigned the same value
 
+**Closed** by rule 4 of [the contract](../python-sdk.md): `update` leaves every other member as it is stored, or absent.
+
 ## How it showed
 
 **Open.** A tester of the clients suspected the first case, and a developer confirmed it and found the second.
