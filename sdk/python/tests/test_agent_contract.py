@@ -49,6 +49,7 @@ class Failure:
 @dataclass
 class Cut:
     text: str
+    lost: bool = False  # with the connection, and not at a limit
 
 
 class Provider(ThreadingHTTPServer):
@@ -83,11 +84,13 @@ class Completions(BaseHTTPRequestHandler):
             calls = [{"index": n, "id": uuid.uuid4().hex, "type": "function", "function": one} for n, one in functions]
             message, ending = {"role": "assistant", "content": None, "tool_calls": calls}, "tool_calls"
         choice = {"index": 0, "finish_reason": "length" if isinstance(turn, Cut) else ending}
+        lost = {"Content-Length": 9999} if getattr(turn, "lost", False) else {}
+        choice |= {"finish_reason": None} if lost else {}
         choice["delta" if request.get("stream") else "message"] = message
         whole = {"id": uuid.uuid4().hex, "model": "clerk", "created": 1, "object": "chat.completion"}
         body = json.dumps({**whole, "choices": [choice]})
         if request.get("stream"):
-            return self.reply(200, f"data: {body}\n\n", {"Content-Type": "text/event-stream"})
+            return self.reply(200, f"data: {body}\n\n", {"Content-Type": "text/event-stream", **lost})
         self.reply(200, body, {})
 
     def reply(self, status, body, headers):
@@ -480,6 +483,24 @@ def test_history_is_lost_after_an_approval_no_longer(provider, order):
     assert payments == ["17"]
 
 
+def test_an_agent_does_not_commit_on_a_failed_read_of_a_resource(adapter, play, order):
+    app = hosting()
+    opened = app.records("opened", int)
+
+    @app.read(name="find" + order.id, resources=["order/{number}"])
+    def find(number: str) -> int:
+        raise LookupError("there is no such order")
+
+    def open_order(tx) -> None:
+        opened.set(tx, order.id, 1)
+
+    script = [("find" + order.id, {"number": "1"})], [("open_order", {})], "Opened."
+    with app:
+        with pytest.raises(sluice.SluiceError, match="find" + order.id):
+            play(adapter.workflow(find, open_order), *script, app=app)
+        assert app.run(lambda tx: opened.get(tx, order.id)).value is None
+
+
 # Tools without which an agent has not finished.
 
 
@@ -631,6 +652,13 @@ def test_a_failing_provider_is_asked_again_while_the_charge_stands(adapter, play
     workflow = adapter.workflow(on_event=[].append if streamed else None)
     result = play(workflow, [("charge", order.text())], *map(Failure, [408, 429, 500, 529, None]), "Done.")
     assert (result.value, result.attempts, order.settled()) == ("Done.", 1, (10, ["charge()"]))
+
+
+def test_a_stream_that_breaks_is_retracted_and_its_workflow_tried_again(adapter, play, order):
+    events, charge = [], [("charge", order.text())]
+    result = play(adapter.workflow(on_event=events.append), charge, Cut("Now I", lost=True), charge, "Done.")
+    assert (result.value, result.attempts, events.count(sluice.Retraction())) == ("Done.", 2, 1)
+    assert order.settled() == (10, ["charge()", "refund()", "charge()"])
 
 
 def test_retry_after_is_honoured(adapter, provider, play, impatient):
