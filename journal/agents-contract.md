@@ -49,7 +49,7 @@ The design was first tried in a prototype with 50 tests, whose two adapters had 
 
 ## Tests that were replaced or deleted
 
-`test_agent_contract.py` is new, and runs each case in three frameworks, plain and async. All other tests were ported by passing a `tx`, and expect `SluiceError` where an unfinished agent raised `AbortedError`. These changed in meaning:
+`test_agent_contract.py` is new, and runs each case in three frameworks, plain and async. Of twelve mutations of the new rules, eleven failed a test, and one kept its test from ending. All other tests were ported by passing a `tx`, and expect `SluiceError` where an unfinished agent raised `AbortedError`. These changed in meaning:
 
 | test | now |
 | --- | --- |
@@ -61,7 +61,7 @@ The design was first tried in a prototype with 50 tests, whose two adapters had 
 | the three other tests of a tool or a nested agent that fails after its charge | the workflow ends with that tool's own error |
 | `test_a_hook_that_hides_a_charge_never_doubles_it`, with a hook that drops the result | the agent fails at its end, so a second charge is made and both are refunded |
 | the three tests of changes in output functions and validators, `test_a_computer_is_watched_too`, `test_a_recorded_function_cannot_hide_calls` | the change is refused at its line |
-| `anAgentIsCutShort` | the cut answer is refunded and retracted, and the next try asks only for that turn |
+| `anAgentIsCutShort` | the cut answer is refunded and retracted, as before. It may then be tried again, and only that turn is asked for |
 | the reproductions `py_agents.py`, `py_limits.py`, `py_proxy.py` and `py_streams.py` | cases in `test_agent_contract.py`, `test_agent_graphs.py`, `test_agent_cut_short.py` and `test_agent_endings.py` |
 | the outside check's model that is down | raises `OSError`, since a `ConnectionError` is now waited out. Its careless caller also catches `SluiceError` |
 
