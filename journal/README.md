@@ -79,6 +79,7 @@ Entries keep the words of their time. [words](words.md) translates them.
 | [configuration](configuration.md), [cluster-identity](cluster-identity.md), [restore](restore.md) | changing the tools of a running cluster; wrong files, copied disks and lost majorities; restored and rewound histories |
 | [hosted-tools](hosted-tools.md) | a worker's own functions as tools: the worker is a driver |
 | [own-functions-audit](own-functions-audit.md) | what an auditor and a new user found in functions, records and submitted workflows |
+| [declines](declines.md), [failed-reads](failed-reads.md), [undo-traces](undo-traces.md) | three rules in place of asking opaque services again |
 | [approval](approval.md) | waiting for a person |
 | [durable-workflows](durable-workflows.md) | workflows that are submitted by name, and outlive their workers |
 | [submitted-work](submitted-work.md), [delays-and-memory](delays-and-memory.md) | tries, parking, inputs that do not fit, and branches; delays by the log's clock, and a bound on workflows that grow |

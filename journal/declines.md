@@ -1,30 +1,91 @@
-# Declines
+# Declines: validate once, and name what is unchecked
 
-**A workflow that ends itself is validated like one that commits, and is repaired if what it saw was stale.**
-The SDK sends the run as a commit with a reason, and the log aborts it where it would have committed.
+## The problem
 
-**The problem.** An abort used to validate nothing. A workflow read a price of 100, another lowered it to 10, the charge
-of 100 was refused, and the caller got a `RefusedError` that no serial order gives. Each answer was true at some moment, but not at the same one.
+Nine of the 56 open bugs of 0.2.0 were about a function that raises its own error. A decline was promised more than a commit. Assumption A4 keeps other programs away from opaque services,
+so a run that read "not paid" and then "shipped" committed on that pair. A run that raised on the same pair set off repeats of its calls, undos of the calls on top of them, a guard against the traces of those undos, and repairs.
 
-| option | |
+The repeats could not succeed. "Order 7, not shipped" followed by "order 8, shipped" may be a changed fact or a changed id. Each fix told one more such pair apart, and bred the next bug.
+Six lines of the README ended with "return the reason as a result".
+
+## The options
+
+| option | result |
 | --- | --- |
-| say so in the documents | as it was. But "declined" is an answer on which callers act |
-| seal it like any commit | its writes would wait at the gate and take turns on a record that it will never write |
-| validate it with no claims, however often it is stale | a run that reads a hot record and then thinks would never be valid |
-| **reads only, no gate, and a repair's values count as a snapshot** | chosen |
+| Go on patching the passes | 590 lines, seven fields of `Seal` and five of `Stale`. Two wrong answers were left that no repeat can see, and six ways to lose one's own error |
+| Validate a decline exactly as a commit, and say nothing | The caller cannot tell which parts of the reason to trust |
+| **Validate once in the log, with the decider and the ledgers, and name the rest** | Chosen. It withdraws part of promise D20 |
 
-A decline changes nothing, so it needs no place in the serial order: any one moment at which its answers were all true will do.
-The values in a repair come from one position in the log. A second run that declines on those alone is accepted without
-another look, so decliners of a hot record are repaired once and take no claim. A try that is stale a second time, because
-it read something new, takes the claims of an ordinary repair. Those are read claims, which do not wait for each other.
+The brief promises nothing about an aborted run's reads, and PostgreSQL tells its users not to trust such reads. Two bugs, [decline-on-one-outside-read](bugs/decline-on-one-outside-read.md) and
+[decline-on-a-standing-call](bugs/decline-on-a-standing-call.md), are closed by that withdrawal, and not by detection.
 
-A valid decline costs one log command, as an abort did. A run that made no call, or failed with a retryable error, still just aborts.
+A prototype played 6,000 random declines, with rivals and other programs acting between any two steps. All ended with their own error. In 373 the answers had no one moment, and `unchecked` accounted for each.
+It passed the simulator's suite unchanged. `TestEveryDeclineSawOneMomentButForWhatItNamesAsUnchecked` plays 2,000 of those.
+The prototype named nothing in a run with one call. That was dropped, since the list should not depend on how many calls there were.
 
-**With a decider** the log knows none of the values. The run's bounded adds become checks ("took 3 and then 4" is "found at least 7"),
-and the decider gets those and the reads, as for a commit that only reads.
+A balance that keeps moving is asked for four times, and is then named too. The prototype first left a moved balance to the log, which accepts a run that saw only the values of its last repair. So the gateway now reviews that run itself.
 
-**What is left.** The MCP server's `abort` is not validated, because the model that calls it is not there to make a repair.
-On a decider, a read that follows the run's own write sees what the write said, and a decline does not find out if the database would have rounded it.
+## A commit on a balance and a later record
 
-The simulator's workflows now decline in this way, and each accepted decline must be explained by one serial state since its try began.
-Script: `decline_is_validated`. Tests: `gateway/decline_test.go`, and the scenario `a-stale-decline-is-repaired`.
+The same probe showed that a run could read a balance of 0, read a workflow's later record of another program's payment, and commit on both. Promise 3 allows other programs on a ledger, so this was a wrong answer.
+
+| option | why not |
+| --- | --- |
+| Ask again at every commit that read a balance before a record | An exact read of a busy account would never commit, since the balance moves during each repair |
+| Have the log compare the record's last change with the balance's position | A hot record changes all the time, though no answer does |
+| **Ask again if the run has an answer, or a record's value, that it did not have when the ledger was last asked** | Chosen. A repair for the balance alone has nothing new, so it asks no more |
+
+It costs such a run one request to its ledger. It costs nothing with `sole_writer`, for an accepted entry, or if the balance is read last.
+A run that learns something new each time, on a balance that moves each time, aborts after eight repairs with a retryable error. A record that changes and changes back while a ledger answers is not noticed.
+
+## The end of a run as a state machine
+
+`decide` was a loop of 107 lines, with three flags on the attempt. It is now the phases of `gateway/ending.go`, and one transition function. With the passes gone, each way of asking again is one phase:
+the review with its rehearsals, remaking calls after a wait, the repeat of buried reads before a request and after a yes, and the two steps of confirming balances.
+The passes of level 3 hang on one phase, and live in `gateway/level3_decline.go` until the next level.
+
+## Tests that changed
+
+Four tests of open bugs expected a repair. They now expect the function's own error at once, the exact list of unchecked tools, and no request but undos:
+
+| was | is |
+| --- | --- |
+| `TestARepairedDeclineWithFewerCallsEndsWithItsOwnError` | `TestADeclineOnAReadThatAnotherProgramHasChangedEndsInOneRunWithItsOwnError` |
+| `TestARepairedDeclineMayCommitOnWhatItReadsAfterItsNewCall` | `TestADeclineOnARefusalAndACallOnTopOfItEndsInOneRun` |
+| `TestADeclineDoesNotJoinAReversibleCallToALaterRead` | `TestADeclineNamesAReversibleCallAndALaterReadAsUnchecked` |
+| `TestADeclineDoesNotJoinAReadToALaterReversibleCallOnItsResource` | `TestADeclineNamesAReadAndALaterCallOnItsResourceAsUnchecked` |
+
+The random test above replaces `TestEveryAcceptedDeclineSawOneMoment`, and no longer allows `OVERLOADED`. The outside check's probe `declines` leaves out the unchecked tools, and checks that list too.
+
+These pinned the withdrawn passes. They run unchanged on a cluster at level 3, in `gateway/level3_decline_test.go`:
+
+- `TestADeclineEndsThoughEachRunsRefusedCallHasAFreshRequestID`
+- `TestADeclineWithAFreshRequestIDIsRepairedIfItsRefusalIsLifted`
+- `TestADeclineEndsThoughALaterCallIsRefusedOnceAnEarlierIDIsGone`
+- `TestEveryAcceptedDeclineSawOneMomentIfEachNumberChangesOnce`
+- `TestADeclineIsRepairedIfACreditThatItsBalanceRefusesHasFoundRoom`
+- `TestADeclineIsRepairedIfTheLedgerRewordsARefusalThatItsBalanceExplains`
+- `TestNoRunCommitsOnARefusalThatItsDeclinesCheckHasCaused`
+- `TestARunThatMakesTheUndoneCallAgainMayCommit`
+- `TestNoRunEndsOnTheTraceOfItsDeclinesCheck`
+- `TestNoRunCommitsOnATraceThatLooksLikeALaterAnswer`
+- `TestNoRunCommitsOnATraceThatItReadsAfterItsNewCall`
+- `TestADeclineThatCannotBeValidatedIsFinalIfACallStood`
+- `TestARepairedDeclineMayCommitWithAnotherCall`
+- `TestNoRunPausesOnWhatItsDeclinesCheckHasUndone`
+- `TestABusyRecordCausesNoRepairOnceADeclinesCheckHasUndoneACall`
+- `TestADeclineOnAReadAndBusyBalancesEnds`
+- `TestALaterPassKeepsItsClaimsOnRecords`
+- `TestAPersonWhoSaysNoIsNotAskedAgainThoughOneOfTwoReadsHasAVersion`
+- `TestADeclineDoesNotRestOnAnOpaqueReadThatAnotherProgramHasChanged`
+- `TestADeclineDoesNotRestOnARefusalThatAnotherProgramHasLifted`
+- `TestADeclineWhoseReadsNeverSettleSaysThatItWasNotValidated`
+- `TestAnAdoptedRunDoesNotDeclineOnAnAnswerFromBeforeItsWait`
+- `TestADeclineDoesNotJoinARefusalsWordsToAnAnswerFromAnotherTime`
+- `TestADeclineDoesNotRestOnWordsThatALaterPassFindsChanged`
+- `TestAWorkflowMayDeclineOnARefusedReadThatHasARequestID`
+- `TestADeclineDoesNotJoinAnOpaqueReadToALaterCommit`
+- `TestADeclineDoesNotJoinAnOpaqueReadToARecordThatChangedAndChangedBack`
+- `TestADeclineDoesNotJoinAReadToALaterReversibleCall`
+- `TestADeclineWhoseCheckLeavesADeclaredTraceEndsWithItsOwnReason`
+- `TestADeclineOnBusyBalancesIsFinalIfACallStood`

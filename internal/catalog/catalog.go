@@ -199,8 +199,9 @@ type Tool struct {
 	Lifetime time.Duration
 	// LateUndo says what becomes of an undo once that lifetime may be over. It is empty if the tool does not say.
 	LateUndo LateUndo
-	// UndoLeavesTrace says that the service still shows a reversible tool's call after its undo.
+	// UndoLeavesTrace says that the service still shows a reversible tool's call after its undo. It is true if the tool does not say.
 	UndoLeavesTrace bool
+	statesTrace     bool
 	// CommutesWith is sorted, and lists a tool if either of the two declares the other.
 	CommutesWith []string
 	// Ordered says that a held tool's effects go out after all earlier ones on their resources.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -97,6 +98,9 @@ func describeTool(t *api.ToolDeclaration) Declared {
 	d.contract = maps.Clone(d.values)
 	maps.Copy(d.contract, d.service)
 	d.contract["schema"], _ = normalSchema(schema)
+	if t.GetTier() == Reversible.String() && t.UndoLeavesTrace != nil {
+		d.values["undo_leaves_trace"] = *t.UndoLeavesTrace
+	}
 	if t.GetRepeat() {
 		d.values["repeat"] = true
 	}
@@ -242,12 +246,26 @@ func MergeDeclarations(present, own []*api.Declaration, describe bool) Merge {
 			if earlier.Service() != "" {
 				m.Replaced = append(m.Replaced, earlier.Service())
 			}
-		} else if !describe || d.values["description"] == earlier.values["description"] && d.values["repeat"] == earlier.values["repeat"] {
+		} else if declaration = reworded(present[i].GetTool(), declaration.GetTool(), describe); declaration == nil {
 			continue
 		}
 		m.Declarations[i], m.Changed = declaration, true
 	}
 	return m
+}
+
+// reworded returns what takes the place of a stored function with the same contract as a worker's, or nil if that stays.
+// Any worker's word on traces replaces silence, and no worker's silence replaces a word.
+func reworded(stored, own *api.ToolDeclaration, describe bool) *api.Declaration {
+	next := wire.Copy(stored)
+	if describe {
+		next = wire.Copy(own)
+	}
+	next.UndoLeavesTrace = cmp.Or(next.UndoLeavesTrace, stored.UndoLeavesTrace, own.UndoLeavesTrace)
+	if next.Description == stored.Description && next.Repeat == stored.Repeat && reflect.DeepEqual(next.UndoLeavesTrace, stored.UndoLeavesTrace) {
+		return nil
+	}
+	return &api.Declaration{Kind: &api.Declaration_Tool{Tool: next}}
 }
 
 func (m *Merge) noteFunction(declaration *api.Declaration) {

@@ -20,6 +20,9 @@ func (c *Catalog) CheckKnownAt(level uint32) error {
 // findNewKeys lists the keys that level 3 lacks.
 func (c *Catalog) findNewKeys(file *table) {
 	file.each("tools", func(name string, t *table) {
+		if request := c.Tools[name].Request; request != nil && request.ErrorsRefuse {
+			c.newKeys = append(c.newKeys, t.field("request.refused")+` = "error"`)
+		}
 		if t.has("repeat") && c.Tools[name].Service.Driver != DriverWorker { // an old gateway passes over that field of a declaration
 			c.newKeys = append(c.newKeys, t.field("repeat"))
 		}

@@ -34,11 +34,14 @@ func parseMCP(t *table, service *Service) {
 	}
 }
 
-func parseUpstream(t *table, name string, in scope, inherited Evidence) *Request {
+func parseUpstream(t *table, tool *Tool, in scope, inherited Evidence) *Request {
 	defer t.finish()
-	if t.path == "tools."+name+".undo" {
+	if t.path == "tools."+tool.Name+".undo" {
 		t.require("tool") // the default would make the call again
 	}
-	upstream := &Upstream{Tool: t.text("tool", name), Arguments: t.document("arguments", "{@arguments}", in)}
+	upstream := &Upstream{Tool: t.text("tool", tool.Name), Arguments: t.document("arguments", "{@arguments}", in)}
+	if tool.Tier == Read { // a write may have taken effect before its server reports an error
+		inherited.ErrorsRefuse = t.values["refused"] == "error"
+	}
 	return &Request{Upstream: upstream, Evidence: parseEvidence(t, inherited)}
 }

@@ -18,6 +18,8 @@ type Evidence struct {
 	Absent  Signs // of a lookup or a load: the service has no such thing
 	// ResultPath is where a lookup's answer has the call's result, or is empty for all of it.
 	ResultPath string
+	// ErrorsRefuse is refused = "error", by which any error that an MCP read's server reports is a refusal.
+	ErrorsRefuse bool
 
 	anySuccess bool // done = "2xx": its author has chosen to declare no sign
 }
@@ -113,7 +115,9 @@ func parseEvidence(t *table, inherited Evidence) Evidence {
 	} else if done := parseDone(t, "done"); done != nil {
 		inherited.Done = done
 	}
-	if refused := parseSigns(t, "refused"); refused != nil {
+	if inherited.ErrorsRefuse {
+		t.read["refused"] = true
+	} else if refused := parseSigns(t, "refused"); refused != nil {
 		inherited.Refused = refused
 	}
 	return inherited

@@ -52,8 +52,9 @@ func (r *Records) HasNoHiddenBounds() bool { return r.exactBounds || r.undoRefus
 
 // CheckStated returns one error that names all that the file leaves unstated, each line starting with name.
 // It passes over the tools that nobody can call any more, and over the functions that workers have declared.
-func (c *Catalog) CheckStated(name string) error {
-	var missing []string
+func (c *Catalog) CheckStated(name string) error { return reportUnstated(name, c.unstated()) }
+
+func (c *Catalog) unstated() (missing []string) {
 	holds := map[*Tool]bool{} // a retired hold is still called for its tool
 	for _, tool := range c.Tools {
 		holds[tool.Hold] = holds[tool.Hold] || !tool.Retired
@@ -69,6 +70,10 @@ func (c *Catalog) CheckStated(name string) error {
 			}
 		}
 	}
+	return missing
+}
+
+func reportUnstated(name string, missing []string) error {
 	if len(missing) == 0 {
 		return nil
 	}
@@ -78,7 +83,9 @@ func (c *Catalog) CheckStated(name string) error {
 const (
 	orMayRefuse = "If none of these is possible, may_refuse = true accepts that a refusal is parked while the rest of its workflow stands"
 	statesKeys  = `must say how it deduplicates: dedupe = "key" if it acts once for each idempotency key`
-	atMostOnce  = `dedupe = "none", with which a call whose answer is lost is parked in doubt`
+	statesTrace = "must say whether its undo leaves a trace: undo_leaves_trace = false if no read or call can tell afterwards that it was made, " +
+		"or true if its service still lists a cancelled call, or refuses its number as a duplicate"
+	atMostOnce = `dedupe = "none", with which a call whose answer is lost is parked in doubt`
 )
 
 // namesMembers reports whether two adds to a record that lacks a field leave objects with its parts as names, and 2 in the last.
@@ -111,6 +118,9 @@ func (t *Tool) unstated() (missing []string) {
 	tool, service := "tools."+t.Name, "services."+t.Service.Name
 	if err := t.checkNewKeys(); err != nil {
 		add(tool, "%v", err)
+	}
+	if t.Tier == Reversible && !t.statesTrace {
+		add(tool, statesTrace)
 	}
 	switch records := t.Records; {
 	case records != nil && records.Account:

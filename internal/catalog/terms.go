@@ -20,7 +20,7 @@ import (
 // later is guarded by default. These decide only whether a call is accepted. Two of them matter again
 // later: an owed effect keeps its schema (see AsCommitted), and a hold that is made again gets the present lifetime.
 // A late undo goes by the present late_undo, so that an operator can state it while undos are owed.
-// undo_leaves_trace is not listed, because a call is marked with it when it is logged, and one that stood already would have no mark.
+// A file's undo_leaves_trace is among the terms only while it is true: a call is marked when it is logged, and one that stood already would have no mark.
 var admissionKeys = []string{"description", "retired", "repeat", "approval", "schema", "lifetime", "late_undo", "never_refuses", "may_refuse", "always_integer", "touches_records"}
 
 // dedupeKeys are a service's part in the terms. Its other keys say where it is and how it
@@ -68,6 +68,9 @@ func (c *Catalog) digestTermsOf(file *table, withStatements bool) {
 	file.each("tools", func(name string, t *table) {
 		tool, terms := c.Tools[name], maps.Clone(t.values)
 		maps.DeleteFunc(terms, func(key string, _ any) bool { return slices.Contains(admissionKeys, key) })
+		if !withStatements || !tool.UndoLeavesTrace || tool.Service.Driver == DriverWorker {
+			delete(terms, "undo_leaves_trace")
+		}
 		if !withStatements {
 			delete(terms, "dedupe")                       // tool.Dedupe says the same
 			if len(tool.resources) == 0 && !holds[tool] { // a hold that says nothing has its tool's
@@ -107,7 +110,8 @@ func (c *Catalog) routes() (routes []*wire.Route) {
 func (c *Catalog) MarkRestated(routes []*wire.Route, earlier *Catalog) {
 	for _, route := range routes {
 		terms, found := earlier.unstatedTerms[route.Name]
-		route.Restated = found && terms == c.unstatedTerms[route.Name]
+		name := strings.TrimPrefix(route.Name, wire.ToolRoute(""))
+		route.Restated = found && terms == c.unstatedTerms[route.Name] && (c.Tools[name] == nil || !c.Tools[name].DeclaresTrace() || earlier.Tools[name].DeclaresTrace())
 	}
 }
 
@@ -252,3 +256,6 @@ func (c *Catalog) Offer(name string, permits func(tool string) bool) *Tool {
 func (c *Catalog) ListFor(permits func(tool string) bool) []*api.Tool {
 	return slices.DeleteFunc(c.List(), func(tool *api.Tool) bool { return c.Offer(tool.Name, permits) == nil })
 }
+
+// DeclaresTrace reports whether a tool says undo_leaves_trace = true, and is not merely silent.
+func (t *Tool) DeclaresTrace() bool { return t.statesTrace && t.UndoLeavesTrace }

@@ -159,7 +159,7 @@ func (c *Catalog) parseOpaqueTool(tool *Tool, t *table) {
 func parseReversible(tool *Tool, t *table, runtime ...string) {
 	tool.Request = tool.parseRequest(t, "request", runtime...)
 	tool.Undo = tool.parseRequest(t, "undo", append(runtime, "@result", "@undo_key")...)
-	tool.UndoLeavesTrace = t.flag("undo_leaves_trace")
+	tool.UndoLeavesTrace, tool.statesTrace = get(t, "undo_leaves_trace", true, "true or false"), t.has("undo_leaves_trace")
 }
 
 // parseRequest reads the table under key in the terms of the tool's driver.
@@ -183,7 +183,7 @@ func (t *Tool) parseForDriver(parent *table, key string, in scope) *Request {
 	case DriverWorker:
 		return &Request{Hosted: true}
 	case DriverMCP:
-		return parseUpstream(parent.table(key), t.Name, in, inherited)
+		return parseUpstream(parent.table(key), t, in, inherited)
 	}
 	request := parseHTTPRequest(parent, key, method, "{@arguments}", in, inherited)
 	if t.Service.HTTP.URL != nil { // a service that is missing has been reported already

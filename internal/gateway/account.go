@@ -32,11 +32,9 @@ func (t *Attempt) readBalance(ctx context.Context, c *Call, anew bool) (*wire.Ba
 		if b.State == wire.Base_KNOWN && (loaded != nil || !anew) {
 			return b, nil
 		}
-		askedAt := t.answers
-		if loaded, err = t.loadFromService(ctx, c, b.Position); err != nil {
+		if loaded, err = t.askForBalance(ctx, c, b.Position); err != nil {
 			return nil, err
 		}
-		note(&t.rechecks.loaded, b.Resource, askedAt)
 	}
 	return nil, api.Errorf(api.Error_OVERLOADED, "the answers about %s cannot be put in order: "+
 		"its version must rise with each entry, and a load must not come from a copy that lags", c.Resources[0])

@@ -7,6 +7,7 @@ import (
 	"sluice/internal/catalog"
 	"sluice/internal/catalog/placeholder"
 	"sluice/internal/transport/wire"
+	"sluice/internal/txn/overlap"
 	"sluice/internal/txn/record"
 )
 
@@ -154,7 +155,7 @@ func (t *Attempt) valueBefore(c *Call, b *base) []byte {
 func (t *Attempt) overtakes(c *Call, request *catalog.Call) *api.Answer {
 	for _, earlier := range t.calls[:c.index] {
 		held := earlier.stands() && earlier.Tool.Tier != catalog.Read && earlier.Tool.Tier != catalog.Reversible
-		if held && overlap(request.Resources, earlier.Resources) && !request.Tool.Commutes(earlier.Tool) {
+		if held && overlap.Any(request.Resources, earlier.Resources) && !request.Tool.Commutes(earlier.Tool) {
 			return failed(api.Errorf(api.Error_INVALID, "%s cannot see the effect of call %d, %s, which is held until the commit: call it first",
 				request.Tool.Name, earlier.index, earlier.Tool.Name))
 		}
@@ -173,7 +174,7 @@ func (t *Attempt) blocksRenewal(c *Call) *api.Answer {
 		return nil
 	}
 	for _, earlier := range t.calls[:c.index] {
-		if earlier.stands() && t.mayRenew(earlier) && overlap(c.Resources, earlier.reversible.Resources) && !c.Tool.DeclaredToCommute(earlier.Tool.Hold) {
+		if earlier.stands() && t.mayRenew(earlier) && overlap.Any(c.Resources, earlier.reversible.Resources) && !c.Tool.DeclaredToCommute(earlier.Tool.Hold) {
 			return failed(api.Errorf(api.Error_INVALID, "%s would overtake call %d, %s, whose hold may be made again on its resource: "+
 				"call it first, make it bufferable, or declare that it commutes with %s", c.Tool.Name, earlier.index, earlier.Tool.Name, earlier.Tool.Hold.Name))
 		}

@@ -97,9 +97,9 @@ func (t *Attempt) preview(c *Call) *api.Effect {
 // resumeApprovalRequest waits for the answer to an approval request that was put through another gateway, if the run's
 // reversible calls have been undone meanwhile. The review would have them made again at once. That would
 // charge a customer a second time before anybody has said yes, and a refusal would end the workflow unanswered.
-func (t *Attempt) resumeApprovalRequest(ctx context.Context, r *api.CommitRequest) error {
+func (t *Attempt) resumeApprovalRequest(ctx context.Context) error {
 	approvalRequest := t.approvalRequest
-	if approvalRequest == "" || r.Decline != "" {
+	if approvalRequest == "" {
 		return nil
 	}
 	t.approvalRequest = ""

@@ -47,18 +47,16 @@ type Attempt struct {
 	approvalRequest string // the digest of the approval request that was open when the attempt came here, until its first commit
 	rereadAfter     uint64 // the position of the last yes after which the opaque reads were made again
 	fetches         int    // rises whenever a call has waited for a fact
-	answers         int    // rises whenever a call gets an answer here, and so serves as a clock: see recheck.go
 	seals           uint32
 	verdicts        verdicts
 	rechecks        rechecks
-	balancesFirst   bool // another program's entry has spoilt a decline whose decider went first
+	balances        balances
+	ending          ending
 	lostRace        lostRace
 	sealed          bool
 	submissions     []*wire.Submit // those of the run that is being committed
 	approved        string         // the digest of the last seal that was sent back after a yes
-	declining       bool           // the run that is being reviewed
 	adopted         bool           // it has waited for a person with no worker, and this gateway has none of its earlier facts
-	remaking        bool           // the review may make the run's reversible calls again: see remake.go
 	repair          *api.Repair    // set from the end of a stale run to the start of the next
 	outcome         *api.Outcome
 	lookup          *wire.Lookup // the homes' latest word that it has not ended: see package router

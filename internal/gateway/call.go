@@ -10,7 +10,7 @@ import (
 	"sluice/api"
 	"sluice/internal/catalog"
 	"sluice/internal/transport/wire"
-	"sluice/internal/txn/frontier"
+	"sluice/internal/txn/overlap"
 )
 
 // Call is one tool call of a run.
@@ -33,7 +33,7 @@ type Call struct {
 	failure *api.Error // if its answer could not be had
 	// metOutage says that its latest read failed for a reason that may pass, which includes a submitted workflow's read that raised.
 	metOutage  bool
-	answeredAt int   // Attempt.answers when it got the answer that it has, or 0 if the client answered
+	answeredAt int   // rechecks.answers when it got the answer that it has, or 0 if the client answered
 	answeredUs int64 // by the log's clock
 	// refusedByService says that an entry's answer is the service's own refusal, and does not follow from the balance.
 	refusedByService bool
@@ -253,12 +253,14 @@ func (t *Attempt) Answer(ctx context.Context, c *Call) (*api.CallResponse, error
 	if err == nil {
 		answer, err = t.make(ctx, c)
 	}
-	t.answers++
-	c.answeredAt, c.answeredUs = t.answers, t.gateway.clockUs.Load()
+	c.answeredAt, c.answeredUs = t.rechecks.tick(), t.gateway.clockUs.Load()
 	var failure *api.Error
 	switch {
 	case errors.As(err, &failure):
 		answer, c.failure = c.failed(failure), failure
+		if _, isReadFailure := errors.AsType[readFailure](err); isReadFailure {
+			answer.Tag = uint64(readFailureTag)
+		}
 	case err != nil:
 		failure = unavailable(err)
 	}
@@ -366,7 +368,7 @@ func (t *Attempt) awaitEarlierCalls(c *Call) {
 	}
 }
 
-func (c *Call) overlaps(other *Call) bool { return overlap(c.touches(), other.touches()) }
+func (c *Call) overlaps(other *Call) bool { return overlap.Any(c.touches(), other.touches()) }
 
 // touches returns the resources of a call and of its hold.
 func (c *Call) touches() []string {
@@ -377,10 +379,4 @@ func (c *Call) touches() []string {
 		return slices.Concat(c.Resources, c.reversible.Resources)
 	}
 	return c.Resources
-}
-
-func overlap(a, b []string) bool {
-	return slices.ContainsFunc(a, func(x string) bool {
-		return slices.ContainsFunc(b, func(y string) bool { return frontier.Overlap(x, y) })
-	})
 }

@@ -119,116 +119,6 @@ func (t *Attempt) checkCount(r *api.CommitRequest) *api.Error {
 	return nil
 }
 
-// decide seals the run until it is decided or needs repair. If fresh facts give
-// every call the answer it had, the workflow need not hear of them.
-func (t *Attempt) decide(ctx context.Context, r *api.CommitRequest) (err error) {
-	if err := t.resumeApprovalRequest(ctx, r); err != nil {
-		return err
-	}
-	if err := t.checkSubmissionIDs(ctx, r); err != nil {
-		return t.unlessProvisional(err)
-	}
-	t.forgetProvisionalReads()
-	t.declining = r.Decline != ""
-	defer func() { t.declining = false }()
-	for {
-		version, err := t.rebindToLatest(ctx)
-		if err != nil {
-			return err
-		}
-		t.repair, err = t.review(ctx, r.ReliedOn)
-		t.remaking = false
-		if err != nil {
-			return err
-		}
-		if t.repair != nil {
-			return t.countRepair()
-		}
-		if err := t.checkUndisturbed(t.declining); err != nil {
-			return err
-		}
-		seal, opaqueReads := t.footprint()
-		var recheck *pass
-		if t.declining {
-			var ready bool
-			if recheck, ready, err = t.prepareDecline(ctx, seal, r.Decline); err != nil {
-				return err
-			} else if !ready {
-				continue
-			}
-		}
-		if unwanted := inTheWay(seal); slices.ContainsFunc(t.pendingCalls.list, unwanted) {
-			if err := t.withdraw(ctx, t.wanted(len(t.calls)), unwanted); err != nil {
-				return err
-			}
-			continue
-		}
-		steps := t.addDecider(seal)
-		if err := t.addReadDigests(ctx, seal); err != nil {
-			return err
-		}
-		if r.NeedsWorker {
-			t.returnAfterYes(seal)
-		}
-		t.listDropped(seal)
-		t.seals++
-		seal.ConfigurationVersion = version
-		seal.Number, seal.Result, seal.BudgetMs = t.seals, []byte(r.ResultJson), 2*min(r.SlowestStepMs, 1<<30)
-		if size := seal.SizeVT(); size > maxSealBytes {
-			return api.Errorf(api.Error_TOO_LARGE, "the workflow's effects take %d bytes, and the limit is %d", size, maxSealBytes)
-		}
-		reply, err := t.submitWithBalances(ctx, seal)
-		if err != nil {
-			return err
-		}
-		if reply.Stale.GetChecked() {
-			if err := t.finishDecline(ctx, seal, recheck); err != nil {
-				return err
-			}
-			continue
-		}
-		t.noteStale(seal, reply.Stale)
-		if seal.WantsClaims {
-			t.rechecks.gotClaims(reply.Stale)
-		}
-		if err := t.awaitConfiguration(ctx, reply.ConfigurationVersion); err != nil {
-			return err
-		}
-		if err := t.takeVerdict(ctx, reply, steps); err != nil {
-			return err
-		}
-		t.noteUndeferred(seal, reply.Bases)
-		for _, b := range reply.Bases {
-			if delete(t.bases, b.Resource); b.State == wire.Base_KNOWN {
-				t.bases[b.Resource] = &base{Base: b, confirmed: !t.gateway.decided(b.Resource)}
-			}
-		}
-		if err := t.reloadBalances(ctx, reply); err != nil {
-			return err
-		}
-		for _, i := range reply.Stale.OpaqueReads {
-			delete(t.opaqueReads, opaqueReads[i])
-			t.logsReads = true
-		}
-		for _, i := range reply.Stale.Searches {
-			delete(t.listings, nameOfListing(seal.Searches[i]))
-		}
-		if err := t.reread(ctx, reply.Stale); err != nil {
-			return err
-		}
-		if stale := reply.Stale; stale.Undone || len(stale.Aged) > 0 {
-			remake := func(p *wire.PendingCall) bool { return stale.Undone || slices.Contains(stale.Aged, p.Effect) }
-			if err := t.withdraw(ctx, nil, remake); err != nil {
-				return err
-			}
-		}
-		if reply.Stale.Yes != 0 {
-			t.approved = seal.Ask.GetDigest()
-		}
-		t.remaking = reply.Stale.Undone || t.refusalHasAged(seal, reply.Stale)
-	}
-}
-
 // review answers every call again, and returns a repair if any answer differs from what the workflow was told,
 // or if the run has relied on an outdated description of a tool.
 func (t *Attempt) review(ctx context.Context, reliedOn []*api.Tool) (repair *api.Repair, err error) {
@@ -291,8 +181,7 @@ func (t *Attempt) answerAgain(ctx context.Context, told []tag) (*api.Repair, err
 		if answer == nil || tag(answer.Tag) != told[i] {
 			repair.Changes = append(repair.Changes, c.change(answer))
 			t.noteChange(c, answer)
-			t.answers++
-			c.answeredAt = t.answers
+			c.answeredAt = t.rechecks.tick()
 		}
 		if answer == nil {
 			unknown, repair.Answers[i] = append(unknown, c), &api.Answer{}
@@ -345,12 +234,15 @@ func (t *Attempt) footprint() (seal *wire.Seal, opaqueReads []callName) {
 		case c.reversible == nil:
 		case c.stands():
 			seal.PendingCalls = append(seal.PendingCalls, t.pendingCall(c).Effect)
-		case c.Op == nil || c.refusedByService:
+		case c.refusalIsOpaque():
 			seal.Refusals = append(seal.Refusals, t.pendingCall(c).Effect)
 		}
 	}
 	t.putWritesFirst(seal.Held)
 	t.addSearches(seal)
+	if !t.gateway.tracesTouchAll() {
+		seal.Told = t.told(t.calls)
+	}
 	return seal, opaqueReads
 }
 

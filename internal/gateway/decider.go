@@ -13,6 +13,7 @@ import (
 	"sluice/internal/catalog"
 	"sluice/internal/catalog/template"
 	"sluice/internal/transport/wire"
+	"sluice/internal/txn/overlap"
 	"sluice/internal/txn/record"
 )
 
@@ -57,7 +58,7 @@ func (c *Call) counts() bool { return c.invalid == nil && c.told.kind() != faile
 
 // ordersWith reports whether two held calls must reach their services in the order in which they were made.
 func (t *Attempt) ordersWith(c, other *Call) bool {
-	return overlap(c.Resources, other.Resources) || c.OrderingKey != "" && c.OrderingKey == other.OrderingKey ||
+	return overlap.Any(c.Resources, other.Resources) || c.OrderingKey != "" && c.OrderingKey == other.OrderingKey ||
 		t.mayRenewOn(c, other) || t.mayRenewOn(other, c)
 }
 
@@ -70,7 +71,7 @@ func (t *Attempt) mayRenew(c *Call) bool {
 // The resources that the purchase names too are left to the rules for its own.
 func (t *Attempt) mayRenewOn(purchase, c *Call) bool {
 	return t.mayRenew(purchase) && slices.ContainsFunc(purchase.reversible.Resources, func(name string) bool {
-		return !slices.Contains(purchase.Resources, name) && overlap([]string{name}, c.Resources)
+		return !slices.Contains(purchase.Resources, name) && overlap.Any([]string{name}, c.Resources)
 	})
 }
 

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"slices"
 	"strings"
 
@@ -11,44 +10,28 @@ import (
 	"sluice/internal/txn/record"
 )
 
-// prepareDecline makes a declining run's seal ready, or reports that the run must be reviewed again. If the
-// run needs a pass over its answers, the seal only checks, and finishDecline follows.
-func (t *Attempt) prepareDecline(ctx context.Context, seal *wire.Seal, reason string) (p *pass, ready bool, err error) {
-	t.noteAnswers()
-	if moved, err := t.reloadOldBalances(ctx); moved || err != nil {
-		return nil, false, err
-	}
-	decline(seal, reason)
-	switch p, err = t.planPass(reason); {
-	case p == nil:
-		return nil, err == nil, err
-	case p.wantsClaims:
-		seal.WantsClaims = true
-	default:
-		seal.OnlyChecks, seal.KeepsClaims, seal.Standing = true, t.rechecks.passes > 0, p.standing
-	}
-	return p, true, nil
-}
-
-// finishDecline follows a seal that only checked, and was valid. If every answer comes again, a seal
-// with nothing to validate ends the attempt. So no busy record can cause a repair once a call has been undone.
-func (t *Attempt) finishDecline(ctx context.Context, checked *wire.Seal, p *pass) error {
-	if stands, err := t.runPass(ctx, p); !stands {
-		return err
-	}
-	t.seals++
-	_, err := t.submit(ctx, &wire.Seal{Number: t.seals, ConfigurationVersion: checked.ConfigurationVersion, Decline: checked.Decline, Tools: checked.Tools})
-	return err
-}
-
 // decline turns a run's seal into one that only reads, and is only validated: see txn/decline.go.
-func decline(seal *wire.Seal, reason string) {
-	seal.Decline = api.Errorf(api.Error_REQUESTED, "aborted on request: %.256s", reason)
+func decline(seal *wire.Seal, reason *api.Error) {
+	seal.Decline = reason
 	seal.Held, seal.Ask, seal.Submissions = nil, nil, nil
 	for _, a := range seal.Records {
 		a.Ops, a.IndexKeys = conditions(a), nil
 	}
 	seal.Records = slices.DeleteFunc(seal.Records, func(a *wire.Access) bool { return len(a.Ops) == 0 })
+}
+
+// unchecked names the tools whose answers in a declining run nobody can validate against other programs (I34).
+// To ask an opaque service again would prove nothing, since its words may differ each time, and the undos that the repeat needs change them.
+func (t *Attempt) unchecked() (tools []string) {
+	for _, c := range t.calls {
+		opaque := c.opaqueRead() && !c.Tool.Rechecked || c.refusalIsOpaque() || c.reversible != nil && c.Op == nil && c.stands()
+		keepsMoving := t.balances.moves >= maxDeclineMoves && c.counts() && c.Op != nil && c.Tool.Records.Account && !c.Tool.Records.SoleWriter
+		if opaque || keepsMoving || c.told == readFailureTag {
+			tools = append(tools, c.asked.tool)
+		}
+	}
+	slices.Sort(tools)
+	return slices.Compact(tools)
 }
 
 // conditions returns reads that hold of a record's committed value only if the run's answers would be
@@ -146,79 +129,6 @@ func (t *Attempt) addRehearsal(seal *wire.Seal) []*Call {
 	nameDecider(seal, calls, steps)
 	seal.Decider.Stop = uint32(len(steps.Steps))
 	return calls
-}
-
-// submitWithBalances submits a seal. It also tells the log what the services now say about a declining run's accounts,
-// if the run has read something else that other programs write. Otherwise: the run finds too little money, another
-// program pays in and then marks the invoice as paid, and the run reports a paid invoice with no money.
-//
-// The attempt's own values stay as they are. So it is the log that finds them stale, and gives the repair its claims.
-// A decider goes before those services, so that its records are not claimed while they answer: see txn/decline.go.
-func (t *Attempt) submitWithBalances(ctx context.Context, seal *wire.Seal) (*wire.Reply, error) {
-	accounts := t.balancesToConfirm(seal)
-	if len(accounts) > 0 && seal.Decider != nil && !seal.WantsClaims && !t.balancesFirst {
-		seal.BeforeBalances = true
-		reply, err := t.submit(ctx, seal)
-		if err != nil || !reply.Stale.GetOnlyBalancesLeft() {
-			return reply, err
-		}
-		t.seals++
-		seal = seal.OnlyAccounts()
-		seal.Number, seal.ValidAt = t.seals, reply.Stale.ValidAt
-	}
-	for _, c := range accounts {
-		b, err := t.readBalance(ctx, c, true)
-		if err != nil {
-			return nil, err
-		}
-		if t.hasMoved(b) {
-			if t.rechecks.moves++; t.rechecks.moves > maxMoves {
-				return nil, t.unvalidated(api.Errorf(api.Error_OVERLOADED, "workflow %q gave up for a reason that could not be validated, because balances had moved each of the "+
-					"%d times that they were asked for again. Have it return its reason as a result. It was %s", t.id.Workflow, maxMoves, seal.Decline.Message))
-			}
-		}
-	}
-	reply, err := t.submit(ctx, seal)
-	t.balancesFirst = t.balancesFirst || reply.GetStale().GetBalancesMoved()
-	return reply, err
-}
-
-// balancesToConfirm returns a call on each account about which the service must be asked again.
-func (t *Attempt) balancesToConfirm(seal *wire.Seal) (accounts []*Call) {
-	if seal.Decline == nil {
-		return nil
-	}
-	for _, a := range seal.Records {
-		if !a.Account {
-			continue
-		}
-		if c := t.firstUse(a.Base.Resource); !c.Tool.Records.SoleWriter {
-			accounts = append(accounts, c)
-		}
-	}
-	if seal.Decider == nil && len(accounts)+len(seal.OpaqueReads)+len(seal.Refusals) < 2 {
-		return nil
-	}
-	// A balance that keeps moving need not come twice, if it was loaded after all the other answers had come. The pass repeats those.
-	if len(accounts) == 1 && seal.Decider == nil && t.rechecks.moves > 0 {
-		resource := accounts[0].Resources[0]
-		other := func(c *Call) bool {
-			return (c.changedByPrograms() || c.readsRecords()) && (c.repeatedForDecline() || c.Op == nil || c.Resources[0] != resource)
-		}
-		if !t.cameAfter(t.rechecks.loaded[resource], nil, other) {
-			return nil
-		}
-	}
-	return accounts
-}
-
-// maxMoves ends a decline on several balances that other programs keep changing.
-const maxMoves = 2 * maxRechecks
-
-// hasMoved reports whether a balance would change one of the run's answers.
-func (t *Attempt) hasMoved(b *wire.Base) bool {
-	had := t.bases[b.Resource]
-	return had != nil && !record.StillValid(had.Value, b.Value, t.opsOn(b.Resource))
 }
 
 func (t *Attempt) firstUse(resource string) *Call {

@@ -149,11 +149,15 @@ func (t *Attempt) callService(ctx context.Context, c *Call, request func() ([]*a
 	if failure == nil {
 		return nil
 	}
+	outage := failure.Retryable
 	// Nothing tells a read's bug from an outage behind it, and only a submitted workflow's failure is for good. Any other
 	// declines, and so is repaired if the read raised because of a stale answer.
 	failure.Retryable = failure.Retryable || failure.GetRaised() && t.id.Grant != 0
 	c.metOutage = failure.Retryable
-	return failure
+	if outage || len(c.Resources) == 0 || t.gateway.goesOnFromFailedReads() {
+		return failure
+	}
+	return readFailure{failure}
 }
 
 // opaqueRead makes an opaque read, once nobody else has an effect under way on its resources.
@@ -167,7 +171,7 @@ func (t *Attempt) opaqueRead(ctx context.Context, c *Call) (err error) {
 			return err
 		}
 	}
-	l.askedAt = t.answers
+	l.askedAt = t.rechecks.answers
 	if err := t.callService(ctx, c, func() (waits []*api.ServiceWait, err *api.Error) {
 		l.result, waits, err = t.gateway.Relay.Read(t.asCaller(ctx, c.Call), c.Call)
 		return waits, err
@@ -222,6 +226,11 @@ func (t *Attempt) logCall(ctx context.Context, c *Call) error {
 	if completion := t.completionOf(c); completion != nil {
 		return t.fillDefaults(ctx, c, completion)
 	}
+	if reason := t.afterFailedRead(t.calls[:c.index]); reason != nil && t.id.Grant != 0 {
+		return cmp.Or(t.giveUp(ctx, recurring{reason}), errDecided)
+	} else if reason != nil {
+		return reason
+	}
 	if t.hasProvisionalRead() {
 		return cmp.Or(t.giveUp(ctx, api.Errorf(api.Error_SERVICE_FAILED, startsAfresh)), errDecided)
 	}
@@ -243,9 +252,9 @@ func (t *Attempt) logCall(ctx context.Context, c *Call) error {
 		return t.awaitMove(ctx)
 	}
 	p := newPendingCall(c, t.name(c))
-	p.Exclusive = exclusive
-	p.Origin, p.LeavesTrace = t.origin, c.reversible.Tool.UndoLeavesTrace
+	p.Exclusive, p.Origin = exclusive, t.origin
 	logCall := &wire.Command{Body: &wire.Command_LogCall{LogCall: &wire.LogCall{PendingCall: p, Informed: t.informed(p)}}}
+	t.describeTrace(c, logCall.GetLogCall())
 	reply, err := t.log(t.gateway.life, logCall)
 	if err != nil {
 		return err
@@ -267,7 +276,7 @@ func (t *Attempt) logCall(ctx context.Context, c *Call) error {
 			defer t.gateway.endNonIdempotent()
 		}
 		// A call that has been sent before may be answered from that time.
-		askedAt, first := t.answers, t.pendingCall(c) == nil && cmp.Or(reply.PendingCalls[0].Origin, t.origin) == t.origin
+		askedAt, first := t.rechecks.answers, t.pendingCall(c) == nil && cmp.Or(reply.PendingCalls[0].Origin, t.origin) == t.origin
 		if made.Result, err = t.deliver(c, reply.Jobs[0]); err != nil {
 			return cmp.Or(t.giveUp(ctx, err), errDecided)
 		}

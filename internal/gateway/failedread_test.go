@@ -1,18 +1,21 @@
 package gateway
 
 import (
+	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
-	"sluice/internal/lab/knownbug"
+	"sluice/api"
+	"sluice/internal/transport/wire"
 )
 
 // In these tests the profile tool stands for a function that raises until its customer has an order.
 const failedRead = "FAILED SERVICE_FAILED"
 
-func TestAReadThatFailedIsValidated(t *testing.T) {
-	if knownbug.Open(t, "failed-read-is-not-validated") {
-		return
-	}
+const wentOnFromFailedRead = "ABORTED SERVICE_FAILED"
+
+func TestNoRunCommitsAfterAReadHasFailed(t *testing.T) {
 	for _, moves := range []bool{false, true} {
 		onRig(t, "", func(r *rig) {
 			r.raises = true
@@ -27,99 +30,93 @@ func TestAReadThatFailedIsValidated(t *testing.T) {
 			}
 			r.want("what b wrote", a.call("get", "welcomed", 0), "1")
 			a.call("put", "welcomed without an order", 1)
-			r.want("a, which came both before b and after it", a.commit(), "REPAIR")
-			r.want("the read of the next run", a.call("profile", "ann", 0), "[0,1]")
-			r.want("the next run", a.commit(), "COMMITTED")
+			r.want("a, which came both before b and after it", a.commit(), wentOnFromFailedRead)
+			outcome := a.attempt.outcome
+			r.want("it names the read, is retryable, or has declined",
+				[]bool{strings.Contains(outcome.Error.Message, "its read profile"), outcome.Error.Retryable, outcome.Declined}, []bool{true, false, false})
 		})
 	}
 }
 
-func TestAFailureThatEndsWhileAPersonThinksIsNoticed(t *testing.T) {
-	if knownbug.Open(t, "buried-failure-outlives-a-yes") {
-		return
-	}
-	for name, buried := range map[string]bool{"alone": false, "beneath a call": true} {
-		t.Run(name, func(t *testing.T) {
-			onRig(t, "", func(r *rig) {
-				r.raises = true
-				a := r.begin("a")
-				r.want("the read", a.call("profile", "ann", 0), failedRead)
-				if buried {
-					a.call("open_order", "ann", 0)
-				}
-				a.call("ship", "ann", 1)
-				commit := a.startCommit()
-				r.want("the commit waits", commit.waits(), true)
-				r.raises, r.profile = false, 1 // another program opens an order
-				r.approve()
-				r.want("after the yes", commit.result(), "REPAIR")
-			})
-		})
-	}
-}
-
-func TestAFailureThatStillHoldsCostsNoRepair(t *testing.T) {
+func TestARunWhoseReadHasFailedOrdersNothingAndAsksNobody(t *testing.T) {
 	for _, moves := range []bool{false, true} {
 		onRig(t, "", func(r *rig) {
 			r.raises = true
 			a := r.begin("a")
 			r.want("the read", a.call("profile", "ann", 0), failedRead)
-			a.call("open_order", "ann", 0)
 			if moves {
 				a.resume()
 			}
+			r.want("the order", a.call("open_order", "ann", 0), failedRead)
 			a.call("ship", "ann", 1)
-			commit := a.startCommit()
-			r.approve()
-			r.want("after the yes", commit.result(), "COMMITTED")
-			r.want("the orders", r.orders, 1)
+			r.want("the end, the orders and the requests", []any{a.commit(), r.orders, len(r.approvalRequests())}, []any{wentOnFromFailedRead, 0, 0})
 		})
 	}
 }
 
-// A repair could change the effects, and the person would then be asked again after every yes.
-func TestAWorkflowThatCaughtAFailedReadCommitsAfterOneYes(t *testing.T) {
+func TestARunWhoseReadFailedOnAStaleRecordIsRepaired(t *testing.T) {
 	onRig(t, "", func(r *rig) {
 		r.raises = true
 		a := r.begin("a")
-		r.want("the read", a.call("profile", "ann", 0), failedRead)
-		a.call("ship", "ann", 1)
-		commit := a.startCommit()
-		r.approve()
-		r.want("after the yes", commit.result(), "COMMITTED")
+		a.call("profile", a.call("get", "customer", 0), 0)
+		r.committed("b", "put", "customer", 7)
+		r.raises = false
+		r.want("the first run", a.commit(), "REPAIR")
+		a.call("profile", a.call("get", "customer", 0), 0)
+		r.want("the second", a.commit(), "COMMITTED")
 	})
 }
 
-// A repair would cancel the order to make the second read again, and the service might still list that order.
-func TestARivalThatLeavesAReadFailingCostsNoOrder(t *testing.T) {
+func TestARunMayGoOnFromAnOutageAnInvalidCallAndAReadWithNoResources(t *testing.T) {
 	onRig(t, "", func(r *rig) {
+		r.down = true
+		a := r.begin("a")
+		r.want("the read", <-a.startCall("profile", "ann", 0).done, failedRead)
+		r.want("one with no key", a.startCallWith("profile", "{}").result(), "FAILED INVALID")
+		r.want("the end", a.commit(), "COMMITTED")
+	})
+	onRigWith(t, strings.Replace(companyConfig, `["customer/{key}"]`, "[]", 1), func(r *rig) {
 		r.raises = true
-		a, b := r.begin("a"), r.begin("b")
-		r.want("the first read", a.call("profile", "bob", 0), failedRead)
-		r.want("the second read", a.call("profile", "ann", 0), failedRead)
-		a.call("open_order", "ann", 0)
-		b.call("open_order", "bob", 0)
-		r.want("b", b.commit(), "COMMITTED")
-		r.want("a", a.commit(), "COMMITTED")
-		r.want("the orders", r.orders, 2)
-	})
-}
-
-func TestAnotherFailureAfterAYesCostsNoOrder(t *testing.T) {
-	onRig(t, "", func(r *rig) {
-		r.raises, r.raisedIDs = true, 1
 		a := r.begin("a")
 		r.want("the read", a.call("profile", "ann", 0), failedRead)
-		a.call("open_order", "ann", 0)
-		r.raises = false // there is an order now
-		a.call("ship", "ann", 1)
-		commit := a.startCommit()
-		r.want("the commit waits", commit.waits(), true)
-		r.raises, r.raisedIDs = true, 0 // an outage
-		r.approve()
-		r.want("after the yes", commit.result(), "COMMITTED")
-		r.want("undos", r.count("undo open_order ann 0"), 0)
+		r.want("the end", a.commit(), "COMMITTED")
 	})
+}
+
+// submission describes the one submitted workflow.
+func (r *rig) submission() *api.Submission {
+	synctest.Wait()
+	return r.query(&wire.Query{Body: &wire.Query_Submissions{Submissions: &api.ListSubmissionsRequest{}}}).Submissions[0]
+}
+
+// sleep lets both the time of day and the log's time go by.
+func (r *rig) sleep(d time.Duration) {
+	synctest.Wait()
+	time.Sleep(d)
+	r.apply(&wire.Command{Body: &wire.Command_HeartbeatBatch{HeartbeatBatch: &wire.HeartbeatBatch{}}}, d)
+	r.pass(10 * time.Second)
+}
+
+func TestASubmissionThatGoesOnFromAFailedReadLosesItsAttemptsAndIsParked(t *testing.T) {
+	for name, goOn := range map[string]func(*agent){
+		"commits":  func(a *agent) { a.want("the end", a.commit(), wentOnFromFailedRead) },
+		"declines": func(a *agent) { a.want("the end", a.decline(), wentOnFromFailedRead) },
+		"orders":   func(a *agent) { a.want("the end", a.call("open_order", "ann", 0), wentOnFromFailedRead) },
+		"pauses":   (*agent).pause,
+	} {
+		t.Run(name, func(t *testing.T) {
+			onRig(t, "", func(r *rig) {
+				r.raises = true
+				for range 5 {
+					a := r.take()
+					r.want("the read", a.call("profile", "ann", 0), failedRead)
+					goOn(a)
+					r.sleep(time.Hour)
+				}
+				r.want("its state, and the orders", []any{r.submission().State, r.orders}, []any{api.Submission_PARKED, 0})
+			})
+		})
+	}
 }
 
 func TestAnAdoptedRunKeepsItsOrderIfTheReadBeneathItRaises(t *testing.T) {
@@ -141,18 +138,6 @@ func TestAWorkflowThatGivesUpAfterThreeFailedReadsEndsInOneRun(t *testing.T) {
 		for range 3 {
 			r.want("a try", a.call("profile", "ann", 0), failedRead)
 		}
-		r.want("the decline", a.decline(), "ABORTED REQUESTED")
-	})
-}
-
-func TestAFailureWithARequestIDCostsNoSecondYes(t *testing.T) {
-	onRig(t, "", func(r *rig) {
-		r.raises, r.raisedIDs = true, 1
-		a := r.begin("a")
-		r.want("the read", a.call("profile", "ann", 0), failedRead)
-		a.call("ship", "ann", 1)
-		commit := a.startCommit()
-		r.approve()
-		r.want("after the yes", commit.result(), "COMMITTED")
+		a.wantDecline("profile")
 	})
 }

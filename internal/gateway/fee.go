@@ -21,7 +21,7 @@ import (
 // since a refused entry has it loaded too.
 func (t *Attempt) undoBeforeRepair(ctx context.Context, changes []*api.Change) error {
 	byOwnFee := func(change *api.Change) bool { return t.mayBeStaleByOwnFee(t.calls[change.Index]) }
-	if t.remaking || !t.futileRepairs.lostFees || !slices.ContainsFunc(changes, byOwnFee) {
+	if t.ending.phase == remaking || !t.futileRepairs.lostFees || !slices.ContainsFunc(changes, byOwnFee) {
 		return nil
 	}
 	err := t.withdraw(ctx, nil, func(*wire.PendingCall) bool { return true })

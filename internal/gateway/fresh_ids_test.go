@@ -12,7 +12,6 @@ import (
 
 	"sluice/api"
 	"sluice/internal/gateway/driver"
-	"sluice/internal/lab/knownbug"
 )
 
 // journaling is a service at which no two answers are the same: a call gets a new id, and a read shows how many
@@ -233,9 +232,6 @@ func TestARepairEndsThoughARefusalShowsTheFeeBeforeAnySeal(t *testing.T) {
 
 // Nobody else is at work. But to ask the read again, the gateway must undo the call that follows it, which changes an answer.
 func TestADeclineIsValidatedThoughItsOwnUndosChangeItsAnswers(t *testing.T) {
-	if knownbug.Open(t, "decline-sees-its-own-undos") {
-		return
-	}
 	for name, script := range map[string][]scriptedCall{
 		"a read that counts them": {{"statement", "ann", "constant"}, {"charge", "bob", "fresh"}, {"swap", "ann", "fresh"}},
 		"a fee that is kept":      {{"balance", "ann", "constant"}, {"entries", "ann", "constant"}, {"charge", "ann", "quoted"}},

@@ -34,10 +34,10 @@ type futileRepairs struct {
 // noteStale takes the log's reply to a seal. Records are left to noteChange, since a new value may change no answer.
 //
 // The attempt's own undo makes no sealed read stale, because withdraw drops the reads that it touches. Nor does the
-// passing of time, more than once (P13). Verdicts, yeses and the passes of a decline each have a bound of their own.
+// passing of time, more than once (P13). Verdicts and yeses each have a bound of their own.
 func (t *Attempt) noteStale(seal *wire.Seal, stale *wire.Stale) {
 	f := &t.futileRepairs
-	if len(stale.OpaqueReads) > 0 || stale.Verdict != nil || seal.Ask != nil || seal.WantsClaims {
+	if len(stale.OpaqueReads) > 0 || stale.Verdict != nil || seal.Ask != nil {
 		f.disturbed = true
 	}
 	ownUs := t.gateway.clockUs.Load() - f.sinceUs - f.waitedUs

@@ -80,39 +80,6 @@ func (w *wordy) Send(ctx context.Context, deadline time.Time, c *driver.Call) dr
 	return answer
 }
 
-func TestADeclineEndsThoughEachRunsRefusedCallHasAFreshRequestID(t *testing.T) {
-	onRig(t, "", func(r *rig) {
-		r.gateway.Relay.Reconfigure(r.gateway.Catalog(), map[string]driver.Driver{"company": &wordy{company: r.company}})
-		r.dailyLimit = 10
-		r.move("ann", 100)
-		a := r.begin("a")
-		decline := func() string {
-			r.want("the charge", a.callFresh("charge", "ann", 50), "REFUSED")
-			a.call("profile", "ann", 0)
-			return a.decline()
-		}
-		r.want("the first decline", decline(), "REPAIR")
-		r.want("the second", decline(), "ABORTED REQUESTED")
-	})
-}
-
-func TestADeclineWithAFreshRequestIDIsRepairedIfItsRefusalIsLifted(t *testing.T) {
-	onRig(t, "", func(r *rig) {
-		r.dailyLimit = 10
-		r.move("ann", 100)
-		a := r.begin("a")
-		for _, limit := range []int64{10, 100} { // the first run is repaired because of its read
-			a.call("profile", "bob", 0)
-			r.profile = 1
-			r.want("the charge", a.callFresh("charge", "ann", 50), "REFUSED")
-			a.callFresh("profile", "ann", 0)
-			r.dailyLimit = limit
-			r.want("the decline", a.decline(), "REPAIR")
-		}
-		r.want("the last charge", a.callFresh("charge", "ann", 50), "null")
-	})
-}
-
 func TestWhatADeciderStoredIsRememberedThoughThePutHasAFreshRequestID(t *testing.T) {
 	onRig(t, "", func(r *rig) {
 		r.gateway.Catalog().Services["company"].Decides = true
@@ -181,28 +148,4 @@ func (s strict) Send(ctx context.Context, deadline time.Time, c *driver.Call) dr
 		answer.Value = fmt.Appendf(nil, "[%d,%d]", s.profile, len(s.open))
 	}
 	return answer
-}
-
-// To repeat the read, the gateway cancels the order. A line that it added again would be for that one.
-func TestADeclineEndsThoughALaterCallIsRefusedOnceAnEarlierIDIsGone(t *testing.T) {
-	for _, changes := range []bool{false, true} {
-		onRig(t, "", func(r *rig) {
-			r.gateway.Relay.Reconfigure(r.gateway.Catalog(), map[string]driver.Driver{"company": strict{r.company, map[string]bool{}}})
-			r.dailyLimit = 10
-			r.move("ann", 100)
-			a, end, profile := r.begin("a"), "REPAIR", ""
-			for end == "REPAIR" {
-				profile = a.call("profile", "ann", 0)
-				r.want("the line", a.call("add_line", a.call("open_order", "ann", 0), 1), "null")
-				r.want("the charge", a.callFresh("charge", "ann", 50), "REFUSED")
-				if changes && a.run == 1 {
-					r.profile = 7
-				}
-				end = a.decline()
-			}
-			r.want("the end", end, "ABORTED REQUESTED")
-			r.want("what the last run read", profile, fmt.Sprintf("[%d,0]", r.profile))
-			r.want("the orders that are left", r.count("open_order ann 0")-r.count("undo open_order ann 0"), 0)
-		})
-	}
 }

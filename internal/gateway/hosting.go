@@ -163,6 +163,7 @@ func newDeclare(present *catalog.Catalog, merge catalog.Merge, check func(*catal
 		return nil, err
 	}
 	declare.Settings, declare.DroppedTools = next.Settings(), present.ToolsDroppedBy(next)
+	next.MarkRestated(declare.Settings.Routes, present)
 	return declare, check(next)
 }
 

@@ -7,14 +7,14 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"sluice/api"
+	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
-	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 )
 
@@ -139,7 +139,7 @@ func (w *counters) play(a *agent, script []scriptedCall) (saw []int) {
 	return saw
 }
 
-// hadMoment reports whether the world was ever as a run saw it. A reversible call's result may be older: see decline-on-a-standing-call.
+// hadMoment reports whether the world was ever as a run saw it. A reversible call's result may be older.
 func (w *counters) hadMoment(script []scriptedCall, saw []int) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -154,31 +154,19 @@ func (w *counters) hadMoment(script []scriptedCall, saw []int) bool {
 }
 
 // Another program and another workflow make their changes between any two steps of the function, the gateway, the service and the log.
-func TestEveryAcceptedDeclineSawOneMoment(t *testing.T) {
-	if knownbug.Sometimes(t, "decline-on-one-outside-read") {
-		return
-	}
-	playDeclines(t, false)
-}
-
-// What is left of decline-on-one-outside-read takes a call on the read's resource, or a number that changes twice.
-func TestEveryAcceptedDeclineSawOneMomentIfEachNumberChangesOnce(t *testing.T) { playDeclines(t, true) }
-
-func playDeclines(t *testing.T, once bool) {
-	tools := counterTools
-	if once {
-		tools = strings.NewReplacer(`"reversible", resources = ["parcel/`, `"reversible", resources = ["cover/`,
-			`add_fee = { service = "company", tier = "reversible", undo_leaves_trace = false, resources = ["invoice/`, `add_fee = { service = "company", tier = "reversible", resources = ["fee/`).Replace(tools)
-	}
-	for seed := range uint64(1000) {
-		onRig(t, tools, func(r *rig) {
+// Every decline ends with its own error, and its answers were true together, but for those that it names and another program has changed.
+func TestEveryDeclineSawOneMomentButForWhatItNamesAsUnchecked(t *testing.T) {
+	for seed := range uint64(2000) {
+		onRig(t, counterTools, func(r *rig) {
 			dice := rand.New(rand.NewPCG(seed, 0))
-			w := &counters{company: r.company, rig: r, dice: dice, once: once, history: []map[string]int{{}}}
+			w := &counters{company: r.company, rig: r, dice: dice, history: []map[string]int{{}}, names: []string{"get", "balance"}}
 			var script []scriptedCall
 			for range 2 + dice.IntN(3) {
 				tool := []string{"paid", "shipped", "refund", "insure", "get", "balance", "add_fee"}[dice.IntN(7)]
 				script = append(script, scriptedCall{tool, "ann", []string{"constant", "constant", "fresh"}[dice.IntN(3)]})
-				w.names = append(w.names, tool)
+				if seed%2 == 0 {
+					w.names = append(w.names, tool)
+				}
 			}
 			w.left, r.gateway.LeaderClient = 2+dice.IntN(7), meddledLog{r.gateway.LeaderClient, w.meddle}
 			r.gateway.Relay.Reconfigure(r.gateway.Catalog(), map[string]driver.Driver{"company": w})
@@ -188,12 +176,27 @@ func playDeclines(t *testing.T, once bool) {
 				end = <-a.startEnd(&api.CommitRequest{Decline: "no"}).done
 			}
 			time.Sleep(time.Second) // for the undos
-			switch {
-			case end == "ABORTED REQUESTED" && !w.hadMoment(script, saw):
-				r.Errorf("seed %d: %v declined on %v, and the world was %v", seed, script, saw, w.history)
-			case end != "ABORTED REQUESTED" && (end != "ABORTED OVERLOADED" || len(w.history) <= 2): // only several changes may spoil every pass
-				r.Errorf("seed %d: %v ended as %s in the world %v", seed, script, end, w.history)
+			synctest.Wait()
+			unchecked, checked := a.attempt.outcome.Unchecked, slices.Clone(script)
+			for i, line := range script {
+				if slices.Contains(unchecked, line.tool) && w.value(line.tool) > 0 {
+					checked[i].tool = "add_fee" // which hadMoment passes over
+				}
+			}
+			namesTooMuch := slices.Contains(unchecked, "get") || slices.Contains(unchecked, "balance") && w.value("balance") < maxDeclineMoves
+			if end != "ABORTED REQUESTED" || namesTooMuch || !w.hadMoment(checked, saw) {
+				r.Errorf("seed %d: %v ended as %s on %v, with %v unchecked, and the world was %v", seed, script, end, saw, unchecked, w.history)
 			}
 		})
 	}
+}
+
+// Store leaves the version alone, which the company shares between a record and an account of one name.
+func (w *counters) Store(_ context.Context, _ time.Time, _ *catalog.Records, writes []driver.Write) driver.Answer {
+	w.lock.Lock()
+	defer w.lock.Unlock()
+	for _, write := range writes {
+		w.items[write.Key] = write.Value
+	}
+	return driver.Answer{Kind: driver.Done}
 }

@@ -29,6 +29,7 @@ const (
 	forTag
 	forInput
 	forPlaceholder
+	forTrace
 )
 
 const signatureBytes = 16
@@ -62,17 +63,24 @@ func (t *Attempt) name(c *Call) callName {
 		return c.name
 	}
 	var repeats uint32
-	body := c.digest[:]
 	for _, earlier := range t.calls[:c.index] {
 		if earlier.digest == c.digest {
 			repeats++
 		}
+	}
+	c.name, c.named = t.sign(forName, binary.BigEndian.AppendUint32(t.withCallsBeneath(c), repeats)), true
+	return c.name
+}
+
+// withCallsBeneath returns the digests of a call, and of the run's earlier reversible calls that stand on its resources.
+func (t *Attempt) withCallsBeneath(c *Call) []byte {
+	body := c.digest[:]
+	for _, earlier := range t.calls[:c.index] {
 		if earlier.reversible != nil && earlier.stands() && c.overlaps(earlier) {
 			body = append(body, earlier.digest[:]...)
 		}
 	}
-	c.name, c.named = t.sign(forName, binary.BigEndian.AppendUint32(body, repeats)), true
-	return c.name
+	return body
 }
 
 // tell records what the workflow is told of a call.

@@ -2,8 +2,6 @@ package gateway
 
 import (
 	"testing"
-
-	"sluice/internal/lab/knownbug"
 )
 
 // declineAfterARefusedCredit has the ledger refuse a credit, and only then reads the balance that explains the refusal.
@@ -19,24 +17,9 @@ func declineAfterARefusedCredit(r *rig, meanwhile func()) string {
 }
 
 func TestADeclineIsNotRepairedBecauseItsGatewayWouldWordARefusalOtherwise(t *testing.T) {
-	if knownbug.Open(t, "decline-repaired-for-its-gateways-words") {
-		return
-	}
 	onExactRig(t, fillTool, func(r *rig) {
 		r.want("the decline", declineAfterARefusedCredit(r, func() {}), "ABORTED REQUESTED")
 		r.want("the balance", r.balances["ann"], 100)
-	})
-}
-
-func TestADeclineIsRepairedIfACreditThatItsBalanceRefusesHasFoundRoom(t *testing.T) {
-	onExactRig(t, fillTool, func(r *rig) {
-		r.want("the decline", declineAfterARefusedCredit(r, func() { r.move("ann", -50) }), "REPAIR")
-	})
-}
-
-func TestADeclineIsRepairedIfTheLedgerRewordsARefusalThatItsBalanceExplains(t *testing.T) {
-	onExactRig(t, fillTool, func(r *rig) {
-		r.want("the decline", declineAfterARefusedCredit(r, func() { r.numbersNoes = true }), "REPAIR")
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"sluice/internal/transport/wire"
+	"sluice/internal/txn/overlap"
 )
 
 // pendingCalls is the reversible calls that an attempt has made and not undone, in any of its runs.
@@ -69,7 +70,7 @@ func (t *Attempt) undoConflicting(ctx context.Context, c *Call) error {
 	}
 	upToC, inRun := t.wanted(c.index+1), t.wanted(t.placed())
 	conflicts := func(p *wire.PendingCall) bool {
-		return !inRun[p] && replaces(p) || !upToC[p] && overlap(p.Resources, c.touches())
+		return !inRun[p] && replaces(p) || !upToC[p] && overlap.Any(p.Resources, c.touches())
 	}
 	switch {
 	case !slices.ContainsFunc(t.pendingCalls.list, conflicts):
@@ -103,7 +104,7 @@ func (t *Attempt) withdraw(ctx context.Context, remade map[*wire.PendingCall]boo
 	var touched []string
 	tookEffect := false
 	for _, p := range t.pendingCalls.list {
-		mayRestOnThem := tookEffect && (!remade[p] || overlap(p.Resources, touched))
+		mayRestOnThem := tookEffect && (!remade[p] || overlap.Any(p.Resources, touched))
 		if !chosen(p) && !mayRestOnThem {
 			continue
 		}
@@ -119,7 +120,7 @@ func (t *Attempt) withdraw(ctx context.Context, remade map[*wire.PendingCall]boo
 	t.pendingCalls.remove(func(p *wire.PendingCall) bool { return slices.Contains(effects, p.Effect) })
 	// The undo makes these stale. Were that left to the next seal, repeating one would undo
 	// what the run has logged again by then, which makes another stale, and so on for ever.
-	maps.DeleteFunc(t.opaqueReads, func(_ callName, l *opaqueRead) bool { return overlap(l.Resources, touched) })
+	maps.DeleteFunc(t.opaqueReads, func(_ callName, l *opaqueRead) bool { return overlap.Any(l.Resources, touched) })
 	_, err := t.log(ctx, &wire.Command{Body: &wire.Command_Undo{Undo: &wire.Undo{Effects: effects}}})
 	return err
 }
@@ -145,11 +146,11 @@ func (t *Attempt) mayHaveSeen(made *wire.PendingCall, origin uint64) bool {
 		return false
 	}
 	for _, read := range t.opaqueReads {
-		if overlap(read.Resources, made.Resources) {
+		if overlap.Any(read.Resources, made.Resources) {
 			return true
 		}
 	}
-	return slices.ContainsFunc(t.pendingCalls.list, func(p *wire.PendingCall) bool { return overlap(p.Resources, made.Resources) })
+	return slices.ContainsFunc(t.pendingCalls.list, func(p *wire.PendingCall) bool { return overlap.Any(p.Resources, made.Resources) })
 }
 
 // inTheWay picks the pending calls, left from an earlier run, that must be undone before a seal is sent.
@@ -163,6 +164,6 @@ func inTheWay(seal *wire.Seal) func(*wire.PendingCall) bool {
 			return false
 		}
 		return seal.Ask != nil ||
-			slices.ContainsFunc(seal.Held, func(held *wire.Held) bool { return overlap(held.Resources, p.Resources) })
+			slices.ContainsFunc(seal.Held, func(held *wire.Held) bool { return overlap.Any(held.Resources, p.Resources) })
 	}
 }

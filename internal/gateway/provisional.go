@@ -31,12 +31,6 @@ func (t *Attempt) hasProvisionalRead() bool {
 	return false
 }
 
-func (t *Attempt) pausesOnProvisionalRead() bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.mayEndOnProvisionalRead()
-}
-
 // mayEndOnProvisionalRead also counts one that this gateway has not given, since the run may have had it from another and then moved.
 func (t *Attempt) mayEndOnProvisionalRead() bool {
 	return t.hasProvisionalRead() || slices.ContainsFunc(slices.Collect(maps.Values(t.buriedReads)), (*wire.BuriedRead).GetProvisional)

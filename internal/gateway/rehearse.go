@@ -41,7 +41,7 @@ func (t *Attempt) followsAPut(c *Call) bool {
 // declinesOnAGuess is restsOnAGuess for any answer of a declining run. A store without a
 // lane is given only that run's reads to check, so it would never see the put behind the answer.
 func (t *Attempt) declinesOnAGuess(c *Call) bool {
-	return t.declining && !c.Tool.Service.HasLane && !c.Tool.Blind() && t.restsOnAGuess(c)
+	return t.ending.decline != nil && !c.Tool.Service.HasLane && !c.Tool.Blind() && t.restsOnAGuess(c)
 }
 
 // maxMisguesses is how many verdicts or reviews may correct a run's reads of its own writes before such reads are rehearsed.

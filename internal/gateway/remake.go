@@ -20,21 +20,25 @@ import (
 // The same goes for a refused call, which is made again after a yes, and for the later calls that are undone for that.
 // After an answer that differs, the workflow may no longer want its later calls, so those are left to a repair.
 
-// refusalHasAged reports whether a seal was sent back for a refusal from before a wait. A hold that has aged is left to a
+// withdrawLostCalls drops the calls for which a seal was sent back. A hold that has aged is left to a
 // repair, since repairs are counted, and the next hold may be too old as well.
-func (t *Attempt) refusalHasAged(seal *wire.Seal, stale *wire.Stale) bool {
-	return slices.ContainsFunc(stale.Aged, func(effect uint64) bool { return slices.Contains(seal.Refusals, effect) })
+func (t *Attempt) withdrawLostCalls(ctx context.Context, seal *wire.Seal, stale *wire.Stale) (event, error) {
+	err := t.withdraw(ctx, nil, func(p *wire.PendingCall) bool { return stale.Undone || slices.Contains(stale.Aged, p.Effect) })
+	if stale.Undone || slices.ContainsFunc(stale.Aged, func(effect uint64) bool { return slices.Contains(seal.Refusals, effect) }) {
+		return callsLost, err
+	}
+	return passed, err
 }
 
 // resolveAgain answers a call for the review, or returns nil if the next run must make the call.
 // unchanged says that all earlier calls still have the answers that the workflow was told.
 func (t *Attempt) resolveAgain(ctx context.Context, c *Call, unchanged bool) (*api.Answer, error) {
-	remake := unchanged && c.reversible != nil && (t.remaking || t.answerWasNotLogged(c))
+	remake := unchanged && c.reversible != nil && (t.ending.phase == remaking || t.answerWasNotLogged(c))
 	answer, err := t.resolve(ctx, c, remake)
 	var failure *api.Error
 	if remake && t.outcome == nil && errors.As(err, &failure) && failure.Code != api.Error_UNAVAILABLE {
 		// A call that fails is the workflow's to handle, and need not cost the attempt its yes.
-		t.remaking = false
+		t.ending.phase = t.ending.phase.next(callFailed)
 		return nil, nil
 	}
 	return answer, err
@@ -46,4 +50,28 @@ func (t *Attempt) resolveAgain(ctx context.Context, c *Call, unchanged bool) (*a
 func (t *Attempt) answerWasNotLogged(c *Call) bool {
 	p := t.pendingCall(c)
 	return p != nil && p.Result == nil
+}
+
+// No refusal is kept over a wait. The call is made again, and the run's later calls on its resources are undone first.
+// To repeat it with those standing would prove nothing, since they could be the reason for another refusal:
+//
+//	ten rooms are refused, so the workflow books three, and pauses     the hotel gains forty rooms
+//	it serves each guest only once, and so refuses the repeat          the workflow commits on "only 8 left"
+//
+// The later calls get new ids, so a question or a preview that quotes one is put again after every answer. The log ends
+// that with an error which says what to change: see submissions.CountPause and approvals.Outrun.
+
+// takeRefusals takes the reply to the Begin of an attempt that may have been adopted.
+func (t *Attempt) takeRefusals(reply *wire.Reply) {
+	for _, name := range reply.RefusedBefore {
+		if t.refusedBefore == nil {
+			t.refusedBefore = map[callName]bool{}
+		}
+		t.refusedBefore[callName(name)] = true
+	}
+}
+
+// wasRefusedBefore reports whether the run before the wait made a call too, and was refused.
+func (t *Attempt) wasRefusedBefore(c *Call) bool {
+	return c.reversible != nil && t.refusedBefore[t.name(c)]
 }

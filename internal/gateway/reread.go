@@ -12,6 +12,7 @@ import (
 	"sluice/api"
 	"sluice/internal/catalog"
 	"sluice/internal/transport/wire"
+	"sluice/internal/txn/overlap"
 )
 
 // Another program may change what an opaque read returned while a person thinks, so such reads are made again after a yes.
@@ -103,7 +104,7 @@ func (t *Attempt) buried(c *Call) bool {
 }
 
 func standsOn(p *wire.PendingCall, c *Call) bool {
-	return (p.Result == nil || p.Result.Kind == wire.Result_DONE) && overlap(p.Resources, c.Resources)
+	return (p.Result == nil || p.Result.Kind == wire.Result_DONE) && overlap.Any(p.Resources, c.Resources)
 }
 
 func sameResult(a, b *wire.Result) bool {
@@ -182,7 +183,7 @@ func (t *Attempt) returnAfterYes(seal *wire.Seal) {
 }
 
 // reread forgets the opaque reads from before a yes, so that the review makes them again.
-func (t *Attempt) reread(ctx context.Context, stale *wire.Stale) error {
+func (t *Attempt) reread(ctx context.Context, seal *wire.Seal, stale *wire.Stale) error {
 	if stale.Yes == 0 {
 		return nil
 	}
@@ -200,7 +201,7 @@ func (t *Attempt) reread(ctx context.Context, stale *wire.Stale) error {
 		}
 	}
 	maps.DeleteFunc(t.opaqueReads, func(name callName, _ *opaqueRead) bool { return forget[name] })
-	t.rereadAfter = stale.Yes
+	t.rereadAfter, t.approved = stale.Yes, seal.Ask.GetDigest()
 	return nil
 }
 

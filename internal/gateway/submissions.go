@@ -295,13 +295,9 @@ func (g *Gateway) Release(ctx context.Context, r *api.Release, t *Attempt) error
 			return err
 		}
 	}
-	switch {
-	case r.Kind != api.Release_PAUSE || t == nil || t.id.Grant != r.Grant:
-	case t.pausesOnProvisionalRead():
-		r.Kind, r.Reason, r.Question = api.Release_RETRY, startsAfresh, nil
-	default:
-		if err := t.checkPause(); err != nil {
-			r.Kind, r.Reason, r.Question = api.Release_FAIL, clip(err.Message), nil
+	if r.Kind == api.Release_PAUSE && t != nil && t.id.Grant == r.Grant {
+		if err := t.reviewPause(ctx, r); err != nil {
+			return err
 		}
 	}
 	if err := g.checkBeforeRelease(ctx, r); err != nil {

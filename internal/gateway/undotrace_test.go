@@ -11,7 +11,6 @@ import (
 	"sluice/api"
 	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
-	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn"
 	"sluice/internal/txn/table"
@@ -20,7 +19,8 @@ import (
 // shop is a service with one order number. It answers the tools of the invoice: paid looks for the order, and add_fee opens it.
 type shop struct {
 	*company
-	declared   bool // its tool has undo_leaves_trace
+	declared   bool // its tool has undo_leaves_trace = true
+	silent     bool // its tool lacks that key
 	keepsTrace bool // a cancelled order is still found, and its number stays taken
 	rivalAfter int  // unless 0, another program opens the order after so many have been cancelled
 	open       bool
@@ -54,6 +54,8 @@ func (s *shop) serve(t *testing.T, story func(*rig)) {
 	tools := invoiceTools
 	if s.declared {
 		tools = declaredInvoiceTools
+	} else if s.silent {
+		tools = strings.Replace(declaredInvoiceTools, "undo_leaves_trace = true,", "", 1)
 	}
 	onRig(t, tools, func(r *rig) {
 		s.company = r.company
@@ -82,11 +84,8 @@ func orderOnce(t *testing.T, s *shop, looksFirst bool) (end string) {
 }
 
 func TestNoRunCommitsOnTheTraceOfACallThatARepairHasUndone(t *testing.T) {
-	if knownbug.Open(t, "repair-commits-on-its-own-undo") {
-		return
-	}
 	for _, looksFirst := range []bool{false, true} {
-		s := &shop{keepsTrace: true}
+		s := &shop{keepsTrace: true, silent: true}
 		if end := orderOnce(t, s, looksFirst); end == "COMMITTED" && !s.open {
 			t.Errorf("it has committed with no open order, after %q", s.said)
 		}
@@ -119,7 +118,7 @@ const metTrace = "ABORTED SERVICE_FAILED"
 func declaredShop() *shop { return &shop{keepsTrace: true, declared: true} }
 
 // reload replaces the state machine with one that is loaded from its checkpoint. It can be called once.
-func (r *rig) reload() {
+func (r *rig) reload() table.Memory {
 	r.pass(time.Second)
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -128,6 +127,7 @@ func (r *rig) reload() {
 	for !r.machine.StepCheckpoint(1000) {
 	}
 	r.machine = txn.Load(store)
+	return store
 }
 
 func TestNoRepairCommitsOnADeclaredTrace(t *testing.T) {
@@ -148,9 +148,7 @@ func TestNoLaterAttemptCommitsOnADeclaredTrace(t *testing.T) {
 				end(a)
 				r.reload()
 				r.pass(2 * time.Minute)
-				a = &agent{rig: r, request: a.request, run: 1}
-				a.request.Attempt++
-				a.open()
+				a = a.retry()
 				r.want("the next attempt finds the cancelled order", a.call("paid", "ann", 0), "true")
 				r.want("its commit", a.commit(), metTrace)
 				r.want("retryable", a.attempt.outcome.Error.Retryable, false)
@@ -194,28 +192,15 @@ func TestADeclaredTraceCostsNothingUntilItsCallIsUndone(t *testing.T) {
 	})
 }
 
-func TestADeclineWhoseCheckLeavesADeclaredTraceEndsWithItsOwnReason(t *testing.T) {
-	s := &shop{declared: true}
-	s.serve(t, func(r *rig) {
-		a := r.begin("a")
-		a.call("paid", "ann", 0)
-		a.call("add_fee", "ann", 1)
-		a.call("paid", "bob", 0)
-		r.want("the end", a.decline(), "ABORTED REQUESTED")
-		r.want("the requests", strings.HasPrefix(s.said[len(s.said)-1], "paid"), true) // the check has undone the call
-	})
-}
-
 func TestADeclaredTraceIsForgottenWithItsOutcome(t *testing.T) {
 	declaredShop().serve(t, func(r *rig) {
 		a := r.begin("a")
 		a.call("add_fee", "ann", 1)
 		a.abort()
 		r.apply(&wire.Command{Body: &wire.Command_HeartbeatBatch{HeartbeatBatch: &wire.HeartbeatBatch{}}}, r.config.Runtime.OutcomeMemory)
-		r.pass(2 * time.Minute)
-		a = &agent{rig: r, request: a.request, run: 1}
-		a.request.Attempt++
-		a.open()
+		r.pass(5 * time.Minute)
+		a = a.retry()
+		a.call("paid", "ann", 0)
 		r.want("a new workflow with that id", a.commit(), "COMMITTED")
 	})
 }
@@ -227,6 +212,7 @@ func TestATraceCannotBeDeclaredWhileACallStands(t *testing.T) {
 		r.must(err)
 		declare := func() *api.Error {
 			change := &wire.Configure{Request: &api.ConfigureRequest{Text: text}, Settings: declared.Settings()}
+			declared.MarkRestated(change.Settings.Routes, r.config)
 			return (<-r.apply(&wire.Command{Body: &wire.Command_Configure{Configure: change}}, 0)).Error
 		}
 		a := r.begin("a")
@@ -244,9 +230,6 @@ func TestATraceCannotBeDeclaredWhileACallStands(t *testing.T) {
 
 // This service's answers leave a cancelled order out, so the second attempt is right to commit.
 func TestASubmissionWithADeclaredTraceOutlivesItsWorker(t *testing.T) {
-	if knownbug.Open(t, "declared-trace-fails-a-submission-for-good") {
-		return
-	}
 	s := &shop{declared: true}
 	s.serve(t, func(r *rig) {
 		r.take().call("add_fee", "ann", 1)
@@ -256,4 +239,132 @@ func TestASubmissionWithADeclaredTraceOutlivesItsWorker(t *testing.T) {
 		a.call("add_fee", "ann", 1)
 		r.want("the next attempt", a.commit(), "COMMITTED")
 	})
+}
+
+// retry begins the next attempt of an agent's id.
+func (a *agent) retry() *agent {
+	next := &agent{rig: a.rig, request: &api.BeginRequest{Workflow: a.request.Workflow, Attempt: a.request.Attempt + 1}, run: 1}
+	next.open()
+	return next
+}
+
+func (a *agent) lookAndOrder() {
+	if a.call("paid", "ann", 0) == "false" {
+		a.call("add_fee", "ann", 1)
+	}
+}
+
+func TestASubmissionThatLooksFirstOutlivesTwoWorkersUnlessItsAnswerIsNew(t *testing.T) {
+	for keepsTrace, want := range map[bool]string{false: "COMMITTED true", true: metTrace + " false"} {
+		s := &shop{declared: true, keepsTrace: keepsTrace}
+		s.serve(t, func(r *rig) {
+			for death := range 2 {
+				r.take().lookAndOrder()
+				r.sleep(5 * time.Minute)
+				if r.sleep(5 * time.Minute); death == 0 {
+					r.reload()
+				}
+			}
+			a := r.take()
+			a.lookAndOrder()
+			r.want("the end, and whether the order is open", fmt.Sprint(a.commit(), " ", s.open), want)
+		})
+	}
+}
+
+// The read finds an order each time. Before the rival's refund that is another's, and afterwards it may be only the trace.
+func TestAnAnswerIsNoLongerKnownOnceAnotherWorkflowHasCommittedOnItsResources(t *testing.T) {
+	for _, rivalComes := range []string{"never", "before the call", "after the undo", "after a restart", "elsewhere"} {
+		onRig(t, declaredInvoiceTools, func(r *rig) {
+			r.serveInvoice().paid = true
+			refund := func(now, customer string) {
+				if now == rivalComes {
+					r.committed("rival", "refund", customer, 0)
+				}
+			}
+			a := r.begin("a")
+			a.call("paid", "ann", 0)
+			refund("before the call", "ann")
+			a.call("add_fee", "ann", 1)
+			a.abort()
+			refund("after the undo", "ann")
+			refund("elsewhere", "bob")
+			r.reload()
+			refund("after a restart", "ann")
+			r.pass(90 * time.Second) // which is longer than changes are remembered
+			a = a.retry()
+			r.want("the read", a.call("paid", "ann", 0), true)
+			want := metTrace
+			if rivalComes == "never" || rivalComes == "elsewhere" {
+				want = "COMMITTED"
+			}
+			r.want("if a rival comes "+rivalComes, a.commit(), want)
+		})
+	}
+}
+
+func TestAnAnswerFromAfterAnUndoDoesNotBecomeKnownBeneathTheNextCall(t *testing.T) {
+	declaredShop().serve(t, func(r *rig) {
+		a := r.begin("a")
+		for _, found := range []bool{false, true} {
+			r.want("the read", a.call("paid", "ann", 0), found)
+			a.call("add_fee", "ann", 1)
+			a.abort()
+			a = a.retry()
+		}
+		a.call("paid", "ann", 0)
+		r.want("the end", a.commit(), metTrace)
+	})
+}
+
+func TestNoRunDeclinesOrPausesOnATrace(t *testing.T) {
+	for _, pauses := range []bool{false, true} {
+		declaredShop().serve(t, func(r *rig) {
+			r.take().lookAndOrder()
+			r.sleep(time.Minute)
+			a := r.take()
+			if a.lookAndOrder(); !pauses {
+				r.want("the decline", a.decline(), metTrace)
+				return
+			}
+			a.pause()
+			s := r.submission()
+			r.want("it is parked for the trace", []any{s.State, strings.Contains(s.Reason, "undo_leaves_trace")}, []any{api.Submission_PARKED, true})
+		})
+	}
+}
+
+func TestATraceOutlivesItsPlaceInMemory(t *testing.T) {
+	declaredShop().serve(t, func(r *rig) {
+		a := r.begin("a")
+		a.call("add_fee", "ann", 1)
+		a.abort()
+		r.pass(time.Hour)
+		for key := range r.reload() {
+			r.want("a trace is loaded", key[0] == 'V', false)
+		}
+		a = a.retry()
+		r.want("the duplicate", a.call("add_fee", "ann", 1), "REFUSED")
+		r.want("the end", a.commit(), metTrace)
+	})
+}
+
+// The service answers every insurance with the same value, by which its undo names it.
+func TestNoRunCommitsOnACallThatItsServiceAnswersWithOneThatWasUndone(t *testing.T) {
+	const tool = `insure = { service = "company", tier = "reversible", undo_leaves_trace = true, resources = [], request.path = "/", undo.path = "/{key}/{@result}" }`
+	for _, c := range []struct {
+		parcel    string
+		newResult bool
+		end       string
+	}{{"ann", false, metTrace}, {"ann", true, "COMMITTED"}, {"bob", false, "COMMITTED"}} {
+		onRig(t, tool, func(r *rig) {
+			v, a := r.serveInvoice(), r.begin("a")
+			a.call("insure", "ann", 1)
+			a.abort()
+			v.shipped = c.newResult
+			a = a.retry()
+			a.call("insure", c.parcel, 2)
+			r.want(fmt.Sprint(c), a.commit(), c.end)
+		})
+	}
 }

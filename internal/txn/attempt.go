@@ -260,6 +260,7 @@ func (m *Machine) end(t *attempts.Attempt, outcome *api.Outcome) {
 	m.accounts.End(t)
 	m.claims.End(t)
 	m.approvals.End(t)
+	m.endTraces(t, outcome)
 	m.attempts.Close(t)
 }
 

@@ -8,7 +8,6 @@ import (
 	"sluice/internal/txn/attempts"
 	"sluice/internal/txn/claims"
 	"sluice/internal/txn/resources"
-	"sluice/internal/txn/search"
 )
 
 // A workflow that ends itself gives its caller an answer, such as "sold out". That answer must follow from
@@ -44,55 +43,26 @@ func (m *Machine) decline(t *attempts.Attempt, seal *wire.Seal) (*wire.Reply, *c
 	return nil, nil
 }
 
-// passCheck answers a valid decline whose gateway has yet to ask the services again. Its
-// records have been found true at the moment that counts, so they are not claimed while the services answer for the first time.
-func (m *Machine) passCheck(t *attempts.Attempt, seal *wire.Seal) *wire.Reply {
-	if !seal.KeepsClaims {
-		for _, a := range seal.Records {
-			m.claims.Drop(t, a.GetBase().GetResource())
-		}
-		for _, s := range seal.Searches {
-			m.claims.Drop(t, search.Resource(s))
-		}
-	}
-	if seal.Standing != nil {
-		t.Standing = wire.Copy(seal.Standing)
-	}
-	t.NextSeal, t.ActiveUs = seal.Number+1, m.log.ClockUs
-	m.takeSnapshot(t) // so that the seal which follows is valid under any configuration
-	return &wire.Reply{Stale: &wire.Stale{Checked: true}, ConfigurationVersion: m.configurationVersion()}
-}
-
-// claimForRecheck sends a declining run back with a repair's claims, valid or not. Its gateway
-// must get the same answers twice from the services, which it never would while others keep committing there.
-func (m *Machine) claimForRecheck(t *attempts.Attempt, seal *wire.Seal) *wire.Reply {
-	reply, _ := m.validate(t, seal)
-	reply.Stale.HadClaims = m.claims.HasBudget(t)
-	m.startRepair(t, seal, reply)
-	return reply
-}
-
-// askForBalances answers a decline that its decider has found valid, and whose gateway has yet to confirm its balances, or only checks.
+// askForBalances answers a decline that its decider has found valid, and whose gateway has yet to confirm its balances.
 // The gateway then seals the accounts alone. If no entry from outside has shown by then, the log knew the balances when the decider answered.
 //
 // The attempt keeps only its claims on accounts. If the balances were confirmed first, a repair would have to keep
 // a busy record for as long as their service takes, and a few declines in a hundred would make a queue of seconds on it.
 func (m *Machine) askForBalances(t *attempts.Attempt, seal *wire.Seal) {
+	m.narrowClaims(t, seal.OnlyAccounts())
+	m.sendForBalances(t, seal)
+}
+
+// narrowClaims leaves a repair only the claims that a part of its seal gives it.
+func (m *Machine) narrowClaims(t *attempts.Attempt, part *wire.Seal) {
 	claimed := t.Repairs > 0 && m.claims.HasBudget(t)
 	m.claims.Release(t)
 	if claimed {
-		kept := seal.OnlyAccounts()
-		if seal.KeepsClaims {
-			kept = seal
-		} else if seal.OnlyChecks {
-			kept.OpaqueReads = seal.OpaqueReads
-		}
-		m.claimReads(t, kept)
+		m.claimReads(t, part)
 	}
-	if !seal.BeforeBalances {
-		m.endWaits(t, m.passCheck(t, seal))
-		return
-	}
+}
+
+func (m *Machine) sendForBalances(t *attempts.Attempt, seal *wire.Seal) {
 	t.NextSeal, t.ActiveUs = seal.Number+1, m.log.ClockUs
 	m.takeSnapshot(t) // an earlier one is older than what the decider has confirmed
 	m.endWaits(t, &wire.Reply{Stale: &wire.Stale{OnlyBalancesLeft: true, ValidAt: seal.ValidAt}, ConfigurationVersion: m.configurationVersion()})
@@ -109,7 +79,10 @@ func (m *Machine) balancesMoved(seal *wire.Seal) bool {
 }
 
 func (m *Machine) acceptDecline(t *attempts.Attempt, seal *wire.Seal) {
-	outcome := &api.Outcome{State: api.Outcome_ABORTED, Attempt: t.Id.Attempt, Epoch: m.log.Next(), Error: seal.Decline, Declined: true}
+	outcome := &api.Outcome{State: api.Outcome_ABORTED, Attempt: t.Id.Attempt, Epoch: m.log.Next(), Error: seal.Decline}
+	if seal.Decline.Code == api.Error_REQUESTED { // and not a gateway's word that the run cannot go on
+		outcome.Declined, outcome.Unchecked = true, seal.Unchecked
+	}
 	m.log.Aborted++
 	m.remember(t, outcome, seal.Tools)
 	m.end(t, outcome)

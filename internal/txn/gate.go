@@ -60,7 +60,7 @@ func (m *Machine) inadmissible(t *attempts.Attempt, seal *wire.Seal) *api.Error 
 	if seal.Decider.GetKind() == wire.Decider_CALL && decidingCall(seal) == nil {
 		return api.Errorf(api.Error_INVALID, "workflow %q names a deciding call that it did not make", t.Id.Workflow)
 	}
-	if err := m.mayHaveSeenTrace(t, seal); err != nil {
+	if err := cmp.Or(m.checkUnlistedAnswers(t, seal), m.traces.CheckAnswers(t.Id.Workflow, seal.Told)); err != nil {
 		return err
 	}
 	if err := m.shed(t, seal.Decider); err != nil {
@@ -128,6 +128,9 @@ func (m *Machine) cannotCommit(t *attempts.Attempt, seal *wire.Seal) *api.Error 
 		p := t.PendingCall(id)
 		if p == nil || p.Result != nil && (p.Result.Kind == wire.Result_DONE) != slices.Contains(seal.PendingCalls, id) {
 			return api.Errorf(api.Error_SERVICE_FAILED, "a service changed its answer to reversible call %d", id)
+		}
+		if err := m.traces.CheckCall(t.Id.Workflow, &p.PendingCall); err != nil {
+			return err
 		}
 	}
 	return m.unsubmittable(seal)

@@ -112,6 +112,8 @@ func (m *Machine) conclude(t *attempts.Attempt, v *wire.Verdict, result []byte) 
 		m.failSubmissionOf(t, intent.Revoked)
 	case intent.Revoked != nil: // whatever the verdict, or a BUSY one would let a stalled worker seal again
 		m.abort(t, intent.Revoked)
+	case holds && seal.OnlyChecks:
+		m.passDecidedCheck(t, seal)
 	case holds:
 		m.askForBalances(t, seal)
 	case v.Kind == wire.Verdict_REFUSED && v.Retryable:

@@ -18,6 +18,7 @@ import (
 	"sluice/internal/txn/resources"
 	"sluice/internal/txn/submissions"
 	"sluice/internal/txn/table"
+	"sluice/internal/txn/traces"
 	"sluice/internal/txn/waitinglists"
 )
 
@@ -35,12 +36,12 @@ type Machine struct {
 	outbox       *outbox.Outbox // the built-in home's
 	accounts     *accounts.Table
 	approvals    *approvals.Table
+	traces       *traces.Table
 	intents      *intents.Table
 	submissions  *submissions.Table
 
 	configurations *table.Table[uint64, wire.Configuration, *wire.Configuration] // has one row
 	undoCounts     *table.Table[string, wire.UndoCountRow, *wire.UndoCountRow]   // by undoCountKey
-	traces         *table.Table[string, wire.TraceRow, *wire.TraceRow]           // by workflow
 	givenUp        *table.Table[string, wire.GivenUpRow, *wire.GivenUpRow]       // by workflow
 
 	recentWrites recentWrites
@@ -79,10 +80,6 @@ func Load(store table.Store) *Machine {
 	m := &Machine{Set: set, log: cluster.Load(set), configurations: table.Resident[uint64, wire.Configuration](set, 'f')}
 	m.givenUp = table.Resident[string, wire.GivenUpRow](set, '!')
 	m.undoCounts = table.Resident[string, wire.UndoCountRow](set, 'U')
-	m.traces = table.Resident[string, wire.TraceRow](set, 'V')
-	for row := range m.traces.All() {
-		m.countTrace(row, +1)
-	}
 	m.leases = leases.Load(set, m.log)
 	m.submissions = submissions.Load(set, m.log, owner{m})
 	m.waitingLists = waitinglists.Load(set, m.log, m.noteRefusal)
@@ -92,6 +89,7 @@ func Load(store table.Store) *Machine {
 	m.claims = claims.Load(set, m.log, m.attempts, m.resources)
 	m.dispatch = dispatch.Load(set, owner{m})
 	m.outbox = m.dispatch.Outbox
+	m.traces = traces.Load(set, m.log, m.dispatch.Archive())
 	m.accounts = accounts.Load(set, m.log, owner{m}, accounts.Parts{
 		Resources: m.resources, Attempts: m.attempts, Claims: m.claims, Outbox: m.outbox,
 	})
@@ -230,8 +228,8 @@ func (m *Machine) passTime() {
 			m.expireGrants()
 			m.submissions.WakeRefused(m.hasEased)
 		}
-		if m.log.SweptUs/traceSweepEveryUs != m.log.ClockUs/traceSweepEveryUs {
-			m.forgetTraces()
+		if m.log.SweptUs/traces.SweepEveryUs != m.log.ClockUs/traces.SweepEveryUs {
+			m.sweepTraces()
 		}
 		m.log.SweptUs = m.log.ClockUs
 		m.handOverCallsOf(m.outbox.Expiring(m.log.ClockUs))

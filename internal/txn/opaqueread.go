@@ -34,6 +34,13 @@ func (m *Machine) invalidated(t *attempts.Attempt, resources []string, since uin
 		if !m.resources.Watched(resource) || m.busy(t, resource, nil) != nil {
 			return true
 		}
+	}
+	return m.changedSince(t, resources, since)
+}
+
+// changedSince reports whether a commit or an undo may have touched one of some resources after a position.
+func (m *Machine) changedSince(t *attempts.Attempt, resources []string, since uint64) bool {
+	for _, resource := range resources {
 		if last := m.claims.LastChange(t, resource); last > since && (t == nil || !m.approvals.Unchanged(t, resource, since, last)) {
 			return true
 		}

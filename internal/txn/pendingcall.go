@@ -54,6 +54,7 @@ func (m *Machine) logCall(t *attempts.Attempt, gateway, command uint64, logCall 
 		return refusal, o
 	}
 	c := m.attempts.AddCall(t, p, m.log.Next())
+	m.noteAnswersBeneath(t, logCall.Beneath)
 	if c.FreshForMs != 0 {
 		c.MadeWallMs = m.log.WallMs
 	}

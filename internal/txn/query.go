@@ -37,6 +37,8 @@ func (m *Machine) Query(q *wire.Query) *wire.Reply {
 		if !m.invalidated(t, body.Quiet.Resources, since) && !m.readsTooSoon(t, body.Quiet) {
 			r.Position = m.log.Position
 		}
+	case *wire.Query_Answers:
+		r.Error = m.traces.CheckAnswers(body.Answers.Workflow, body.Answers.Told)
 	case *wire.Query_Assigned:
 		if m.dispatch.Rewound() == nil {
 			r.Jobs, r.Position = m.outbox.Assigned(body.Assigned.Gateway, body.Assigned.After), m.log.Position

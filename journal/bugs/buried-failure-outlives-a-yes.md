@@ -1,5 +1,7 @@
 # A read's failure was kept over a wait for approval
 
+**Closed** by [the rule for failed reads](../failed-reads.md), which withdraws the commit after one. What follows is from before that.
+
 This bug is open.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # busy-balance-and-a-new-record-never-decline: a decline on a busy balance and a new record cannot be validated
 
+**Closed** by [the rule for declines](../declines.md), which asks no opaque service again. What follows is from before that.
+
 This bug is open.
 
 ## How it showed

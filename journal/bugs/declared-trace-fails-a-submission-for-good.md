@@ -1,5 +1,7 @@
 # With `undo_leaves_trace`, a worker's death or an outage fails a submitted workflow for good
 
+**Closed** by [the rule for undo traces](../undo-traces.md). What follows is from before that.
+
 This bug is open.
 
 ## How it showed

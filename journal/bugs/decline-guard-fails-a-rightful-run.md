@@ -1,5 +1,7 @@
 # decline-guard-fails-a-rightful-run: a workflow failed for good though its price had really dropped
 
+**Closed** by [the rule for declines](../declines.md), which asks no opaque service again. What follows is from before that.
+
 This bug is open.
 
 ## How it showed

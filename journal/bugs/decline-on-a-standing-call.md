@@ -1,5 +1,7 @@
 # decline-on-a-standing-call: a decline can join a reversible call's answer to a later one
 
+**Closed by a withdrawal,** and not by detection: under [the rule for declines](../declines.md), the outcome names these tools as unchecked. What follows is from before that.
+
 This bug is open.
 
 ## How it showed

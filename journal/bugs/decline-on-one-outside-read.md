@@ -1,5 +1,7 @@
 # decline-on-one-outside-read: a decline can join a read to a later reversible call, or a balance to a later record
 
+**Closed by a withdrawal,** and not by detection: under [the rule for declines](../declines.md), the outcome names these tools as unchecked. What follows is from before that.
+
 ## How it showed
 
 A tester of waits found it. A run read "not paid". Another program marked the invoice as paid, and only then shipped. The run learnt of the shipment from a reversible call that succeeded,

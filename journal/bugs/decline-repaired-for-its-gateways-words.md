@@ -1,5 +1,7 @@
 # decline-repaired-for-its-gateways-words: a workflow that gave up was repaired though nothing had changed
 
+**Closed** by [the rule for declines](../declines.md), which asks no opaque service again. What follows is from before that.
+
 ## How it showed
 
 Seeds 4784694783704 and 4784694791787 of the simulator did not settle. In each, a workflow gave up while nobody else was at work. Attempt after attempt ended with Sluice's error "its call of charge was undone when that was validated", and never with its own.

@@ -1,5 +1,7 @@
 # decline-sees-its-own-undos: a decline cannot be validated if its own undos change its answers
 
+**Closed** by [the rule for declines](../declines.md), which asks no opaque service again. What follows is from before that.
+
 ## How it showed
 
 **Open.** A reviewer of [repair-never-ends](repair-never-ends.md) found it with random functions. A workflow read a statement, or a balance and its entries, then made a reversible call there, and gave up.

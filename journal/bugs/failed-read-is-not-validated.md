@@ -1,5 +1,7 @@
 # A workflow committed on a read's failure that was no longer true
 
+**Closed** by [the rule for failed reads](../failed-reads.md), which withdraws the commit after one. What follows is from before that.
+
 This bug is open.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # A workflow could not decline if a read's refusal had a request id
 
+**Closed** by [the rule for declines](../declines.md), which asks no opaque service again. What follows is from before that.
+
 ## How it showed
 
 A tester of the gateway's fixes found it. A read was refused with "no such customer" and a request id. The workflow made one more read, and raised its own error.

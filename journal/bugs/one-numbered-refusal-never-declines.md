@@ -1,5 +1,7 @@
 # one-numbered-refusal-never-declines: one answer with a request id can keep a workflow from declining
 
+**Closed** by [the rule for declines](../declines.md), which asks no opaque service again. What follows is from before that.
+
 This bug is open.
 
 ## How it showed

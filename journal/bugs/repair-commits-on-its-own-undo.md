@@ -1,5 +1,7 @@
 # repair-commits-on-its-own-undo: a repaired workflow took its own cancelled order for an open one, and committed
 
+**Closed** by [the rule for undo traces](../undo-traces.md). What follows is from before that.
+
 This bug is open for a tool that does not declare its trace. For such a tool no fix is possible, as the table below shows.
 
 ## How it showed

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"regexp"
@@ -15,6 +16,7 @@ const preamble = `# Drafted by "sluice tools import". It is safe and slow: every
 # Make sure that each tool with tier = "read" really changes nothing, and that no failure looks like a success,
 # as 200 {"ok": false} does. If one can, describe the body under "done".
 # No description says whether a service can refuse a write, so you must, for each: "sluice tools check" lists the choices.
+# An MCP read with refused = "error" takes every reported error for a no, on which a workflow may commit. Remove that if it may be a crash.
 # If you make a tool reversible, say with undo_leaves_trace whether its service still shows a call that was undone.
 `
 
@@ -52,6 +54,7 @@ type request struct {
 	Body     string            `toml:"body,omitempty"`
 	Encoding string            `toml:"encoding,omitempty"`
 	Done     map[string][]int  `toml:"done,inline,omitempty"`
+	Refused  string            `toml:"refused,omitempty"`
 }
 
 // file is a draft as it is written.
@@ -91,12 +94,16 @@ func section(name string, table any) string {
 func FromMCP(service Service, tools []*mcp.Tool) string {
 	f := newFile(service)
 	for _, t := range tools {
+		name, readOnly := f.tools.claim(t.Name), t.Annotations != nil && t.Annotations.ReadOnlyHint
 		var r *request
-		name := f.tools.claim(t.Name)
 		if name != t.Name {
 			r = &request{Tool: t.Name}
 		}
-		f.add(name, t.Description, t.Annotations != nil && t.Annotations.ReadOnlyHint, r, t.InputSchema)
+		if readOnly {
+			r = cmp.Or(r, &request{})
+			r.Refused = "error"
+		}
+		f.add(name, t.Description, readOnly, r, t.InputSchema)
 	}
 	return f.String()
 }

@@ -38,7 +38,7 @@ func (a admin) Configure(ctx context.Context, r *api.ConfigureRequest) (*api.Con
 		err = cmp.Or(tools.CheckKnownAt(level), a.checkCatalog(tools))
 	}
 	if err == nil && tools.Text != present.Text {
-		err = tools.CheckStated("the configuration")
+		err = a.checkStatedAt(ctx, tools, level)
 	}
 	if err != nil {
 		return nil, api.Errorf(api.Error_INVALID, "%s", validText(err.Error()))

@@ -483,4 +483,27 @@ var mutants = []mutant{
 	{name: "repair-claims-while-it-waits-for-funds", file: "internal/txn/validate.go", edits: []edit{
 		{"if m.mustDebitFirst(t, seal) {", "if false {"},
 	}},
+
+	// No run ends on a trace, a failed read or a balance from another time.
+	{name: "trace-is-ignored", file: "internal/txn/traces/traces.go", edits: []edit{
+		{"if touches(row, told) && !knows(row, told) {", "if false && touches(row, told) {"},
+	}},
+	{name: "trace-becomes-known", file: "internal/txn/traces/traces.go", edits: []edit{
+		{"if !touches(row, told) && !knows", "if !knows"},
+	}},
+	{name: "known-answer-outlives-a-commit", file: "internal/txn/commit.go", edits: []edit{
+		{"m.overtakeKnownAnswers(t, seal)", ""},
+	}},
+	{name: "stale-answer-becomes-known", file: "internal/txn/trace.go", edits: []edit{
+		{"if !m.changedSince(t, told.Resources, told.Since) {", "if true {"},
+	}},
+	{name: "failed-read-is-caught", file: "internal/gateway/facts.go", edits: []edit{
+		{"return readFailure{failure}", "return failure"},
+	}},
+	{name: "decline-hides-what-is-unchecked", file: "internal/gateway/ending.go", edits: []edit{
+		{"e.seal.Unchecked = t.unchecked()", "_ = t.unchecked()"},
+	}},
+	{name: "commit-keeps-an-old-balance", file: "internal/gateway/balances.go", edits: []edit{
+		{"return !t.learntSinceBalance(c.Resources[0])", "return true"},
+	}},
 }

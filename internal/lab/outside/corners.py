@@ -179,7 +179,7 @@ def declines(c, _):
             calls.insert(rng.randint(0, len(calls)), extra)
         if "failed" in c.ask("Begin", gateway, 20, **names):
             return time.sleep(0.1)
-        for _ in range(20):
+        for run in range(20):
             told = {}
             for tool, arguments in calls:
                 if "answer" not in (reply := c.ask("Call", gateway, 20, **names, tool=tool, arguments=arguments)):
@@ -199,6 +199,11 @@ def declines(c, _):
                 all(n == (step + len(reads) - 1 - i) // len(reads) for i, n in counts.items())
                 for step in range(first, steps[0] + 1)
             )
+            # Only an opaque tool may be unchecked, or a balance that has sent the run back.
+            unchecked = set(reply["outcome"].get("unchecked", ()))
+            opaque = {tool for tool, _ in calls} & {"tally", "bump"}
+            c.judge("a decline saw one moment", opaque <= unchecked <= opaque | ({"balance", "debit"} if run else set()), [id, calls, "unchecked", sorted(unchecked), "after repairs", run])
+            told = {read: value for read, value in told.items() if read[0] not in unchecked}
             c.judge("a decline saw one moment", held, [id, calls, counts, "between the writes", first, steps[0]])
 
     def caller(number):

@@ -125,7 +125,7 @@ func (t *attempt) play() (final bool) {
 		return false
 	}
 	t.world.promises.told(t, r.outcome)
-	final = final || r.outcome.Error.GetCode() == api.Error_REFUSED_AT_COMMIT
+	final = t.world.promises.cannotGoOn(t, r.outcome.Error) || final || r.outcome.Error.GetCode() == api.Error_REFUSED_AT_COMMIT
 	return final || r.outcome.State == api.Outcome_COMMITTED || t.flow.denied
 }
 
@@ -256,7 +256,8 @@ type commitRequest struct {
 func (t *attempt) commit(decline string) response {
 	w := t.world
 	return t.exchange(func(unseen []*api.MadeCall) func(*session) response {
-		w.sealed = append(w.sealed, commitRequest{t.run, t.incarnation, decline != ""})
+		raised := slices.ContainsFunc(t.run.calls, func(m *made) bool { return m.answer.Error.GetRaised() }) // so it is validated as a decline
+		w.sealed = append(w.sealed, commitRequest{t.run, t.incarnation, decline != "" || raised})
 		if decline == "" {
 			t.consent.since = cmp.Or(t.consent.since, w.now)
 		}

@@ -37,6 +37,7 @@ type plan struct {
 	Ledger   ledgerPlan
 	Searches bool // see search.go
 	Holds    holdsPlan
+	Traces   tracesPlan
 
 	Submitted submittedPlan
 	Parallel  parallelPlan
@@ -70,8 +71,10 @@ func FreshSeed() uint64 {
 	switch rand.IntN(5) {
 	case 0:
 		return FirstSeedWithSearches + rand.Uint64N(1e12)
-	case 1, 2:
+	case 1:
 		return FirstSeedWithParallelCalls + rand.Uint64N(1e12)
+	case 2:
+		return FirstSeedWithTraces + rand.Uint64N(1e12)
 	}
 	return FirstSeedWithFunctions + rand.Uint64N(1e12)
 }

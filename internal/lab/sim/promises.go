@@ -112,6 +112,9 @@ func (p *promises) committed(outcome *api.Outcome) {
 // replay runs a committed run alone. It must be told all that it was told.
 func (p *promises) replay(r *run, s state) state {
 	for i, m := range r.calls {
+		if m.answer.Error.GetRaised() {
+			p.world.fail("%v goes on from call %d, which raised", r, i)
+		}
 		if m.answer.Kind == api.Answer_FAILED {
 			continue
 		}

@@ -224,6 +224,7 @@ func (s *service) perform(sent *driver.Call) driver.Answer {
 		value, ok = w.options.perform(c, sent)
 	case sent.Undo:
 		c.tool.undo(&w.actual, c, sent.Result)
+		w.leaveTrace(c)
 	default:
 		value, ok = c.tool.do(&w.actual, c)
 	}
@@ -239,5 +240,5 @@ func (s *service) perform(sent *driver.Call) driver.Answer {
 		}
 		answer.Balance, answer.Version = new(w.actual.funds[c.leaf()]), s.versions[c.leaf()]
 	}
-	return answer
+	return w.disturbScan(c, answer)
 }

@@ -154,6 +154,8 @@ func (k *worker) follow(flow *workflow) {
 		case state == api.Submission_PARKED && strings.HasSuffix(r.submission.Reason, "was not approved in time"):
 			w.promises.lapsed(flow, r.submission.Reason)
 			steer.Action, steer.Reason, s.mayFail = api.SteerRequest_CANCEL, "cancelled", true
+		case state == api.Submission_PARKED && w.plan.Traces.Shown > 0 && strings.Contains(r.submission.Reason, "(undo_leaves_trace)"):
+			steer.Action, steer.Reason, s.mayFail = api.SteerRequest_CANCEL, "cancelled", true
 		case state == api.Submission_PARKED:
 			w.count("submission: parked " + whyParked(r.submission))
 			steer.Action = api.SteerRequest_RETRY

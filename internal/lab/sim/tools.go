@@ -259,6 +259,7 @@ func (p *plan) complete(c *catalog.Catalog) {
 	p.Deciding.configure(c)
 	p.Approval.configure(c)
 	p.Hosted.configure(c)
+	p.Traces.configure(c)
 }
 
 func must(err error) {

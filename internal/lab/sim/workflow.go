@@ -35,6 +35,7 @@ type workflow struct {
 	judged, unwanted, ghost bool // a person has seen it, and says no, or leaves it waiting
 	denied                  bool // a worker has been told of that no
 
+	traces    []string // the resources on which its scans show an undone swap
 	attempts  int
 	committed *run
 	done      bool

@@ -129,6 +129,7 @@ func (w *world) build() {
 	w.plan.drawSearches(w.result.Seed)
 	w.plan.drawHolds(w.result.Seed)
 	w.plan.drawHosted(w.result.Seed)
+	w.plan.drawTraces(w.result.Seed)
 	if w.scenario != nil {
 		w.scenario(w.plan)
 	}

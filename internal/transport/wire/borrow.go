@@ -113,7 +113,7 @@ func (s *Seal) Calls() iter.Seq[uint64] {
 // OnlyAccounts returns a declining seal that validates only the accounts and the reversible calls of s.
 func (s *Seal) OnlyAccounts() *Seal {
 	only := &Seal{
-		ConfigurationVersion: s.ConfigurationVersion, Decline: s.Decline, Tools: s.Tools, BudgetMs: s.BudgetMs,
+		ConfigurationVersion: s.ConfigurationVersion, Decline: s.Decline, Unchecked: s.Unchecked, Told: s.Told, Tools: s.Tools, BudgetMs: s.BudgetMs,
 		PendingCalls: s.PendingCalls, Refusals: s.Refusals, Dropped: s.Dropped, ListsDropped: s.ListsDropped,
 		OnlyChecks: s.OnlyChecks, KeepsClaims: s.KeepsClaims, Standing: s.Standing,
 	}

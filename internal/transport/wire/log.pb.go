@@ -125,7 +125,7 @@ func (x Op_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Op_Kind.Descriptor instead.
 func (Op_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{29, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{31, 0}
 }
 
 type Decider_Kind int32
@@ -174,7 +174,7 @@ func (x Decider_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decider_Kind.Descriptor instead.
 func (Decider_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{40, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{42, 0}
 }
 
 type Verdict_Kind int32
@@ -232,7 +232,7 @@ func (x Verdict_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Verdict_Kind.Descriptor instead.
 func (Verdict_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{47, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{49, 0}
 }
 
 type Links_Followers int32
@@ -281,7 +281,7 @@ func (x Links_Followers) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Links_Followers.Descriptor instead.
 func (Links_Followers) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75, 0}
 }
 
 type Result_Kind int32
@@ -333,7 +333,7 @@ func (x Result_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Kind.Descriptor instead.
 func (Result_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{84, 0}
 }
 
 // Entry is the payload of one Raft entry, and the only way that time reaches
@@ -1148,6 +1148,7 @@ type Query struct {
 	//	*Query_Configuration
 	//	*Query_Approvals
 	//	*Query_StoppedIntent
+	//	*Query_Answers
 	//	*Query_OfferedBy
 	//	*Query_HasReached
 	Body          isQuery_Body `protobuf_oneof:"body"`
@@ -1403,6 +1404,15 @@ func (x *Query) GetStoppedIntent() uint64 {
 	return 0
 }
 
+func (x *Query) GetAnswers() *Answers {
+	if x != nil {
+		if x, ok := x.Body.(*Query_Answers); ok {
+			return x.Answers
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetOfferedBy() string {
 	if x != nil {
 		if x, ok := x.Body.(*Query_OfferedBy); ok {
@@ -1497,6 +1507,10 @@ type Query_StoppedIntent struct {
 	StoppedIntent uint64 `protobuf:"varint,231,opt,name=stopped_intent,json=stoppedIntent,proto3,oneof"` // a parked effect
 }
 
+type Query_Answers struct {
+	Answers *Answers `protobuf:"bytes,1000,opt,name=answers,proto3,oneof"` // of a run that would pause. The reply is an error if one may show a trace
+}
+
 type Query_OfferedBy struct {
 	OfferedBy string `protobuf:"bytes,260,opt,name=offered_by,json=offeredBy,proto3,oneof"` // a hosted service
 }
@@ -1540,6 +1554,8 @@ func (*Query_Configuration) isQuery_Body() {}
 func (*Query_Approvals) isQuery_Body() {}
 
 func (*Query_StoppedIntent) isQuery_Body() {}
+
+func (*Query_Answers) isQuery_Body() {}
 
 func (*Query_OfferedBy) isQuery_Body() {}
 
@@ -3090,7 +3106,8 @@ type LogCall struct {
 	PendingCall *PendingCall           `protobuf:"bytes,1,opt,name=pending_call,json=pendingCall,proto3" json:"pending_call,omitempty"`
 	// The sender has the committed balance from the log, as after the service has refused this debit. So the debit waits
 	// while others' pending debits leave too little for it. If the committed balance falls short, the reply has only that.
-	Informed      bool `protobuf:"varint,120,opt,name=informed,proto3" json:"informed,omitempty"`
+	Informed      bool    `protobuf:"varint,120,opt,name=informed,proto3" json:"informed,omitempty"`
+	Beneath       []*Told `protobuf:"bytes,1000,rep,name=beneath,proto3" json:"beneath,omitempty"` // with leaves_trace: the run's earlier answers that the trace would touch
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3139,6 +3156,13 @@ func (x *LogCall) GetInformed() bool {
 	return false
 }
 
+func (x *LogCall) GetBeneath() []*Told {
+	if x != nil {
+		return x.Beneath
+	}
+	return nil
+}
+
 // PendingCall is a reversible call that has been logged and is not yet settled.
 type PendingCall struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -3158,6 +3182,8 @@ type PendingCall struct {
 	MadeWallMs           int64                  `protobuf:"varint,91,opt,name=made_wall_ms,json=madeWallMs,proto3" json:"made_wall_ms,omitempty"`
 	OverByUs             int64                  `protobuf:"varint,6400,opt,name=over_by_us,json=overByUs,proto3" json:"over_by_us,omitempty"`                                 // with fresh_for_ms and a result: when it has surely run out, by the log's clock
 	LeavesTrace          bool                   `protobuf:"varint,5400,opt,name=leaves_trace,json=leavesTrace,proto3" json:"leaves_trace,omitempty"`                          // its service still shows it after its undo
+	UndoPaths            []string               `protobuf:"bytes,1000,rep,name=undo_paths,json=undoPaths,proto3" json:"undo_paths,omitempty"`                                 // with leaves_trace: what its undo takes from its result, and
+	UndoDigest           uint64                 `protobuf:"fixed64,1001,opt,name=undo_digest,json=undoDigest,proto3" json:"undo_digest,omitempty"`                            // a digest of the rest of that undo
 	StandIn              uint64                 `protobuf:"varint,3400,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`                                      // unless 0, the effect that has had this hold since it grew old in an intent
 	Result               *Result                `protobuf:"bytes,10,opt,name=result,proto3" json:"result,omitempty"`                                                          // once known, and
 	AnsweredAt           uint64                 `protobuf:"varint,60,opt,name=answered_at,json=answeredAt,proto3" json:"answered_at,omitempty"`                               // the position at which it was logged
@@ -3312,6 +3338,20 @@ func (x *PendingCall) GetLeavesTrace() bool {
 	return false
 }
 
+func (x *PendingCall) GetUndoPaths() []string {
+	if x != nil {
+		return x.UndoPaths
+	}
+	return nil
+}
+
+func (x *PendingCall) GetUndoDigest() uint64 {
+	if x != nil {
+		return x.UndoDigest
+	}
+	return 0
+}
+
 func (x *PendingCall) GetStandIn() uint64 {
 	if x != nil {
 		return x.StandIn
@@ -3436,15 +3476,17 @@ type Seal struct {
 	RereadAfter    *uint64       `protobuf:"varint,230,opt,name=reread_after,json=rereadAfter,proto3,oneof" json:"reread_after,omitempty"`
 	ReadDigests    [][]byte      `protobuf:"bytes,231,rep,name=read_digests,json=readDigests,proto3" json:"read_digests,omitempty"`            // see gateway/reread.go
 	BuriedReads    []*BuriedRead `protobuf:"bytes,410,rep,name=buried_reads,json=buriedReads,proto3" json:"buried_reads,omitempty"`            // of a submitted workflow that needs approval
-	WantsClaims    bool          `protobuf:"varint,240,opt,name=wants_claims,json=wantsClaims,proto3" json:"wants_claims,omitempty"`           // a decline that is not to be accepted yet, but given a repair's claims: see gateway/recheck.go
+	WantsClaims    bool          `protobuf:"varint,240,opt,name=wants_claims,json=wantsClaims,proto3" json:"wants_claims,omitempty"`           // a decline that is not to be accepted yet, but given a repair's claims: see gateway/level3_decline.go
 	BeforeBalances bool          `protobuf:"varint,2900,opt,name=before_balances,json=beforeBalances,proto3" json:"before_balances,omitempty"` // a decline whose decider goes first, and whose balances are confirmed afterwards: see txn/decline.go
-	OnlyChecks     bool          `protobuf:"varint,2910,opt,name=only_checks,json=onlyChecks,proto3" json:"only_checks,omitempty"`             // a decline that is validated, but not accepted: see gateway/recheck.go
+	OnlyChecks     bool          `protobuf:"varint,2910,opt,name=only_checks,json=onlyChecks,proto3" json:"only_checks,omitempty"`             // a decline that is validated, but not accepted: see gateway/level3_decline.go
 	KeepsClaims    bool          `protobuf:"varint,2912,opt,name=keeps_claims,json=keepsClaims,proto3" json:"keeps_claims,omitempty"`          // with only_checks: its records stay claimed, since an earlier pass has failed
 	Standing       *Standing     `protobuf:"bytes,2911,opt,name=standing,proto3" json:"standing,omitempty"`                                    // with only_checks, for the log to keep if the seal is valid
 	ValidAt        uint64        `protobuf:"varint,2901,opt,name=valid_at,json=validAt,proto3" json:"valid_at,omitempty"`                      // when the log found the first of those two seals valid
 	// With lists_dropped, the pending calls that its gateway knows of and that are in neither pending_calls nor refusals.
 	Dropped       []uint64 `protobuf:"varint,2810,rep,packed,name=dropped,proto3" json:"dropped,omitempty"`
 	ListsDropped  bool     `protobuf:"varint,2811,opt,name=lists_dropped,json=listsDropped,proto3" json:"lists_dropped,omitempty"`
+	Unchecked     []string `protobuf:"bytes,1000,rep,name=unchecked,proto3" json:"unchecked,omitempty"` // of a decline: see Outcome.unchecked
+	Told          []*Told  `protobuf:"bytes,1001,rep,name=told,proto3" json:"told,omitempty"`           // the answers of its opaque reads and its refusals
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3668,7 +3710,142 @@ func (x *Seal) GetListsDropped() bool {
 	return false
 }
 
-// Standing is the reversible calls that stood when an attempt's declines were checked: see gateway/disturbance.go.
+func (x *Seal) GetUnchecked() []string {
+	if x != nil {
+		return x.Unchecked
+	}
+	return nil
+}
+
+func (x *Seal) GetTold() []*Told {
+	if x != nil {
+		return x.Told
+	}
+	return nil
+}
+
+// Told is the answer of an opaque read or a refused call, which may show the trace of an undo: see package txn/traces.
+type Told struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Route         string                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"` // of its tool
+	Resources     []string               `protobuf:"bytes,2,rep,name=resources,proto3" json:"resources,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"` // of the call, the calls beneath it and the answer
+	Since         uint64                 `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`    // a position from before it was given
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Told) Reset() {
+	*x = Told{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Told) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Told) ProtoMessage() {}
+
+func (x *Told) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Told.ProtoReflect.Descriptor instead.
+func (*Told) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Told) GetRoute() string {
+	if x != nil {
+		return x.Route
+	}
+	return ""
+}
+
+func (x *Told) GetResources() []string {
+	if x != nil {
+		return x.Resources
+	}
+	return nil
+}
+
+func (x *Told) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *Told) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+type Answers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Workflow      string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	Told          []*Told                `protobuf:"bytes,2,rep,name=told,proto3" json:"told,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Answers) Reset() {
+	*x = Answers{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Answers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Answers) ProtoMessage() {}
+
+func (x *Answers) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Answers.ProtoReflect.Descriptor instead.
+func (*Answers) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Answers) GetWorkflow() string {
+	if x != nil {
+		return x.Workflow
+	}
+	return ""
+}
+
+func (x *Answers) GetTold() []*Told {
+	if x != nil {
+		return x.Told
+	}
+	return nil
+}
+
+// Standing is the reversible calls that stood when an attempt's declines were checked: see gateway/level3_disturbance.go.
 type Standing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Calls         []*Standing_Call       `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
@@ -3681,7 +3858,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[25]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3693,7 +3870,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[25]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3706,7 +3883,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{25}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Standing) GetCalls() []*Standing_Call {
@@ -3751,7 +3928,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[26]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3763,7 +3940,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[26]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3776,7 +3953,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{26}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Ask) GetPreview() *api.Preview {
@@ -3831,7 +4008,7 @@ type Access struct {
 
 func (x *Access) Reset() {
 	*x = Access{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[27]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3843,7 +4020,7 @@ func (x *Access) String() string {
 func (*Access) ProtoMessage() {}
 
 func (x *Access) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[27]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3856,7 +4033,7 @@ func (x *Access) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Access.ProtoReflect.Descriptor instead.
 func (*Access) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{27}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Access) GetBase() *Base {
@@ -3931,7 +4108,7 @@ type Search struct {
 
 func (x *Search) Reset() {
 	*x = Search{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[28]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3943,7 +4120,7 @@ func (x *Search) String() string {
 func (*Search) ProtoMessage() {}
 
 func (x *Search) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[28]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3956,7 +4133,7 @@ func (x *Search) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Search.ProtoReflect.Descriptor instead.
 func (*Search) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{28}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Search) GetCollection() string {
@@ -4023,7 +4200,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[29]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4035,7 +4212,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[29]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4048,7 +4225,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{29}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Op) GetKind() Op_Kind {
@@ -4122,7 +4299,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[30]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4134,7 +4311,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[30]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4147,7 +4324,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{30}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Held) GetService() string {
@@ -4262,7 +4439,7 @@ type Stale struct {
 
 func (x *Stale) Reset() {
 	*x = Stale{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[31]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4274,7 +4451,7 @@ func (x *Stale) String() string {
 func (*Stale) ProtoMessage() {}
 
 func (x *Stale) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[31]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4287,7 +4464,7 @@ func (x *Stale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stale.ProtoReflect.Descriptor instead.
 func (*Stale) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{31}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Stale) GetHadClaims() bool {
@@ -4385,7 +4562,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[32]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4397,7 +4574,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[32]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4410,7 +4587,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{32}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Refusal) GetBound() string {
@@ -4438,7 +4615,7 @@ type KeepAlive struct {
 
 func (x *KeepAlive) Reset() {
 	*x = KeepAlive{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[33]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4450,7 +4627,7 @@ func (x *KeepAlive) String() string {
 func (*KeepAlive) ProtoMessage() {}
 
 func (x *KeepAlive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[33]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4463,7 +4640,7 @@ func (x *KeepAlive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAlive.ProtoReflect.Descriptor instead.
 func (*KeepAlive) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{33}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *KeepAlive) GetAbsent() bool {
@@ -4494,7 +4671,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[34]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4506,7 +4683,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[34]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4519,7 +4696,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{34}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Abort) GetReason() *api.Error {
@@ -4569,7 +4746,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4581,7 +4758,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4594,7 +4771,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{35}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Submit) GetRequest() *api.SubmitRequest {
@@ -4629,7 +4806,7 @@ type Excuse struct {
 
 func (x *Excuse) Reset() {
 	*x = Excuse{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4641,7 +4818,7 @@ func (x *Excuse) String() string {
 func (*Excuse) ProtoMessage() {}
 
 func (x *Excuse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4654,7 +4831,7 @@ func (x *Excuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Excuse.ProtoReflect.Descriptor instead.
 func (*Excuse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{36}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Excuse) GetWorkflow() string {
@@ -4682,7 +4859,7 @@ type PauseWithReads struct {
 
 func (x *PauseWithReads) Reset() {
 	*x = PauseWithReads{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4694,7 +4871,7 @@ func (x *PauseWithReads) String() string {
 func (*PauseWithReads) ProtoMessage() {}
 
 func (x *PauseWithReads) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4707,7 +4884,7 @@ func (x *PauseWithReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseWithReads.ProtoReflect.Descriptor instead.
 func (*PauseWithReads) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{37}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PauseWithReads) GetRelease() *api.Release {
@@ -4739,7 +4916,7 @@ type BuriedRead struct {
 
 func (x *BuriedRead) Reset() {
 	*x = BuriedRead{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4751,7 +4928,7 @@ func (x *BuriedRead) String() string {
 func (*BuriedRead) ProtoMessage() {}
 
 func (x *BuriedRead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4764,7 +4941,7 @@ func (x *BuriedRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuriedRead.ProtoReflect.Descriptor instead.
 func (*BuriedRead) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{38}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *BuriedRead) GetName() []byte {
@@ -4814,7 +4991,7 @@ type Take struct {
 
 func (x *Take) Reset() {
 	*x = Take{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4826,7 +5003,7 @@ func (x *Take) String() string {
 func (*Take) ProtoMessage() {}
 
 func (x *Take) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4839,7 +5016,7 @@ func (x *Take) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Take.ProtoReflect.Descriptor instead.
 func (*Take) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{39}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Take) GetRequest() *api.Take {
@@ -4876,7 +5053,7 @@ type Decider struct {
 
 func (x *Decider) Reset() {
 	*x = Decider{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4888,7 +5065,7 @@ func (x *Decider) String() string {
 func (*Decider) ProtoMessage() {}
 
 func (x *Decider) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4901,7 +5078,7 @@ func (x *Decider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decider.ProtoReflect.Descriptor instead.
 func (*Decider) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{40}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Decider) GetKind() Decider_Kind {
@@ -4947,7 +5124,7 @@ type Intents struct {
 
 func (x *Intents) Reset() {
 	*x = Intents{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4959,7 +5136,7 @@ func (x *Intents) String() string {
 func (*Intents) ProtoMessage() {}
 
 func (x *Intents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4972,7 +5149,7 @@ func (x *Intents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intents.ProtoReflect.Descriptor instead.
 func (*Intents) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{41}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Intents) GetService() string {
@@ -5031,7 +5208,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5043,7 +5220,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5056,7 +5233,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{42}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Intent) GetNumber() uint64 {
@@ -5108,7 +5285,7 @@ type StoppedIntent struct {
 
 func (x *StoppedIntent) Reset() {
 	*x = StoppedIntent{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5120,7 +5297,7 @@ func (x *StoppedIntent) String() string {
 func (*StoppedIntent) ProtoMessage() {}
 
 func (x *StoppedIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5133,7 +5310,7 @@ func (x *StoppedIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedIntent.ProtoReflect.Descriptor instead.
 func (*StoppedIntent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{43}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *StoppedIntent) GetService() string {
@@ -5186,7 +5363,7 @@ type Verdicts struct {
 
 func (x *Verdicts) Reset() {
 	*x = Verdicts{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5198,7 +5375,7 @@ func (x *Verdicts) String() string {
 func (*Verdicts) ProtoMessage() {}
 
 func (x *Verdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5211,7 +5388,7 @@ func (x *Verdicts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdicts.ProtoReflect.Descriptor instead.
 func (*Verdicts) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{44}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Verdicts) GetService() string {
@@ -5266,7 +5443,7 @@ type Steps struct {
 
 func (x *Steps) Reset() {
 	*x = Steps{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5278,7 +5455,7 @@ func (x *Steps) String() string {
 func (*Steps) ProtoMessage() {}
 
 func (x *Steps) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5291,7 +5468,7 @@ func (x *Steps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Steps.ProtoReflect.Descriptor instead.
 func (*Steps) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{45}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Steps) GetSteps() []*Step {
@@ -5321,7 +5498,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5333,7 +5510,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5346,7 +5523,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{46}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Step) GetResource() string {
@@ -5417,7 +5594,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5429,7 +5606,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5442,7 +5619,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{47}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Verdict) GetKind() Verdict_Kind {
@@ -5511,7 +5688,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5523,7 +5700,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5536,7 +5713,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{48}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Row) GetResource() string {
@@ -5566,7 +5743,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5578,7 +5755,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5591,7 +5768,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{49}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Join) GetSettings() *Settings {
@@ -5636,7 +5813,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5648,7 +5825,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5661,7 +5838,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{50}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Configure) GetRequest() *api.ConfigureRequest {
@@ -5713,7 +5890,7 @@ type EarlierSchema struct {
 
 func (x *EarlierSchema) Reset() {
 	*x = EarlierSchema{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5725,7 +5902,7 @@ func (x *EarlierSchema) String() string {
 func (*EarlierSchema) ProtoMessage() {}
 
 func (x *EarlierSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5738,7 +5915,7 @@ func (x *EarlierSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierSchema.ProtoReflect.Descriptor instead.
 func (*EarlierSchema) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{51}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *EarlierSchema) GetTool() string {
@@ -5787,7 +5964,7 @@ type EarlierRequests struct {
 
 func (x *EarlierRequests) Reset() {
 	*x = EarlierRequests{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5799,7 +5976,7 @@ func (x *EarlierRequests) String() string {
 func (*EarlierRequests) ProtoMessage() {}
 
 func (x *EarlierRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5812,7 +5989,7 @@ func (x *EarlierRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierRequests.ProtoReflect.Descriptor instead.
 func (*EarlierRequests) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *EarlierRequests) GetRequest() []string {
@@ -5840,7 +6017,7 @@ type EarlierOutcomeMemory struct {
 
 func (x *EarlierOutcomeMemory) Reset() {
 	*x = EarlierOutcomeMemory{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5852,7 +6029,7 @@ func (x *EarlierOutcomeMemory) String() string {
 func (*EarlierOutcomeMemory) ProtoMessage() {}
 
 func (x *EarlierOutcomeMemory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5865,7 +6042,7 @@ func (x *EarlierOutcomeMemory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierOutcomeMemory.ProtoReflect.Descriptor instead.
 func (*EarlierOutcomeMemory) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{53}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *EarlierOutcomeMemory) GetRaisedWallMs() int64 {
@@ -5903,7 +6080,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5915,7 +6092,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5928,7 +6105,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{54}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Configuration) GetVersion() uint64 {
@@ -6032,7 +6209,7 @@ type Declare struct {
 
 func (x *Declare) Reset() {
 	*x = Declare{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6044,7 +6221,7 @@ func (x *Declare) String() string {
 func (*Declare) ProtoMessage() {}
 
 func (x *Declare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6057,7 +6234,7 @@ func (x *Declare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declare.ProtoReflect.Descriptor instead.
 func (*Declare) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{55}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Declare) GetReplaces() uint64 {
@@ -6127,7 +6304,7 @@ type DroppedTool struct {
 
 func (x *DroppedTool) Reset() {
 	*x = DroppedTool{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6139,7 +6316,7 @@ func (x *DroppedTool) String() string {
 func (*DroppedTool) ProtoMessage() {}
 
 func (x *DroppedTool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6152,7 +6329,7 @@ func (x *DroppedTool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DroppedTool.ProtoReflect.Descriptor instead.
 func (*DroppedTool) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *DroppedTool) GetName() string {
@@ -6230,7 +6407,7 @@ type EarlierLifetime struct {
 
 func (x *EarlierLifetime) Reset() {
 	*x = EarlierLifetime{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6242,7 +6419,7 @@ func (x *EarlierLifetime) String() string {
 func (*EarlierLifetime) ProtoMessage() {}
 
 func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6255,7 +6432,7 @@ func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierLifetime.ProtoReflect.Descriptor instead.
 func (*EarlierLifetime) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *EarlierLifetime) GetService() string {
@@ -6291,7 +6468,7 @@ type LoweredLifetime struct {
 
 func (x *LoweredLifetime) Reset() {
 	*x = LoweredLifetime{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6303,7 +6480,7 @@ func (x *LoweredLifetime) String() string {
 func (*LoweredLifetime) ProtoMessage() {}
 
 func (x *LoweredLifetime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6316,7 +6493,7 @@ func (x *LoweredLifetime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoweredLifetime.ProtoReflect.Descriptor instead.
 func (*LoweredLifetime) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *LoweredLifetime) GetRoute() string {
@@ -6349,7 +6526,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6361,7 +6538,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6374,7 +6551,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
 }
 
 type Identity struct {
@@ -6387,7 +6564,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6399,7 +6576,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6412,7 +6589,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Identity) GetCluster() string {
@@ -6452,7 +6629,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6464,7 +6641,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6477,7 +6654,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Settings) GetLeaseUs() int64 {
@@ -6596,7 +6773,7 @@ type EmbeddedCollection struct {
 
 func (x *EmbeddedCollection) Reset() {
 	*x = EmbeddedCollection{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6608,7 +6785,7 @@ func (x *EmbeddedCollection) String() string {
 func (*EmbeddedCollection) ProtoMessage() {}
 
 func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6621,7 +6798,7 @@ func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmbeddedCollection.ProtoReflect.Descriptor instead.
 func (*EmbeddedCollection) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *EmbeddedCollection) GetName() string {
@@ -6654,7 +6831,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6666,7 +6843,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6679,7 +6856,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Route) GetName() string {
@@ -6745,7 +6922,7 @@ type ServiceLimits struct {
 
 func (x *ServiceLimits) Reset() {
 	*x = ServiceLimits{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6757,7 +6934,7 @@ func (x *ServiceLimits) String() string {
 func (*ServiceLimits) ProtoMessage() {}
 
 func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6770,7 +6947,7 @@ func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLimits.ProtoReflect.Descriptor instead.
 func (*ServiceLimits) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ServiceLimits) GetName() string {
@@ -6832,7 +7009,7 @@ type HeartbeatBatch struct {
 
 func (x *HeartbeatBatch) Reset() {
 	*x = HeartbeatBatch{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6844,7 +7021,7 @@ func (x *HeartbeatBatch) String() string {
 func (*HeartbeatBatch) ProtoMessage() {}
 
 func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6857,7 +7034,7 @@ func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatBatch.ProtoReflect.Descriptor instead.
 func (*HeartbeatBatch) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *HeartbeatBatch) GetLeases() []uint64 {
@@ -6920,7 +7097,7 @@ type Offers struct {
 
 func (x *Offers) Reset() {
 	*x = Offers{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6932,7 +7109,7 @@ func (x *Offers) String() string {
 func (*Offers) ProtoMessage() {}
 
 func (x *Offers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6945,7 +7122,7 @@ func (x *Offers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offers.ProtoReflect.Descriptor instead.
 func (*Offers) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Offers) GetNumber() uint64 {
@@ -6972,7 +7149,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6984,7 +7161,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6997,7 +7174,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Offer) GetService() string {
@@ -7031,7 +7208,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7043,7 +7220,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7056,7 +7233,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Forward) GetFrom() uint64 {
@@ -7119,7 +7296,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7131,7 +7308,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7144,7 +7321,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Ticket) GetReport() *Report {
@@ -7172,7 +7349,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7184,7 +7361,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7197,7 +7374,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Grant) GetWorker() string {
@@ -7226,7 +7403,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7238,7 +7415,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7251,7 +7428,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Payload) GetTool() string {
@@ -7321,7 +7498,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7333,7 +7510,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7346,7 +7523,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Effect) GetId() uint64 {
@@ -7663,7 +7840,7 @@ type Links struct {
 
 func (x *Links) Reset() {
 	*x = Links{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7675,7 +7852,7 @@ func (x *Links) String() string {
 func (*Links) ProtoMessage() {}
 
 func (x *Links) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7688,7 +7865,7 @@ func (x *Links) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Links.ProtoReflect.Descriptor instead.
 func (*Links) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Links) GetInherited() bool {
@@ -8123,7 +8300,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8135,7 +8312,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8148,7 +8325,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Write) GetResource() string {
@@ -8184,7 +8361,7 @@ type Reference struct {
 
 func (x *Reference) Reset() {
 	*x = Reference{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8196,7 +8373,7 @@ func (x *Reference) String() string {
 func (*Reference) ProtoMessage() {}
 
 func (x *Reference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8209,7 +8386,7 @@ func (x *Reference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reference.ProtoReflect.Descriptor instead.
 func (*Reference) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Reference) GetIndex() uint32 {
@@ -8255,7 +8432,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8267,7 +8444,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8280,7 +8457,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Job) GetGrant() uint64 {
@@ -8330,7 +8507,7 @@ type Assigned struct {
 
 func (x *Assigned) Reset() {
 	*x = Assigned{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8342,7 +8519,7 @@ func (x *Assigned) String() string {
 func (*Assigned) ProtoMessage() {}
 
 func (x *Assigned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8355,7 +8532,7 @@ func (x *Assigned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assigned.ProtoReflect.Descriptor instead.
 func (*Assigned) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Assigned) GetGateway() uint64 {
@@ -8395,7 +8572,7 @@ type Send struct {
 
 func (x *Send) Reset() {
 	*x = Send{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8407,7 +8584,7 @@ func (x *Send) String() string {
 func (*Send) ProtoMessage() {}
 
 func (x *Send) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8420,7 +8597,7 @@ func (x *Send) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Send.ProtoReflect.Descriptor instead.
 func (*Send) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Send) GetEffect() uint64 {
@@ -8481,7 +8658,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8493,7 +8670,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8506,7 +8683,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Report) GetEffect() uint64 {
@@ -8574,7 +8751,7 @@ type Postponement struct {
 
 func (x *Postponement) Reset() {
 	*x = Postponement{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8586,7 +8763,7 @@ func (x *Postponement) String() string {
 func (*Postponement) ProtoMessage() {}
 
 func (x *Postponement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8599,7 +8776,7 @@ func (x *Postponement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
 func (*Postponement) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Postponement) GetPauseUs() int64 {
@@ -8669,7 +8846,7 @@ type Failing struct {
 
 func (x *Failing) Reset() {
 	*x = Failing{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8681,7 +8858,7 @@ func (x *Failing) String() string {
 func (*Failing) ProtoMessage() {}
 
 func (x *Failing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8694,7 +8871,7 @@ func (x *Failing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failing.ProtoReflect.Descriptor instead.
 func (*Failing) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Failing) GetCount() uint32 {
@@ -8778,7 +8955,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8790,7 +8967,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8803,7 +8980,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Result) GetKind() Result_Kind {
@@ -8925,7 +9102,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8937,7 +9114,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8950,7 +9127,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{83}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Receipt) GetBase() *Base {
@@ -9000,7 +9177,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9012,7 +9189,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9025,7 +9202,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{84}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Digest) GetLeadership() uint64 {
@@ -9062,7 +9239,7 @@ type Standing_Call struct {
 
 func (x *Standing_Call) Reset() {
 	*x = Standing_Call{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9074,7 +9251,7 @@ func (x *Standing_Call) String() string {
 func (*Standing_Call) ProtoMessage() {}
 
 func (x *Standing_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9087,7 +9264,7 @@ func (x *Standing_Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing_Call.ProtoReflect.Descriptor instead.
 func (*Standing_Call) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{25, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *Standing_Call) GetEffect() uint64 {
@@ -9193,8 +9370,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x10LifetimesMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x06\n" +
-	"\x04body\"\xe4\n" +
-	"\n" +
+	"\x04body\"\x97\v\n" +
 	"\x05Query\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12;\n" +
 	"\x0eunless_decided\x18F \x01(\v2\x14.sluice.wire.AttemptR\runlessDecided\x12+\n" +
@@ -9222,7 +9398,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\vresolutions\x18\v \x01(\v2!.sluice.v1.ListResolutionsRequestH\x00R\vresolutions\x12J\n" +
 	"\rconfiguration\x18d \x01(\v2\".sluice.v1.GetConfigurationRequestH\x00R\rconfiguration\x12?\n" +
 	"\tapprovals\x18\x1e \x01(\v2\x1f.sluice.v1.ListApprovalsRequestH\x00R\tapprovals\x12(\n" +
-	"\x0estopped_intent\x18\xe7\x01 \x01(\x04H\x00R\rstoppedIntent\x12 \n" +
+	"\x0estopped_intent\x18\xe7\x01 \x01(\x04H\x00R\rstoppedIntent\x121\n" +
+	"\aanswers\x18\xe8\a \x01(\v2\x14.sluice.wire.AnswersH\x00R\aanswers\x12 \n" +
 	"\n" +
 	"offered_by\x18\x84\x02 \x01(\tH\x00R\tofferedBy\x125\n" +
 	"\vhas_reached\x18\xb6\x02 \x01(\v2\x11.sluice.wire.MarkH\x00R\n" +
@@ -9376,10 +9553,11 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\tresources\x18\x01 \x03(\tR\tresources\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12.\n" +
 	"\aattempt\x18\x03 \x01(\v2\x14.sluice.wire.AttemptR\aattempt\x12\x1d\n" +
-	"\trechecked\x18\x82\x01 \x01(\bR\trechecked\"b\n" +
+	"\trechecked\x18\x82\x01 \x01(\bR\trechecked\"\x90\x01\n" +
 	"\aLogCall\x12;\n" +
 	"\fpending_call\x18\x01 \x01(\v2\x18.sluice.wire.PendingCallR\vpendingCall\x12\x1a\n" +
-	"\binformed\x18x \x01(\bR\binformed\"\x9b\x06\n" +
+	"\binformed\x18x \x01(\bR\binformed\x12,\n" +
+	"\abeneath\x18\xe8\a \x03(\v2\x11.sluice.wire.ToldR\abeneath\"\xdd\x06\n" +
 	"\vPendingCall\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12#\n" +
 	"\rmade_clock_us\x18\xc8\x06 \x01(\x03R\vmadeClockUs\x12\x17\n" +
@@ -9399,7 +9577,11 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"madeWallMs\x12\x1d\n" +
 	"\n" +
 	"over_by_us\x18\x802 \x01(\x03R\boverByUs\x12\"\n" +
-	"\fleaves_trace\x18\x98* \x01(\bR\vleavesTrace\x12\x1a\n" +
+	"\fleaves_trace\x18\x98* \x01(\bR\vleavesTrace\x12\x1e\n" +
+	"\n" +
+	"undo_paths\x18\xe8\a \x03(\tR\tundoPaths\x12 \n" +
+	"\vundo_digest\x18\xe9\a \x01(\x06R\n" +
+	"undoDigest\x12\x1a\n" +
 	"\bstand_in\x18\xc8\x1a \x01(\x04R\astandIn\x12+\n" +
 	"\x06result\x18\n" +
 	" \x01(\v2\x13.sluice.wire.ResultR\x06result\x12\x1f\n" +
@@ -9414,7 +9596,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"\b_ceiling\" \n" +
 	"\x04Undo\x12\x18\n" +
-	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xb6\b\n" +
+	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xfd\b\n" +
 	"\x04Seal\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x123\n" +
 	"\x15configuration_version\x18d \x01(\x04R\x14configurationVersion\x12-\n" +
@@ -9444,8 +9626,18 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\bstanding\x18\xdf\x16 \x01(\v2\x15.sluice.wire.StandingR\bstanding\x12\x1a\n" +
 	"\bvalid_at\x18\xd5\x16 \x01(\x04R\avalidAt\x12\x19\n" +
 	"\adropped\x18\xfa\x15 \x03(\x04R\adropped\x12$\n" +
-	"\rlists_dropped\x18\xfb\x15 \x01(\bR\flistsDroppedB\x0f\n" +
-	"\r_reread_after\"\x84\x02\n" +
+	"\rlists_dropped\x18\xfb\x15 \x01(\bR\flistsDropped\x12\x1d\n" +
+	"\tunchecked\x18\xe8\a \x03(\tR\tunchecked\x12&\n" +
+	"\x04told\x18\xe9\a \x03(\v2\x11.sluice.wire.ToldR\x04toldB\x0f\n" +
+	"\r_reread_after\"h\n" +
+	"\x04Told\x12\x14\n" +
+	"\x05route\x18\x01 \x01(\tR\x05route\x12\x1c\n" +
+	"\tresources\x18\x02 \x03(\tR\tresources\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x14\n" +
+	"\x05since\x18\x04 \x01(\x04R\x05since\"L\n" +
+	"\aAnswers\x12\x1a\n" +
+	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12%\n" +
+	"\x04told\x18\x02 \x03(\v2\x11.sluice.wire.ToldR\x04told\"\x84\x02\n" +
 	"\bStanding\x120\n" +
 	"\x05calls\x18\x01 \x03(\v2\x1a.sluice.wire.Standing.CallR\x05calls\x12\x16\n" +
 	"\x06passes\x18\x02 \x01(\rR\x06passes\x12\x16\n" +
@@ -10006,7 +10198,7 @@ func file_internal_transport_wire_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 88)
+var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 90)
 var file_internal_transport_wire_log_proto_goTypes = []any{
 	(Base_State)(0),                     // 0: sluice.wire.Base.State
 	(Op_Kind)(0),                        // 1: sluice.wire.Op.Kind
@@ -10039,141 +10231,143 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*PendingCall)(nil),                 // 28: sluice.wire.PendingCall
 	(*Undo)(nil),                        // 29: sluice.wire.Undo
 	(*Seal)(nil),                        // 30: sluice.wire.Seal
-	(*Standing)(nil),                    // 31: sluice.wire.Standing
-	(*Ask)(nil),                         // 32: sluice.wire.Ask
-	(*Access)(nil),                      // 33: sluice.wire.Access
-	(*Search)(nil),                      // 34: sluice.wire.Search
-	(*Op)(nil),                          // 35: sluice.wire.Op
-	(*Held)(nil),                        // 36: sluice.wire.Held
-	(*Stale)(nil),                       // 37: sluice.wire.Stale
-	(*Refusal)(nil),                     // 38: sluice.wire.Refusal
-	(*KeepAlive)(nil),                   // 39: sluice.wire.KeepAlive
-	(*Abort)(nil),                       // 40: sluice.wire.Abort
-	(*Submit)(nil),                      // 41: sluice.wire.Submit
-	(*Excuse)(nil),                      // 42: sluice.wire.Excuse
-	(*PauseWithReads)(nil),              // 43: sluice.wire.PauseWithReads
-	(*BuriedRead)(nil),                  // 44: sluice.wire.BuriedRead
-	(*Take)(nil),                        // 45: sluice.wire.Take
-	(*Decider)(nil),                     // 46: sluice.wire.Decider
-	(*Intents)(nil),                     // 47: sluice.wire.Intents
-	(*Intent)(nil),                      // 48: sluice.wire.Intent
-	(*StoppedIntent)(nil),               // 49: sluice.wire.StoppedIntent
-	(*Verdicts)(nil),                    // 50: sluice.wire.Verdicts
-	(*Steps)(nil),                       // 51: sluice.wire.Steps
-	(*Step)(nil),                        // 52: sluice.wire.Step
-	(*Verdict)(nil),                     // 53: sluice.wire.Verdict
-	(*Row)(nil),                         // 54: sluice.wire.Row
-	(*Join)(nil),                        // 55: sluice.wire.Join
-	(*Configure)(nil),                   // 56: sluice.wire.Configure
-	(*EarlierSchema)(nil),               // 57: sluice.wire.EarlierSchema
-	(*EarlierRequests)(nil),             // 58: sluice.wire.EarlierRequests
-	(*EarlierOutcomeMemory)(nil),        // 59: sluice.wire.EarlierOutcomeMemory
-	(*Configuration)(nil),               // 60: sluice.wire.Configuration
-	(*Declare)(nil),                     // 61: sluice.wire.Declare
-	(*DroppedTool)(nil),                 // 62: sluice.wire.DroppedTool
-	(*EarlierLifetime)(nil),             // 63: sluice.wire.EarlierLifetime
-	(*LoweredLifetime)(nil),             // 64: sluice.wire.LoweredLifetime
-	(*Leave)(nil),                       // 65: sluice.wire.Leave
-	(*Identity)(nil),                    // 66: sluice.wire.Identity
-	(*Settings)(nil),                    // 67: sluice.wire.Settings
-	(*EmbeddedCollection)(nil),          // 68: sluice.wire.EmbeddedCollection
-	(*Route)(nil),                       // 69: sluice.wire.Route
-	(*ServiceLimits)(nil),               // 70: sluice.wire.ServiceLimits
-	(*HeartbeatBatch)(nil),              // 71: sluice.wire.HeartbeatBatch
-	(*Offers)(nil),                      // 72: sluice.wire.Offers
-	(*Offer)(nil),                       // 73: sluice.wire.Offer
-	(*Forward)(nil),                     // 74: sluice.wire.Forward
-	(*Ticket)(nil),                      // 75: sluice.wire.Ticket
-	(*Grant)(nil),                       // 76: sluice.wire.Grant
-	(*Payload)(nil),                     // 77: sluice.wire.Payload
-	(*Effect)(nil),                      // 78: sluice.wire.Effect
-	(*Links)(nil),                       // 79: sluice.wire.Links
-	(*Write)(nil),                       // 80: sluice.wire.Write
-	(*Reference)(nil),                   // 81: sluice.wire.Reference
-	(*Job)(nil),                         // 82: sluice.wire.Job
-	(*Assigned)(nil),                    // 83: sluice.wire.Assigned
-	(*Send)(nil),                        // 84: sluice.wire.Send
-	(*Report)(nil),                      // 85: sluice.wire.Report
-	(*Postponement)(nil),                // 86: sluice.wire.Postponement
-	(*Failing)(nil),                     // 87: sluice.wire.Failing
-	(*Result)(nil),                      // 88: sluice.wire.Result
-	(*Receipt)(nil),                     // 89: sluice.wire.Receipt
-	(*Digest)(nil),                      // 90: sluice.wire.Digest
-	nil,                                 // 91: sluice.wire.Command.TimeoutsMsEntry
-	nil,                                 // 92: sluice.wire.Command.LifetimesMsEntry
-	(*Standing_Call)(nil),               // 93: sluice.wire.Standing.Call
-	(*api.GetSubmissionRequest)(nil),    // 94: sluice.v1.GetSubmissionRequest
-	(*api.SteerRequest)(nil),            // 95: sluice.v1.SteerRequest
-	(*api.RecordSteps)(nil),             // 96: sluice.v1.RecordSteps
-	(*api.Release)(nil),                 // 97: sluice.v1.Release
-	(*api.ResolveRequest)(nil),          // 98: sluice.v1.ResolveRequest
-	(*api.ApprovalDecision)(nil),        // 99: sluice.v1.ApprovalDecision
-	(*api.GetOutcomeRequest)(nil),       // 100: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 101: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 102: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 103: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 104: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 105: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 106: sluice.v1.ListSubmissionsRequest
-	(*api.ListResolutionsRequest)(nil),  // 107: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 108: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 109: sluice.v1.ListApprovalsRequest
-	(*api.Error)(nil),                   // 110: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 111: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 112: sluice.v1.Status
-	(*api.HotResource)(nil),             // 113: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 114: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 115: sluice.v1.ListWorkflowsResponse
-	(*api.Submission)(nil),              // 116: sluice.v1.Submission
-	(*api.Assignment)(nil),              // 117: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 118: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 119: sluice.v1.ListApprovalsResponse
-	(*api.Preview)(nil),                 // 120: sluice.v1.Preview
-	(*api.SubmitRequest)(nil),           // 121: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 122: sluice.v1.Take
-	(*api.ConfigureRequest)(nil),        // 123: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 124: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 125: sluice.v1.Declaration
-	(*api.Invocation)(nil),              // 126: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 127: sluice.v1.Return
+	(*Told)(nil),                        // 31: sluice.wire.Told
+	(*Answers)(nil),                     // 32: sluice.wire.Answers
+	(*Standing)(nil),                    // 33: sluice.wire.Standing
+	(*Ask)(nil),                         // 34: sluice.wire.Ask
+	(*Access)(nil),                      // 35: sluice.wire.Access
+	(*Search)(nil),                      // 36: sluice.wire.Search
+	(*Op)(nil),                          // 37: sluice.wire.Op
+	(*Held)(nil),                        // 38: sluice.wire.Held
+	(*Stale)(nil),                       // 39: sluice.wire.Stale
+	(*Refusal)(nil),                     // 40: sluice.wire.Refusal
+	(*KeepAlive)(nil),                   // 41: sluice.wire.KeepAlive
+	(*Abort)(nil),                       // 42: sluice.wire.Abort
+	(*Submit)(nil),                      // 43: sluice.wire.Submit
+	(*Excuse)(nil),                      // 44: sluice.wire.Excuse
+	(*PauseWithReads)(nil),              // 45: sluice.wire.PauseWithReads
+	(*BuriedRead)(nil),                  // 46: sluice.wire.BuriedRead
+	(*Take)(nil),                        // 47: sluice.wire.Take
+	(*Decider)(nil),                     // 48: sluice.wire.Decider
+	(*Intents)(nil),                     // 49: sluice.wire.Intents
+	(*Intent)(nil),                      // 50: sluice.wire.Intent
+	(*StoppedIntent)(nil),               // 51: sluice.wire.StoppedIntent
+	(*Verdicts)(nil),                    // 52: sluice.wire.Verdicts
+	(*Steps)(nil),                       // 53: sluice.wire.Steps
+	(*Step)(nil),                        // 54: sluice.wire.Step
+	(*Verdict)(nil),                     // 55: sluice.wire.Verdict
+	(*Row)(nil),                         // 56: sluice.wire.Row
+	(*Join)(nil),                        // 57: sluice.wire.Join
+	(*Configure)(nil),                   // 58: sluice.wire.Configure
+	(*EarlierSchema)(nil),               // 59: sluice.wire.EarlierSchema
+	(*EarlierRequests)(nil),             // 60: sluice.wire.EarlierRequests
+	(*EarlierOutcomeMemory)(nil),        // 61: sluice.wire.EarlierOutcomeMemory
+	(*Configuration)(nil),               // 62: sluice.wire.Configuration
+	(*Declare)(nil),                     // 63: sluice.wire.Declare
+	(*DroppedTool)(nil),                 // 64: sluice.wire.DroppedTool
+	(*EarlierLifetime)(nil),             // 65: sluice.wire.EarlierLifetime
+	(*LoweredLifetime)(nil),             // 66: sluice.wire.LoweredLifetime
+	(*Leave)(nil),                       // 67: sluice.wire.Leave
+	(*Identity)(nil),                    // 68: sluice.wire.Identity
+	(*Settings)(nil),                    // 69: sluice.wire.Settings
+	(*EmbeddedCollection)(nil),          // 70: sluice.wire.EmbeddedCollection
+	(*Route)(nil),                       // 71: sluice.wire.Route
+	(*ServiceLimits)(nil),               // 72: sluice.wire.ServiceLimits
+	(*HeartbeatBatch)(nil),              // 73: sluice.wire.HeartbeatBatch
+	(*Offers)(nil),                      // 74: sluice.wire.Offers
+	(*Offer)(nil),                       // 75: sluice.wire.Offer
+	(*Forward)(nil),                     // 76: sluice.wire.Forward
+	(*Ticket)(nil),                      // 77: sluice.wire.Ticket
+	(*Grant)(nil),                       // 78: sluice.wire.Grant
+	(*Payload)(nil),                     // 79: sluice.wire.Payload
+	(*Effect)(nil),                      // 80: sluice.wire.Effect
+	(*Links)(nil),                       // 81: sluice.wire.Links
+	(*Write)(nil),                       // 82: sluice.wire.Write
+	(*Reference)(nil),                   // 83: sluice.wire.Reference
+	(*Job)(nil),                         // 84: sluice.wire.Job
+	(*Assigned)(nil),                    // 85: sluice.wire.Assigned
+	(*Send)(nil),                        // 86: sluice.wire.Send
+	(*Report)(nil),                      // 87: sluice.wire.Report
+	(*Postponement)(nil),                // 88: sluice.wire.Postponement
+	(*Failing)(nil),                     // 89: sluice.wire.Failing
+	(*Result)(nil),                      // 90: sluice.wire.Result
+	(*Receipt)(nil),                     // 91: sluice.wire.Receipt
+	(*Digest)(nil),                      // 92: sluice.wire.Digest
+	nil,                                 // 93: sluice.wire.Command.TimeoutsMsEntry
+	nil,                                 // 94: sluice.wire.Command.LifetimesMsEntry
+	(*Standing_Call)(nil),               // 95: sluice.wire.Standing.Call
+	(*api.GetSubmissionRequest)(nil),    // 96: sluice.v1.GetSubmissionRequest
+	(*api.SteerRequest)(nil),            // 97: sluice.v1.SteerRequest
+	(*api.RecordSteps)(nil),             // 98: sluice.v1.RecordSteps
+	(*api.Release)(nil),                 // 99: sluice.v1.Release
+	(*api.ResolveRequest)(nil),          // 100: sluice.v1.ResolveRequest
+	(*api.ApprovalDecision)(nil),        // 101: sluice.v1.ApprovalDecision
+	(*api.GetOutcomeRequest)(nil),       // 102: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 103: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 104: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 105: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 106: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 107: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 108: sluice.v1.ListSubmissionsRequest
+	(*api.ListResolutionsRequest)(nil),  // 109: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 110: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 111: sluice.v1.ListApprovalsRequest
+	(*api.Error)(nil),                   // 112: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 113: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 114: sluice.v1.Status
+	(*api.HotResource)(nil),             // 115: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 116: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 117: sluice.v1.ListWorkflowsResponse
+	(*api.Submission)(nil),              // 118: sluice.v1.Submission
+	(*api.Assignment)(nil),              // 119: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 120: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 121: sluice.v1.ListApprovalsResponse
+	(*api.Preview)(nil),                 // 122: sluice.v1.Preview
+	(*api.SubmitRequest)(nil),           // 123: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 124: sluice.v1.Take
+	(*api.ConfigureRequest)(nil),        // 125: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 126: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 127: sluice.v1.Declaration
+	(*api.Invocation)(nil),              // 128: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 129: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	7,   // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
 	8,   // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
 	21,  // 2: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
 	12,  // 3: sluice.wire.Command.lookup:type_name -> sluice.wire.Lookup
-	91,  // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
-	92,  // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
+	93,  // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
+	94,  // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
 	22,  // 6: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
 	25,  // 7: sluice.wire.Command.read:type_name -> sluice.wire.Read
 	26,  // 8: sluice.wire.Command.opaque_read:type_name -> sluice.wire.OpaqueRead
 	27,  // 9: sluice.wire.Command.log_call:type_name -> sluice.wire.LogCall
 	29,  // 10: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
 	30,  // 11: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
-	39,  // 12: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
-	40,  // 13: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
-	41,  // 14: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
-	94,  // 15: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
-	95,  // 16: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
-	45,  // 17: sluice.wire.Command.take:type_name -> sluice.wire.Take
-	96,  // 18: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
-	97,  // 19: sluice.wire.Command.release:type_name -> sluice.v1.Release
-	43,  // 20: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
-	42,  // 21: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
-	55,  // 22: sluice.wire.Command.join:type_name -> sluice.wire.Join
-	56,  // 23: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
-	61,  // 24: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
-	74,  // 25: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
-	71,  // 26: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
-	76,  // 27: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	84,  // 28: sluice.wire.Command.send:type_name -> sluice.wire.Send
-	85,  // 29: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	98,  // 30: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	41,  // 12: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
+	42,  // 13: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
+	43,  // 14: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
+	96,  // 15: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
+	97,  // 16: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
+	47,  // 17: sluice.wire.Command.take:type_name -> sluice.wire.Take
+	98,  // 18: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
+	99,  // 19: sluice.wire.Command.release:type_name -> sluice.v1.Release
+	45,  // 20: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
+	44,  // 21: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
+	57,  // 22: sluice.wire.Command.join:type_name -> sluice.wire.Join
+	58,  // 23: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
+	63,  // 24: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
+	76,  // 25: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
+	73,  // 26: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
+	78,  // 27: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	86,  // 28: sluice.wire.Command.send:type_name -> sluice.wire.Send
+	87,  // 29: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	100, // 30: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
 	9,   // 31: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	65,  // 32: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
-	38,  // 33: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
-	99,  // 34: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
-	50,  // 35: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
+	67,  // 32: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	40,  // 33: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
+	101, // 34: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
+	52,  // 35: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
 	20,  // 36: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
 	13,  // 37: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
 	14,  // 38: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
@@ -10182,145 +10376,149 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	19,  // 41: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
 	21,  // 42: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
 	24,  // 43: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
-	34,  // 44: sluice.wire.Query.search:type_name -> sluice.wire.Search
+	36,  // 44: sluice.wire.Query.search:type_name -> sluice.wire.Search
 	26,  // 45: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	83,  // 46: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	100, // 47: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	101, // 48: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	102, // 49: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	103, // 50: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	104, // 51: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	105, // 52: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	106, // 53: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	107, // 54: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	108, // 55: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	109, // 56: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	11,  // 57: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	110, // 58: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	111, // 59: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
-	23,  // 60: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
-	28,  // 61: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	82,  // 62: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
-	37,  // 63: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	44,  // 64: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
-	31,  // 65: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
-	66,  // 66: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	60,  // 67: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	112, // 68: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	113, // 69: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	114, // 70: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	115, // 71: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	78,  // 72: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	49,  // 73: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	116, // 74: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	116, // 75: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	117, // 76: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	118, // 77: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	119, // 78: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
-	12,  // 79: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
-	16,  // 80: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
-	20,  // 81: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
-	17,  // 82: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	90,  // 83: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
-	15,  // 84: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
-	13,  // 85: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
-	18,  // 86: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
-	17,  // 87: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
-	17,  // 88: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
-	0,   // 89: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	23,  // 90: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	23,  // 91: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	23,  // 92: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	21,  // 93: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
-	28,  // 94: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	88,  // 95: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
-	33,  // 96: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	26,  // 97: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
-	34,  // 98: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
-	36,  // 99: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	41,  // 100: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	110, // 101: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	32,  // 102: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	46,  // 103: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	44,  // 104: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
-	31,  // 105: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
-	93,  // 106: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	120, // 107: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	23,  // 108: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	35,  // 109: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	1,   // 110: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	53,  // 111: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	110, // 112: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	110, // 113: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
-	44,  // 114: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	121, // 115: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	97,  // 116: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	44,  // 117: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	26,  // 118: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	88,  // 119: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	122, // 120: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	2,   // 121: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	48,  // 122: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	53,  // 123: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	52,  // 124: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	35,  // 125: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	88,  // 126: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	3,   // 127: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	54,  // 128: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	67,  // 129: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	66,  // 130: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	123, // 131: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	67,  // 132: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	57,  // 133: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	64,  // 134: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	62,  // 135: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	58,  // 136: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	69,  // 137: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	124, // 138: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	63,  // 139: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	64,  // 140: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	62,  // 141: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	57,  // 142: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	59,  // 143: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	125, // 144: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	125, // 145: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	67,  // 146: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	62,  // 147: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	70,  // 148: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	69,  // 149: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	68,  // 150: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	72,  // 151: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	90,  // 152: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	73,  // 153: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	126, // 154: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	127, // 155: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	85,  // 156: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	84,  // 157: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	80,  // 158: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	81,  // 159: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	88,  // 160: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	87,  // 161: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	79,  // 162: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	35,  // 163: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	28,  // 164: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	4,   // 165: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	78,  // 166: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	47,  // 167: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	74,  // 168: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	88,  // 169: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	86,  // 170: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	87,  // 171: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	88,  // 172: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	5,   // 173: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	53,  // 174: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	23,  // 175: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	26,  // 176: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	88,  // 177: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	178, // [178:178] is the sub-list for method output_type
-	178, // [178:178] is the sub-list for method input_type
-	178, // [178:178] is the sub-list for extension type_name
-	178, // [178:178] is the sub-list for extension extendee
-	0,   // [0:178] is the sub-list for field type_name
+	85,  // 46: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	102, // 47: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	103, // 48: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	104, // 49: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	105, // 50: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	106, // 51: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	107, // 52: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	108, // 53: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	109, // 54: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	110, // 55: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	111, // 56: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	32,  // 57: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
+	11,  // 58: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
+	112, // 59: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	113, // 60: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	23,  // 61: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
+	28,  // 62: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
+	84,  // 63: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	39,  // 64: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
+	46,  // 65: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
+	33,  // 66: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
+	68,  // 67: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	62,  // 68: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	114, // 69: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	115, // 70: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	116, // 71: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	117, // 72: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	80,  // 73: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	51,  // 74: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
+	118, // 75: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	118, // 76: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	119, // 77: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	120, // 78: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	121, // 79: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	12,  // 80: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
+	16,  // 81: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
+	20,  // 82: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
+	17,  // 83: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
+	92,  // 84: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	15,  // 85: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
+	13,  // 86: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
+	18,  // 87: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
+	17,  // 88: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
+	17,  // 89: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
+	0,   // 90: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
+	23,  // 91: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	23,  // 92: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	23,  // 93: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	21,  // 94: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
+	28,  // 95: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
+	31,  // 96: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
+	90,  // 97: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	35,  // 98: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	26,  // 99: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
+	36,  // 100: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
+	38,  // 101: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	43,  // 102: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	112, // 103: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	34,  // 104: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	48,  // 105: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	46,  // 106: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	33,  // 107: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
+	31,  // 108: sluice.wire.Seal.told:type_name -> sluice.wire.Told
+	31,  // 109: sluice.wire.Answers.told:type_name -> sluice.wire.Told
+	95,  // 110: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	122, // 111: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	23,  // 112: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	37,  // 113: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	1,   // 114: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	55,  // 115: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	112, // 116: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	112, // 117: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	46,  // 118: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
+	123, // 119: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	99,  // 120: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	46,  // 121: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	26,  // 122: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	90,  // 123: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	124, // 124: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	2,   // 125: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	50,  // 126: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	55,  // 127: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	54,  // 128: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	37,  // 129: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	90,  // 130: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	3,   // 131: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	56,  // 132: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	69,  // 133: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	68,  // 134: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	125, // 135: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	69,  // 136: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	59,  // 137: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	66,  // 138: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	64,  // 139: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	60,  // 140: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	71,  // 141: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	126, // 142: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	65,  // 143: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	66,  // 144: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	64,  // 145: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	59,  // 146: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	61,  // 147: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	127, // 148: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	127, // 149: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	69,  // 150: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	64,  // 151: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	72,  // 152: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	71,  // 153: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	70,  // 154: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	74,  // 155: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	92,  // 156: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	75,  // 157: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	128, // 158: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	129, // 159: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	87,  // 160: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	86,  // 161: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	82,  // 162: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	83,  // 163: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	90,  // 164: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	89,  // 165: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	81,  // 166: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	37,  // 167: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	28,  // 168: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	4,   // 169: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	80,  // 170: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	49,  // 171: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	76,  // 172: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	90,  // 173: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	88,  // 174: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	89,  // 175: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	90,  // 176: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	5,   // 177: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	55,  // 178: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	23,  // 179: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	26,  // 180: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	90,  // 181: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	182, // [182:182] is the sub-list for method output_type
+	182, // [182:182] is the sub-list for method input_type
+	182, // [182:182] is the sub-list for extension type_name
+	182, // [182:182] is the sub-list for extension extendee
+	0,   // [0:182] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -10384,23 +10582,24 @@ func file_internal_transport_wire_log_proto_init() {
 		(*Query_Configuration)(nil),
 		(*Query_Approvals)(nil),
 		(*Query_StoppedIntent)(nil),
+		(*Query_Answers)(nil),
 		(*Query_OfferedBy)(nil),
 		(*Query_HasReached)(nil),
 	}
 	file_internal_transport_wire_log_proto_msgTypes[22].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[24].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[29].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[72].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[73].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[79].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[82].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[31].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[74].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[75].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[81].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[84].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_log_proto_rawDesc), len(file_internal_transport_wire_log_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   88,
+			NumMessages:   90,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -26,27 +26,28 @@ const (
 )
 
 type ClusterRow struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Identity        *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
-	LastWallMs      int64                  `protobuf:"varint,840,opt,name=last_wall_ms,json=lastWallMs,proto3" json:"last_wall_ms,omitempty"`     // the time of day in the last entry
-	DueOffsetMs     int64                  `protobuf:"varint,1040,opt,name=due_offset_ms,json=dueOffsetMs,proto3" json:"due_offset_ms,omitempty"` // how far submissions' due times are ahead of clock_us
-	Settings        *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
-	Leadership      uint64                 `protobuf:"fixed64,100,opt,name=leadership,proto3" json:"leadership,omitempty"`                                // of the last entry that had one
-	PastLeaderships []*Mark                `protobuf:"bytes,310,rep,name=past_leaderships,json=pastLeaderships,proto3" json:"past_leaderships,omitempty"` // where each of the latest ended, oldest first
-	Position        uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`                                       // epochs, timestamps, leases and effects are all drawn from it
-	ClockUs         int64                  `protobuf:"varint,4,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
-	SweptUs         int64                  `protobuf:"varint,5,opt,name=swept_us,json=sweptUs,proto3" json:"swept_us,omitempty"`
-	Committed       uint64                 `protobuf:"varint,8,opt,name=committed,proto3" json:"committed,omitempty"`
-	Aborted         uint64                 `protobuf:"varint,9,opt,name=aborted,proto3" json:"aborted,omitempty"`
-	Repairs         uint64                 `protobuf:"varint,10,opt,name=repairs,proto3" json:"repairs,omitempty"`
-	Commands        uint64                 `protobuf:"varint,11,opt,name=commands,proto3" json:"commands,omitempty"`
-	Resolutions     []*api.Resolution      `protobuf:"bytes,12,rep,name=resolutions,proto3" json:"resolutions,omitempty"`                                          // the latest, oldest first
-	ResolveCommands []uint64               `protobuf:"fixed64,910,rep,packed,name=resolve_commands,json=resolveCommands,proto3" json:"resolve_commands,omitempty"` // the gateway plus the id of each of the latest that took effect
-	OutcomeHorizon  uint64                 `protobuf:"varint,300,opt,name=outcome_horizon,json=outcomeHorizon,proto3" json:"outcome_horizon,omitempty"`            // the last decision that has gone to a home, and that the orderer has forgotten
-	Decisions       uint64                 `protobuf:"fixed64,700,opt,name=decisions,proto3" json:"decisions,omitempty"`                                           // a running hash of them all
-	Digest          *Digest                `protobuf:"bytes,701,opt,name=digest,proto3" json:"digest,omitempty"`                                                   // the latest
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	Identity              *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	LastWallMs            int64                  `protobuf:"varint,840,opt,name=last_wall_ms,json=lastWallMs,proto3" json:"last_wall_ms,omitempty"`     // the time of day in the last entry
+	DueOffsetMs           int64                  `protobuf:"varint,1040,opt,name=due_offset_ms,json=dueOffsetMs,proto3" json:"due_offset_ms,omitempty"` // how far submissions' due times are ahead of clock_us
+	Settings              *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	Leadership            uint64                 `protobuf:"fixed64,100,opt,name=leadership,proto3" json:"leadership,omitempty"`                                // of the last entry that had one
+	PastLeaderships       []*Mark                `protobuf:"bytes,310,rep,name=past_leaderships,json=pastLeaderships,proto3" json:"past_leaderships,omitempty"` // where each of the latest ended, oldest first
+	Position              uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`                                       // epochs, timestamps, leases and effects are all drawn from it
+	ClockUs               int64                  `protobuf:"varint,4,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
+	SweptUs               int64                  `protobuf:"varint,5,opt,name=swept_us,json=sweptUs,proto3" json:"swept_us,omitempty"`
+	Committed             uint64                 `protobuf:"varint,8,opt,name=committed,proto3" json:"committed,omitempty"`
+	Aborted               uint64                 `protobuf:"varint,9,opt,name=aborted,proto3" json:"aborted,omitempty"`
+	Repairs               uint64                 `protobuf:"varint,10,opt,name=repairs,proto3" json:"repairs,omitempty"`
+	Commands              uint64                 `protobuf:"varint,11,opt,name=commands,proto3" json:"commands,omitempty"`
+	Resolutions           []*api.Resolution      `protobuf:"bytes,12,rep,name=resolutions,proto3" json:"resolutions,omitempty"`                                                         // the latest, oldest first
+	ResolveCommands       []uint64               `protobuf:"fixed64,910,rep,packed,name=resolve_commands,json=resolveCommands,proto3" json:"resolve_commands,omitempty"`                // the gateway plus the id of each of the latest that took effect
+	OutcomeHorizon        uint64                 `protobuf:"varint,300,opt,name=outcome_horizon,json=outcomeHorizon,proto3" json:"outcome_horizon,omitempty"`                           // the last decision that has gone to a home, and that the orderer has forgotten
+	TracesArchivedUntilUs int64                  `protobuf:"varint,1000,opt,name=traces_archived_until_us,json=tracesArchivedUntilUs,proto3" json:"traces_archived_until_us,omitempty"` // when the last trace that is only on disk expires
+	Decisions             uint64                 `protobuf:"fixed64,700,opt,name=decisions,proto3" json:"decisions,omitempty"`                                                          // a running hash of them all
+	Digest                *Digest                `protobuf:"bytes,701,opt,name=digest,proto3" json:"digest,omitempty"`                                                                  // the latest
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ClusterRow) Reset() {
@@ -187,6 +188,13 @@ func (x *ClusterRow) GetResolveCommands() []uint64 {
 func (x *ClusterRow) GetOutcomeHorizon() uint64 {
 	if x != nil {
 		return x.OutcomeHorizon
+	}
+	return 0
+}
+
+func (x *ClusterRow) GetTracesArchivedUntilUs() int64 {
+	if x != nil {
+		return x.TracesArchivedUntilUs
 	}
 	return 0
 }
@@ -1246,12 +1254,16 @@ func (x *WorkflowNameRow) GetName() string {
 	return ""
 }
 
-// TraceRow is a workflow id that has had a call undone whose undo leaves a trace: see txn/trace.go.
+// TraceRow is about a workflow id that has made a call whose undo leaves a trace: see package txn/traces.
 type TraceRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Workflow      string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
-	Tool          string                 `protobuf:"bytes,2,opt,name=tool,proto3" json:"tool,omitempty"`                          // of the first such call
+	Tool          string                 `protobuf:"bytes,2,opt,name=tool,proto3" json:"tool,omitempty"`                          // of the first such call that was undone at level 3
 	UndoneUs      int64                  `protobuf:"varint,3,opt,name=undone_us,json=undoneUs,proto3" json:"undone_us,omitempty"` // when the last was undone, or the workflow was last found not to have ended
+	Routes        []string               `protobuf:"bytes,1000,rep,name=routes,proto3" json:"routes,omitempty"`                   // of those that have been undone since, with
+	Resources     []string               `protobuf:"bytes,1001,rep,name=resources,proto3" json:"resources,omitempty"`             // their resources, and
+	Undos         []uint64               `protobuf:"fixed64,1002,rep,packed,name=undos,proto3" json:"undos,omitempty"`            // digests of their undos
+	Known         []*Told                `protobuf:"bytes,1003,rep,name=known,proto3" json:"known,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1305,6 +1317,34 @@ func (x *TraceRow) GetUndoneUs() int64 {
 		return x.UndoneUs
 	}
 	return 0
+}
+
+func (x *TraceRow) GetRoutes() []string {
+	if x != nil {
+		return x.Routes
+	}
+	return nil
+}
+
+func (x *TraceRow) GetResources() []string {
+	if x != nil {
+		return x.Resources
+	}
+	return nil
+}
+
+func (x *TraceRow) GetUndos() []uint64 {
+	if x != nil {
+		return x.Undos
+	}
+	return nil
+}
+
+func (x *TraceRow) GetKnown() []*Told {
+	if x != nil {
+		return x.Known
+	}
+	return nil
 }
 
 // UndoCountRow counts the compensations that one workflow has in the outbox for one service.
@@ -3262,11 +3302,12 @@ type OutcomeRow struct {
 	RetryState *RetryState            `protobuf:"bytes,4,opt,name=retry_state,json=retryState,proto3" json:"retry_state,omitempty"`
 	LastEffect uint64                 `protobuf:"varint,90,opt,name=last_effect,json=lastEffect,proto3" json:"last_effect,omitempty"` // of a commit, whose effects have the ids from its epoch to this. It is kept while one is owed
 	// Only on the way to the row's home, which lists the decision with these:
-	WallMs        int64  `protobuf:"varint,5,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`
-	Era           uint32 `protobuf:"varint,860,opt,name=era,proto3" json:"era,omitempty"`  // as in Listed
-	Tools         []byte `protobuf:"bytes,6,opt,name=tools,proto3" json:"tools,omitempty"` // as in Seal
-	Name          string `protobuf:"bytes,7,opt,name=name,proto3" json:"name,omitempty"`   // of a submitted workflow
-	Page          []byte `protobuf:"bytes,8,opt,name=page,proto3" json:"page,omitempty"`   // in place of an outcome, a part of that list: see txn/outcome/list.go
+	WallMs        int64     `protobuf:"varint,5,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`
+	Era           uint32    `protobuf:"varint,860,opt,name=era,proto3" json:"era,omitempty"`     // as in Listed
+	Tools         []byte    `protobuf:"bytes,6,opt,name=tools,proto3" json:"tools,omitempty"`    // as in Seal
+	Name          string    `protobuf:"bytes,7,opt,name=name,proto3" json:"name,omitempty"`      // of a submitted workflow
+	Trace         *TraceRow `protobuf:"bytes,1000,opt,name=trace,proto3" json:"trace,omitempty"` // in place of an outcome, what the undos of an id have left
+	Page          []byte    `protobuf:"bytes,8,opt,name=page,proto3" json:"page,omitempty"`      // in place of an outcome, a part of that list: see txn/outcome/list.go
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3362,6 +3403,13 @@ func (x *OutcomeRow) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *OutcomeRow) GetTrace() *TraceRow {
+	if x != nil {
+		return x.Trace
+	}
+	return nil
 }
 
 func (x *OutcomeRow) GetPage() []byte {
@@ -4000,7 +4048,7 @@ var File_internal_transport_wire_state_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\n" +
-	"#internal/transport/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\"\xb5\x05\n" +
+	"#internal/transport/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\"\xef\x05\n" +
 	"\n" +
 	"ClusterRow\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.sluice.wire.IdentityR\bidentity\x12!\n" +
@@ -4022,7 +4070,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\bcommands\x18\v \x01(\x04R\bcommands\x127\n" +
 	"\vresolutions\x18\f \x03(\v2\x15.sluice.v1.ResolutionR\vresolutions\x12*\n" +
 	"\x10resolve_commands\x18\x8e\a \x03(\x06R\x0fresolveCommands\x12(\n" +
-	"\x0foutcome_horizon\x18\xac\x02 \x01(\x04R\x0eoutcomeHorizon\x12\x1d\n" +
+	"\x0foutcome_horizon\x18\xac\x02 \x01(\x04R\x0eoutcomeHorizon\x128\n" +
+	"\x18traces_archived_until_us\x18\xe8\a \x01(\x03R\x15tracesArchivedUntilUs\x12\x1d\n" +
 	"\tdecisions\x18\xbc\x05 \x01(\x06R\tdecisions\x12,\n" +
 	"\x06digest\x18\xbd\x05 \x01(\v2\x13.sluice.wire.DigestR\x06digest\"A\n" +
 	"\x0fWaitingListsRow\x12.\n" +
@@ -4139,11 +4188,15 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"timeout_us\x18\a \x01(\x03R\ttimeoutUs\x12)\n" +
 	"\x06offers\x18\x90\b \x03(\v2\x10.sluice.v1.OfferR\x06offers\"%\n" +
 	"\x0fWorkflowNameRow\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"W\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xd0\x01\n" +
 	"\bTraceRow\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x12\n" +
 	"\x04tool\x18\x02 \x01(\tR\x04tool\x12\x1b\n" +
-	"\tundone_us\x18\x03 \x01(\x03R\bundoneUs\"<\n" +
+	"\tundone_us\x18\x03 \x01(\x03R\bundoneUs\x12\x17\n" +
+	"\x06routes\x18\xe8\a \x03(\tR\x06routes\x12\x1d\n" +
+	"\tresources\x18\xe9\a \x03(\tR\tresources\x12\x15\n" +
+	"\x05undos\x18\xea\a \x03(\x06R\x05undos\x12(\n" +
+	"\x05known\x18\xeb\a \x03(\v2\x11.sluice.wire.ToldR\x05known\"<\n" +
 	"\fUndoCountRow\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x16\n" +
 	"\x06parked\x18\x02 \x03(\x04R\x06parked\"Z\n" +
@@ -4335,7 +4388,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\aReading\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1f\n" +
 	"\vanswered_at\x18\x02 \x01(\x04R\n" +
-	"answeredAt\"\xb6\x02\n" +
+	"answeredAt\"\xe4\x02\n" +
 	"\n" +
 	"OutcomeRow\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\x12\x16\n" +
@@ -4349,7 +4402,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\awall_ms\x18\x05 \x01(\x03R\x06wallMs\x12\x11\n" +
 	"\x03era\x18\xdc\x06 \x01(\rR\x03era\x12\x14\n" +
 	"\x05tools\x18\x06 \x01(\fR\x05tools\x12\x12\n" +
-	"\x04name\x18\a \x01(\tR\x04name\x12\x12\n" +
+	"\x04name\x18\a \x01(\tR\x04name\x12,\n" +
+	"\x05trace\x18\xe8\a \x01(\v2\x15.sluice.wire.TraceRowR\x05trace\x12\x12\n" +
 	"\x04page\x18\b \x01(\fR\x04page\"5\n" +
 	"\aPointer\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\x12\x12\n" +
@@ -4471,17 +4525,18 @@ var file_internal_transport_wire_state_proto_goTypes = []any{
 	(api.Submission_State)(0),    // 51: sluice.v1.Submission.State
 	(*api.Question)(nil),         // 52: sluice.v1.Question
 	(*api.Offer)(nil),            // 53: sluice.v1.Offer
-	(*BuriedRead)(nil),           // 54: sluice.wire.BuriedRead
-	(*api.ApprovalDecision)(nil), // 55: sluice.v1.ApprovalDecision
-	(*Base)(nil),                 // 56: sluice.wire.Base
-	(*api.Error)(nil),            // 57: sluice.v1.Error
-	(*Ask)(nil),                  // 58: sluice.wire.Ask
-	(*Op)(nil),                   // 59: sluice.wire.Op
-	(*Command)(nil),              // 60: sluice.wire.Command
-	(*api.Outcome)(nil),          // 61: sluice.v1.Outcome
-	(*Effect)(nil),               // 62: sluice.wire.Effect
-	(Result_Kind)(0),             // 63: sluice.wire.Result.Kind
-	(*Offers)(nil),               // 64: sluice.wire.Offers
+	(*Told)(nil),                 // 54: sluice.wire.Told
+	(*BuriedRead)(nil),           // 55: sluice.wire.BuriedRead
+	(*api.ApprovalDecision)(nil), // 56: sluice.v1.ApprovalDecision
+	(*Base)(nil),                 // 57: sluice.wire.Base
+	(*api.Error)(nil),            // 58: sluice.v1.Error
+	(*Ask)(nil),                  // 59: sluice.wire.Ask
+	(*Op)(nil),                   // 60: sluice.wire.Op
+	(*Command)(nil),              // 61: sluice.wire.Command
+	(*api.Outcome)(nil),          // 62: sluice.v1.Outcome
+	(*Effect)(nil),               // 63: sluice.wire.Effect
+	(Result_Kind)(0),             // 64: sluice.wire.Result.Kind
+	(*Offers)(nil),               // 65: sluice.wire.Offers
 }
 var file_internal_transport_wire_state_proto_depIdxs = []int32{
 	44, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
@@ -4499,33 +4554,35 @@ var file_internal_transport_wire_state_proto_depIdxs = []int32{
 	7,  // 12: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
 	7,  // 13: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
 	53, // 14: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
-	54, // 15: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
-	23, // 16: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
-	23, // 17: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
-	32, // 18: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
-	22, // 19: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
-	55, // 20: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
-	32, // 21: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
-	55, // 22: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
-	33, // 23: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
-	56, // 24: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
-	57, // 25: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
-	24, // 26: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
-	58, // 27: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
-	59, // 28: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	60, // 29: sluice.wire.Wait.command:type_name -> sluice.wire.Command
-	31, // 30: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
-	61, // 31: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
-	21, // 32: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
-	62, // 33: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
-	63, // 34: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
-	64, // 35: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
-	42, // 36: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	54, // 15: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
+	55, // 16: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
+	23, // 17: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
+	23, // 18: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
+	32, // 19: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
+	22, // 20: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
+	56, // 21: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
+	32, // 22: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
+	56, // 23: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
+	33, // 24: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
+	57, // 25: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
+	58, // 26: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
+	24, // 27: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
+	59, // 28: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
+	60, // 29: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	61, // 30: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	31, // 31: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
+	62, // 32: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	21, // 33: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
+	10, // 34: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
+	63, // 35: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
+	64, // 36: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
+	65, // 37: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	42, // 38: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_state_proto_init() }

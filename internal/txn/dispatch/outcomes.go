@@ -132,3 +132,6 @@ func (d *Dispatcher) Sweep() (prefix []byte, expired func(value []byte) bool) {
 
 // List returns the built-in home's list of decisions.
 func (d *Dispatcher) List() outcome.List { return d.outcomes.List() }
+
+// Archive returns the built-in home's store, which keeps the old traces of every id, whichever home that has.
+func (d *Dispatcher) Archive() *outcome.Store { return d.outcomes }

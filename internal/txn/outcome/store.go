@@ -53,6 +53,17 @@ func (s *Store) put(key string, row *wire.OutcomeRow) {
 	}
 }
 
+// KeepTrace implements traces.Archive.
+func (s *Store) KeepTrace(row *wire.TraceRow, expiresUs int64) {
+	*s.rows.Insert(traceKey(row.Workflow)) = wire.OutcomeRow{Trace: row, ExpiresUs: expiresUs}
+}
+
+// Trace implements traces.Archive.
+func (s *Store) Trace(workflow string) *wire.TraceRow { return s.Get(traceKey(workflow)).GetTrace() }
+
+// traceKey is no workflow id, and is longer than the id's attemptKey.
+func traceKey(workflow string) string { return workflow + "\x00trace" }
+
 func expired(row *wire.OutcomeRow, nowUs int64, owed Owed) bool {
 	return row.ExpiresUs <= nowUs && !owed(row.Outcome.GetEpoch(), row.LastEffect)
 }

@@ -118,6 +118,7 @@ func TestAnMCPServerOnStdio(t *testing.T) {
 	send("crash", driver.NoAnswer, "no answer")
 	send("a", driver.Done, "")
 	sender(t, stdioConfig("tier = 'read'"))("unknown", driver.Failed, "reported an error") // it may have crashed
+	sender(t, stdioConfig("tier = 'read'\nrequest.refused = 'error'"))("unknown", driver.Refused, "reported an error")
 	sender(t, stdioConfig("tier = 'read'\nrequest.refused.contains = 'unknown'"))("unknown", driver.Refused, "reported an error")
 	sender(t, stdioConfig("request.tool = 'absent'"))("a", driver.NoAnswer, "absent") // its code can also follow an effect
 	sender(t, stdioConfig("request = { tool = 'absent', refused.contains = 'unknown tool' }"))("a", driver.Refused, "absent")

@@ -112,6 +112,7 @@ func (d *Driver) failed(call *driver.Call, err error) driver.Answer {
 func (d *Driver) answer(call *driver.Call, result *mcp.CallToolResult, value []byte) driver.Answer {
 	evidence, texts := call.Request().Evidence, textsIn(result, value)
 	done, refused := evidence.Done.Match(http.StatusOK, value, texts...) != nil, evidence.Refused.Match(http.StatusOK, value, texts...) != nil
+	refused = refused || evidence.ErrorsRefuse && result.IsError
 	failed, what := result.IsError || result.NeedsInput(), "reported an error"
 	var answer driver.Answer
 	switch {

@@ -5,79 +5,55 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"sluice/api"
 	"sluice/internal/gateway/driver"
-	"sluice/internal/lab/knownbug"
 )
 
-func TestADeclineDoesNotRestOnAnOpaqueReadThatAnotherProgramHasChanged(t *testing.T) {
-	for _, c := range []struct {
-		buried, ordersAgain bool
-		end                 string
-	}{
-		{false, false, "ABORTED REQUESTED"},
-		{true, true, "ABORTED REQUESTED"},
-		{true, false, "ABORTED SERVICE_FAILED"}, // see TestARepairedDeclineWithFewerCallsEndsWithItsOwnError
-	} {
-		onRig(t, "", func(r *rig) {
-			a := r.begin("a")
-			a.call("profile", "ann", 0)
-			if c.buried {
-				a.call("open_order", "ann", 0)
-			}
-			r.profile++
-			r.move("ann", 100)
-			r.want("the balance", a.call("balance", "ann", 0), 100)
-			r.want("the decline", a.decline(), "REPAIR")
-			r.want("the profile", a.call("profile", "ann", 0)[:2], "[1")
-			if c.ordersAgain {
-				a.call("open_order", "ann", 0)
-			}
-			a.call("balance", "ann", 0)
-			r.want("the next decline", a.decline(), c.end)
-		})
+// wantDecline ends a run, which must get its own error at once, with no request to a service but the undos of its calls.
+func (a *agent) wantDecline(unchecked ...string) {
+	a.Helper()
+	before := len(a.requests)
+	a.want("the decline", a.decline(), "ABORTED REQUESTED")
+	a.want("what is unchecked", a.attempt.outcome.Unchecked, unchecked)
+	synctest.Wait()
+	for _, request := range a.requests[before:] {
+		a.want(request+" is an undo", strings.HasPrefix(request, "undo "), true)
 	}
 }
 
-// Another program changes the profile, so the next run opens no order. Its reason is the same, and is true.
-func TestARepairedDeclineWithFewerCallsEndsWithItsOwnError(t *testing.T) {
-	if knownbug.Open(t, "decline-guard-fails-a-rightful-run") {
-		return
-	}
+func TestADeclineOnAReadThatAnotherProgramHasChangedEndsInOneRunWithItsOwnError(t *testing.T) {
 	onRig(t, "", func(r *rig) {
 		a := r.begin("a")
 		a.call("profile", "ann", 0)
 		a.call("open_order", "ann", 0)
 		r.profile++
 		a.call("balance", "ann", 0)
-		r.want("the decline", a.decline(), "REPAIR")
-		a.call("profile", "ann", 0)
-		a.call("balance", "ann", 0)
-		r.want("the next decline", a.decline(), "ABORTED REQUESTED")
+		a.wantDecline("open_order", "profile")
 	})
 }
 
-func TestADeclineDoesNotRestOnARefusalThatAnotherProgramHasLifted(t *testing.T) {
-	for _, lifted := range []bool{false, true} {
-		onRig(t, "", func(r *rig) {
-			r.dailyLimit = 10
-			r.move("ann", 100)
-			a := r.begin("a")
-			r.want("the charge", a.call("charge", "ann", 50), "REFUSED")
-			if lifted {
-				r.dailyLimit, r.profile = 100, 1
-			}
-			a.call("profile", "ann", 0)
-			if lifted {
-				r.want("the decline", a.decline(), "REPAIR")
-				r.want("the charge", a.call("charge", "ann", 50), "null")
-				a.call("profile", "ann", 0)
-			}
-			r.want("the last decline", a.decline(), "ABORTED REQUESTED")
-		})
-	}
+func TestADeclineAsksNoOpaqueServiceAgain(t *testing.T) {
+	onRig(t, invoiceTools, func(r *rig) {
+		v, a := r.serveInvoice(), r.begin("a")
+		for _, tool := range []string{"paid", "refund", "get", "shipped", "paid"} {
+			a.call(tool, "ann", 0)
+		}
+		a.resume()
+		a.wantDecline("paid", "refund", "shipped")
+		r.want("the requests", v.requests, 4)
+	})
+}
+
+func TestADeclineIsRepairedIfAnotherWorkflowHasChangedItsOpaqueRead(t *testing.T) {
+	onRig(t, "", func(r *rig) {
+		a := r.begin("a")
+		a.call("profile", "ann", 0)
+		r.committed("b", "open_order", "ann", 0)
+		r.want("the decline", a.decline(), "REPAIR")
+	})
 }
 
 func TestADeclineDoesNotRepeatTheRefusalThatCameLast(t *testing.T) {
@@ -88,23 +64,6 @@ func TestADeclineDoesNotRepeatTheRefusalThatCameLast(t *testing.T) {
 		a.call("profile", "ann", 0)
 		a.call("charge", "ann", 50)
 		r.want("the decline", a.decline(), "ABORTED REQUESTED")
-	})
-}
-
-func TestADeclineWhoseReadsNeverSettleSaysThatItWasNotValidated(t *testing.T) {
-	onRig(t, "", func(r *rig) {
-		a := r.begin("a")
-		decline := func() string {
-			a.call("profile", "ann", 0)
-			a.call("profile", "bob", 0)
-			a.call("balance", "ann", 0)
-			r.profile++
-			return a.decline()
-		}
-		for range maxRechecks {
-			r.want("a decline", decline(), "REPAIR")
-		}
-		r.want("the last", decline(), "ABORTED OVERLOADED")
 	})
 }
 
@@ -180,28 +139,6 @@ func (v *invoice) Send(ctx context.Context, deadline time.Time, c *driver.Call) 
 	return answer
 }
 
-// The workflow gives up if a parcel was shipped and not paid for, which is never so. It learns of the payment from a read or from a refusal.
-func TestAnAdoptedRunDoesNotDeclineOnAnAnswerFromBeforeItsWait(t *testing.T) {
-	for tool, unpaid := range map[string]string{"paid": "false", "refund": "REFUSED"} {
-		onRig(t, invoiceTools, func(r *rig) {
-			v := r.serveInvoice()
-			for pause := range 3 {
-				a := r.take()
-				a.call("shipped", "ann", 0)
-				a.call(tool, "ann", 0)
-				a.call("add_fee", "ann", 0)
-				v.paid, v.shipped = pause == 2, pause == 2
-				r.must(a.ask(pause, func() {}))
-			}
-			a := r.take()
-			for a.call("shipped", "ann", 0) == "true" && a.call(tool, "ann", 0) == unpaid {
-				r.want("the decline on "+tool, a.decline(), "REPAIR")
-			}
-			r.want("the end", a.commit(), "COMMITTED")
-		})
-	}
-}
-
 // The check undoes the fee in order to repeat the read. A new run would ask about a new fee's id.
 func TestAPersonWhoseAnswerEndsAWorkflowIsNotAskedAgain(t *testing.T) {
 	onRig(t, invoiceTools, func(r *rig) {
@@ -217,39 +154,6 @@ func TestAPersonWhoseAnswerEndsAWorkflowIsNotAskedAgain(t *testing.T) {
 		a, kept := run()
 		r.want("the fee", kept, fee)
 		r.want("the decline", a.decline(), "ABORTED REQUESTED")
-	})
-}
-
-// Here the other program ships first, so "paid, and not shipped" is never so. It acts after the first run's read.
-// Only a refusal's words tell of the payment.
-func TestADeclineDoesNotJoinARefusalsWordsToAnAnswerFromAnotherTime(t *testing.T) {
-	onRig(t, invoiceTools, func(r *rig) {
-		v := r.serveInvoice()
-		v.tellsAll = true
-		a, told := r.begin("a"), ""
-		for end := "REPAIR"; end == "REPAIR"; end = a.decline() {
-			a.call("refund", "ann", 0)
-			told = a.attempt.result(a.attempt.calls[0]).Reason + ", shipped: " + a.call("shipped", "ann", 0)
-			v.shipped, v.paid = true, true
-		}
-		r.want("what it declined on", told, "paid: true, shipped: true")
-	})
-}
-
-// Each run has other arguments. The first is repaired because of its first read, and the other program pays and ships between the calls of the second.
-func TestADeclineDoesNotRestOnWordsThatALaterPassFindsChanged(t *testing.T) {
-	onRig(t, invoiceTools, func(r *rig) {
-		v := r.serveInvoice()
-		v.tellsAll = true
-		a, told := r.begin("a"), ""
-		for end := "REPAIR"; end == "REPAIR"; end = a.decline() {
-			a.call("profile", "ann", 0)
-			r.profile = 1
-			a.callFresh("refund", "ann", 0)
-			v.paid, v.shipped = a.run >= 2, a.run >= 2
-			told = a.attempt.result(a.attempt.calls[1]).Reason + ", shipped: " + a.callFresh("shipped", "ann", 0)
-		}
-		r.want("what it declined on", told, "paid: true, shipped: true")
 	})
 }
 
@@ -290,21 +194,7 @@ func (r *rig) declineOnCustomers(meanwhile func(), names ...string) (end, shippe
 	return end, shipped
 }
 
-// The refusal is made anew after the parcel was read, so it is the parcel that must be read again.
-func TestAWorkflowMayDeclineOnARefusedReadThatHasARequestID(t *testing.T) {
-	for _, ships := range []bool{false, true} {
-		onRig(t, invoiceTools, func(r *rig) {
-			v := r.serveInvoice()
-			end, shipped := r.declineOnCustomers(func() { v.shipped = ships }, "ann")
-			r.want("the end, and what the last run read", []any{end, shipped}, []any{"ABORTED REQUESTED", ships})
-		})
-	}
-}
-
 func TestAWorkflowMayDeclineOnTwoRefusedReadsThatHaveRequestIDs(t *testing.T) {
-	if knownbug.Open(t, "numbered-reads-never-decline") {
-		return
-	}
 	onRig(t, invoiceTools, func(r *rig) {
 		r.serveInvoice()
 		end, _ := r.declineOnCustomers(func() {}, "ann", "bob")
@@ -313,9 +203,6 @@ func TestAWorkflowMayDeclineOnTwoRefusedReadsThatHaveRequestIDs(t *testing.T) {
 }
 
 func TestAWorkflowMayDeclineOnTwoRefusedCallsThatHaveRequestIDs(t *testing.T) {
-	if knownbug.Open(t, "numbered-reads-never-decline") {
-		return
-	}
 	onRig(t, invoiceTools, func(r *rig) { r.want("the end", r.endOnTwoRefunds((*agent).decline), "ABORTED REQUESTED") })
 }
 
@@ -335,59 +222,14 @@ func TestAWorkflowMayReturnItsReasonAfterTwoRefusalsThatHaveRequestIDs(t *testin
 	onRig(t, invoiceTools, func(r *rig) { r.want("the end", r.endOnTwoRefunds((*agent).commit), "COMMITTED") })
 }
 
-// The log validates the item as of the seal, and by then the profile has changed.
-func TestADeclineDoesNotJoinAnOpaqueReadToALaterCommit(t *testing.T) {
-	onRig(t, "", func(r *rig) {
-		a := r.begin("a")
-		a.call("profile", "ann", 0)
-		r.profile++
-		r.commitAside("put", "x", 5)
-		r.want("the item", a.call("get", "x", 0), 5)
-		r.want("the decline", a.decline(), "REPAIR")
-		r.want("the profile", a.call("profile", "ann", 0)[:2], "[1")
-		a.call("get", "x", 0)
-		r.want("the next decline", a.decline(), "ABORTED REQUESTED")
-	})
-}
-
-// The profile is 1 only while the item is 2.
-func TestADeclineDoesNotJoinAnOpaqueReadToARecordThatChangedAndChangedBack(t *testing.T) {
-	onRig(t, "", func(r *rig) {
-		r.committed("first", "put", "x", 1)
-		a := r.begin("a")
-		r.want("the item", a.call("get", "x", 0), 1)
-		r.committed("second", "put", "x", 2)
-		r.profile = 1
-		a.call("profile", "ann", 0)
-		r.profile = 2
-		r.committed("third", "put", "x", 1)
-		r.want("the decline", a.decline(), "REPAIR")
-	})
-}
-
-// The workflow learns of the shipment from a reversible call, which says whether the parcel has left.
-func TestADeclineDoesNotJoinAReadToALaterReversibleCall(t *testing.T) {
-	onRig(t, invoiceTools, func(r *rig) {
-		v, a := r.serveInvoice(), r.begin("a")
-		a.call("paid", "ann", 0)
-		v.paid, v.shipped = true, true
-		r.want("shipped", a.call("insure", "ann", 0), true)
-		r.want("the decline", <-a.startEnd(&api.CommitRequest{Decline: "no"}).done, "REPAIR")
-		r.want("paid", a.call("paid", "ann", 0), true)
-	})
-}
-
 // Here the other program ships first, so "paid, and not shipped" is never so.
-func TestADeclineDoesNotJoinAReversibleCallToALaterRead(t *testing.T) {
-	if knownbug.Open(t, "decline-on-a-standing-call") {
-		return
-	}
+func TestADeclineNamesAReversibleCallAndALaterReadAsUnchecked(t *testing.T) {
 	onRig(t, invoiceTools, func(r *rig) {
 		v, a := r.serveInvoice(), r.begin("a")
 		r.want("shipped", a.call("insure", "ann", 0), false)
 		v.shipped, v.paid = true, true
 		r.want("paid", a.call("paid", "ann", 0), true)
-		r.want("the decline", a.decline(), "REPAIR")
+		a.wantDecline("insure", "paid")
 	})
 }
 
@@ -438,9 +280,6 @@ func TestAPersonWhoseAnswerEndsAWorkflowIsNotAskedAgainThoughAReadHasARequestID(
 
 // The read has a fresh id in its arguments, so its answer is new in each run.
 func TestAWorkflowMayDeclineOnARefusalThatHasARequestIDAndALaterAnswerThatIsAlwaysNew(t *testing.T) {
-	if knownbug.Open(t, "one-numbered-refusal-never-declines") {
-		return
-	}
 	onRig(t, invoiceTools, func(r *rig) {
 		r.serveInvoice().numbersRefusals = true
 		p, end := &replayer{agent: r.begin("a")}, "REPAIR"
@@ -465,16 +304,13 @@ func TestALastReadThatNeverAnswersAlikeCostsNoRepair(t *testing.T) {
 }
 
 // The read lies beneath the call that tells of the shipment, so its repeat could show the trace of an undo.
-func TestADeclineDoesNotJoinAReadToALaterReversibleCallOnItsResource(t *testing.T) {
-	if knownbug.Open(t, "decline-on-one-outside-read") {
-		return
-	}
-	onRig(t, strings.Replace(invoiceTools, `"reversible", resources = ["parcel/`, `"reversible", resources = ["invoice/`, 1), func(r *rig) {
+func TestADeclineNamesAReadAndALaterCallOnItsResourceAsUnchecked(t *testing.T) {
+	onRig(t, strings.Replace(invoiceTools, `= false, resources = ["parcel/`, `= false, resources = ["invoice/`, 1), func(r *rig) {
 		v, a := r.serveInvoice(), r.begin("a")
 		a.call("paid", "ann", 0)
 		v.paid, v.shipped = true, true
 		r.want("shipped", a.call("insure", "ann", 0), true)
-		r.want("the decline", a.decline(), "REPAIR")
+		a.wantDecline("insure", "paid")
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"sluice/api"
 	"sluice/internal/transport/wire"
+	"sluice/internal/txn/overlap"
 )
 
 // If an answer does not come again, the function runs again, though nobody else may have done anything. A read may show the time.
@@ -80,7 +81,7 @@ func (t *Attempt) checkUndisturbed(declines bool) *api.Error {
 
 // mayShowTrace reports whether c is a read or a refusal with a new answer, to which a call that is gone may have led.
 func (t *Attempt) mayShowTrace(c *Call, gone *wire.Standing_Call) bool {
-	if c == nil || !c.counts() || !c.repeatedForDecline() && !c.opaqueRead() || c.asked.tool != gone.Tool && !overlap(c.touches(), gone.Resources) {
+	if c == nil || !c.counts() || !c.repeatedForDecline() && !c.opaqueRead() || c.asked.tool != gone.Tool && !overlap.Any(c.touches(), gone.Resources) {
 		return false
 	}
 	answer := t.signedAnswer(c)
@@ -106,8 +107,6 @@ func (t *Attempt) standAgain(pass uint32, chosen func(tool string, digest []byte
 // checkPause is checkUndisturbed for a run that pauses. If the attempt has waited before, and a pass here has undone
 // a call, it may not pause at all. Its new calls have new ids, and it would put its question again after each no.
 func (t *Attempt) checkPause() *api.Error {
-	t.mu.Lock()
-	defer t.mu.Unlock()
 	if t.adopted && t.rechecks.undid {
 		return t.disturbed("its calls were undone in order to validate that, and its next run would ask a person anew")
 	}
@@ -134,3 +133,13 @@ func (t *Attempt) disturbed(how string) *api.Error {
 }
 
 func shortReason(reason string) string { return fmt.Sprintf("%.256s", reason) }
+
+// refusesPauseAsAtLevel3 changes the release of a run that rests on a provisional read, or on what the check of a decline has undone.
+func (t *Attempt) refusesPauseAsAtLevel3(r *api.Release) bool {
+	if t.mayEndOnProvisionalRead() {
+		r.Kind, r.Reason, r.Question = api.Release_RETRY, startsAfresh, nil
+	} else if err := t.checkPause(); err != nil {
+		r.Kind, r.Reason, r.Question = api.Release_FAIL, clip(err.Message), nil
+	}
+	return r.Kind != api.Release_PAUSE
+}

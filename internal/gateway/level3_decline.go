@@ -36,8 +36,9 @@ type toldAnswer struct {
 	told            tag
 }
 
-// rechecks is what an attempt remembers of its declines. Its times are those of Attempt.answers.
+// rechecks is what an attempt remembers of its declines. Its times are those of answers.
 type rechecks struct {
+	answers  int                // rises whenever a call gets an answer here, and so serves as a clock
 	passes   int                // not counting those that other workflows may have spoiled, apart from the latest
 	claimed  bool               // the log has given the attempt claims for its next pass
 	since    map[toldAnswer]int // when the last declining run's answers first came
@@ -96,14 +97,14 @@ func (t *Attempt) mayJoinAnotherTime(c *Call) bool {
 
 // noteAnswers dates the answers of a declining run. One that the client gave itself, and that no earlier decline had, counts as new.
 func (t *Attempt) noteAnswers() {
-	t.answers++
+	t.rechecks.answers++
 	since := map[toldAnswer]int{}
 	for _, c := range t.calls {
 		answer := t.toldAnswer(c)
 		if at, had := t.rechecks.since[answer]; had {
 			since[answer] = at
 		} else if c.answeredAt == 0 {
-			since[answer] = t.answers
+			since[answer] = t.rechecks.answers
 		} else {
 			since[answer] = max(since[answer], c.answeredAt)
 		}
@@ -283,11 +284,6 @@ func (c *Call) tellsOfItsTime() bool {
 	return c.readsRecords() || c.reversible != nil && c.Op == nil && c.stands()
 }
 
-// readsRecords reports whether a call's answer depends on a record's value.
-func (c *Call) readsRecords() bool {
-	return c.Search != nil || c.Op != nil && (c.Op.Kind == wire.Op_GET || c.Op.Min != nil || c.Op.Max != nil)
-}
-
 // gotClaims takes the log's reply to a seal that wanted claims.
 func (r *rechecks) gotClaims(stale *wire.Stale) {
 	r.claimed = true
@@ -296,9 +292,131 @@ func (r *rechecks) gotClaims(stale *wire.Stale) {
 	}
 }
 
-func note[K comparable](times *map[K]int, key K, at int) {
-	if *times == nil {
-		*times = map[K]int{}
+// rechecksDeclines is the rule of level 3, which this file has.
+func (g *Gateway) rechecksDeclines() bool { return !g.atLevel(4) }
+
+// goesOnFromFailedReads is the rule of level 3, by which a run may catch any failure and commit.
+func (g *Gateway) goesOnFromFailedReads() bool { return !g.atLevel(4) }
+
+// tracesTouchAll is the rule of level 3, at which the log takes no digests of answers, and a tool that is silent leaves no trace.
+func (g *Gateway) tracesTouchAll() bool { return !g.atLevel(4) }
+
+// recheck takes a declining run from its preparation to the log's reply.
+func (t *Attempt) recheck(ctx context.Context, e *ending) (event, error) {
+	p, ready, err := t.prepareDecline(ctx, e.seal, e.request.Decline)
+	if !ready {
+		return factsChanged, err
 	}
-	(*times)[key] = at
+	if err := t.completeSeal(ctx, e); err != nil {
+		return passed, err
+	}
+	if e.reply, err = t.submitWithBalances(ctx, e.seal); err != nil {
+		return passed, err
+	}
+	if e.reply.Stale.GetChecked() {
+		return factsChanged, t.finishDecline(ctx, e.seal, p)
+	}
+	if e.seal.WantsClaims {
+		t.rechecks.gotClaims(e.reply.Stale)
+		t.futileRepairs.disturbed = true // passes have a bound of their own
+	}
+	return sentBack, nil
+}
+
+// prepareDecline makes a declining run's seal ready, or reports that the run must be reviewed again. If the
+// run needs a pass over its answers, the seal only checks, and finishDecline follows.
+func (t *Attempt) prepareDecline(ctx context.Context, seal *wire.Seal, reason string) (p *pass, ready bool, err error) {
+	t.noteAnswers()
+	if moved, err := t.reloadOldBalances(ctx); moved || err != nil {
+		return nil, false, err
+	}
+	switch p, err = t.planPass(reason); {
+	case p == nil:
+		return nil, err == nil, err
+	case p.wantsClaims:
+		seal.WantsClaims = true
+	default:
+		seal.OnlyChecks, seal.KeepsClaims, seal.Standing = true, t.rechecks.passes > 0, p.standing
+	}
+	return p, true, nil
+}
+
+// finishDecline follows a seal that only checked, and was valid. If every answer comes again, a seal
+// with nothing to validate ends the attempt. So no busy record can cause a repair once a call has been undone.
+func (t *Attempt) finishDecline(ctx context.Context, checked *wire.Seal, p *pass) error {
+	if stands, err := t.runPass(ctx, p); !stands {
+		return err
+	}
+	t.seals++
+	_, err := t.submit(ctx, &wire.Seal{Number: t.seals, ConfigurationVersion: checked.ConfigurationVersion, Decline: checked.Decline, Tools: checked.Tools})
+	return err
+}
+
+// submitWithBalances submits a seal. It also tells the log what the services now say about a declining run's accounts,
+// if the run has read something else that other programs write. Otherwise: the run finds too little money, another
+// program pays in and then marks the invoice as paid, and the run reports a paid invoice with no money.
+//
+// The attempt's own values stay as they are. So it is the log that finds them stale, and gives the repair its claims.
+// A decider goes before those services, so that its records are not claimed while they answer: see txn/decline.go.
+func (t *Attempt) submitWithBalances(ctx context.Context, seal *wire.Seal) (*wire.Reply, error) {
+	accounts := t.balancesToRecheck(seal)
+	if len(accounts) > 0 && seal.Decider != nil && !seal.WantsClaims && !t.balances.first {
+		seal.BeforeBalances = true
+		reply, err := t.submit(ctx, seal)
+		if err != nil || !reply.Stale.GetOnlyBalancesLeft() {
+			return reply, err
+		}
+		t.seals++
+		seal = seal.OnlyAccounts()
+		seal.Number, seal.ValidAt = t.seals, reply.Stale.ValidAt
+	}
+	for _, c := range accounts {
+		b, err := t.readBalance(ctx, c, true)
+		if err != nil {
+			return nil, err
+		}
+		if t.hasMoved(b) {
+			if t.rechecks.moves++; t.rechecks.moves > maxMoves {
+				return nil, t.unvalidated(api.Errorf(api.Error_OVERLOADED, "workflow %q gave up for a reason that could not be validated, because balances had moved each of the "+
+					"%d times that they were asked for again. Have it return its reason as a result. It was %s", t.id.Workflow, maxMoves, seal.Decline.Message))
+			}
+		}
+	}
+	reply, err := t.submit(ctx, seal)
+	t.balances.first = t.balances.first || reply.GetStale().GetBalancesMoved()
+	return reply, err
+}
+
+// balancesToRecheck returns a call on each account about which the service must be asked again.
+func (t *Attempt) balancesToRecheck(seal *wire.Seal) (accounts []*Call) {
+	accounts = t.sharedAccounts(seal)
+	if seal.Decider == nil && len(accounts)+len(seal.OpaqueReads)+len(seal.Refusals) < 2 {
+		return nil
+	}
+	// A balance that keeps moving need not come twice, if it was loaded after all the other answers had come. The pass repeats those.
+	if len(accounts) == 1 && seal.Decider == nil && t.rechecks.moves > 0 {
+		resource := accounts[0].Resources[0]
+		other := func(c *Call) bool {
+			return (c.changedByPrograms() || c.readsRecords()) && (c.repeatedForDecline() || c.Op == nil || c.Resources[0] != resource)
+		}
+		if !t.cameAfter(t.rechecks.loaded[resource], nil, other) {
+			return nil
+		}
+	}
+	return accounts
+}
+
+// maxMoves ends a decline on several balances that other programs keep changing.
+const maxMoves = 2 * maxRechecks
+
+// tick returns the time of an answer that a call has just got.
+func (r *rechecks) tick() int {
+	r.answers++
+	return r.answers
+}
+
+// startLoad returns what to call once a balance that is about to be asked for has come.
+func (r *rechecks) startLoad(account string) func() {
+	askedAt := r.answers
+	return func() { note(&r.loaded, account, askedAt) }
 }

@@ -1,0 +1,52 @@
+# Undo traces: end only on answers from before the undo
+
+## The problem
+
+A repair cancels order 1. The service still lists it, or refuses its number as a duplicate. The next run takes that for "ordered already", and commits with no order
+([repair-commits-on-its-own-undo](bugs/repair-commits-on-its-own-undo.md)). `TestARepairCommitsOnAnotherProgramsOrderThatLooksLikeATrace` shows that the answers are the very same as with another program's order, so only the tool can say which it is.
+
+In 0.2.0 silence meant that an undo erases. The one alternative failed a workflow after any undo, so a worker's death failed a submission for good ([declared-trace-fails-a-submission-for-good](bugs/declared-trace-fails-a-submission-for-good.md)).
+
+## The options
+
+An exhaustive model played 2,100,480 executions: up to three runs, each any program of three reads and orders, with rivals between the runs, on services that list a cancelled order, refuse its number, both or neither.
+
+| rule | wrong commits | right commits | refused needlessly |
+| --- | --- | --- | --- |
+| 0.2.0, silent | 1,006,446 | 1,094,034 | 0 |
+| 0.2.0, declared: no seal after an undo | 0 | 119,040 | 974,994 |
+| as many calls must stand again, as the guard of declines had it | 323,394 | 834,846 | 259,188 |
+| only known reads, but any refusal | 342,934 | 584,338 | 509,696 |
+| known answers, which later calls may add to | 13,434 | 317,698 | 776,336 |
+| known answers, which outlive a rival's change | 2,818 | 306,490 | 787,544 |
+| **only answers from before the undo, until a rival's change** | 0 | 287,498 | 806,536 |
+
+The last was chosen. Its cost is large for a function that does something else in each run: with every tool at `true`, 89 runs of the simulator did not settle, since their callers retry until they commit.
+So the key is required, and has no default. A change to `false` is no change of terms, so that it can be made under load.
+
+## Where the design was wrong
+
+The model let rivals act only between runs, so its rule let answers lapse at a change *after the undo*. A rival can also come between the read and the call:
+
+    a run finds that Ann has an order        a rival removes that order, and commits
+    the run opens another, and is repaired   its order is cancelled but listed, so it finds again that Ann has an order
+
+A rival can also change a part of a wide read that the call does not touch. So knowledge belongs to each answer. The log watches the answer's own resources from the position at which it was given.
+An answer is added only if no trace touches it, which also lets a second worker's death pass on another resource.
+
+The design kept digests with each pending call, which grows with the square of a run's length. They are now kept once, by id.
+
+It also kept the whole trace on disk with the id's outcome. But an outcome may live in a home, which decides nothing, and a row on disk cannot be told of a rival's commit without a read for every commit.
+So a trace stays in memory while its id is being tried, and then goes to the orderer's own store, without its known answers. A cluster whose tools all say `false` never reads that store.
+
+A service may answer a duplicate with "done" and the cancelled order. The log catches that if the new call's undo would be the one that was sent. To compare only the values from `{@result}` would fail
+two lines of one cart, so the arguments that the undo names count too. A hosted function's undo is opaque, so it is not caught there.
+
+## The simulator
+
+The seeds from 5·10^12 have a board whose scans show a workflow its own undone swap. No serial order gives that answer, so the existing check of every commit and decline judges the rule.
+
+## Tests that changed
+
+- `TestNoRunCommitsOnTheTraceOfACallThatARepairHasUndone` uses a tool that is silent, as it did before every tool in the tests stated the key.
+- `TestADeclaredTraceIsForgottenWithItsOutcome` now makes a read, since a run with none would pass in any case, and waits three minutes longer.
