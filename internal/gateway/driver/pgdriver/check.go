@@ -12,7 +12,6 @@ import (
 
 // usableSQL returns what keeps the role from using Sluice's own tables, or "".
 const usableSQL = `SELECT CASE
-	WHEN pg_is_in_recovery() THEN 'the server is a standby; the url must name the primary'
 	WHEN NOT ` + installedSQL + ` THEN CASE WHEN has_schema_privilege(current_schema(), 'CREATE') THEN '' ELSE
 		'Sluice''s own tables do not exist, and the role may not create them; grant it CREATE on its schema, ' ||
 		'or have an administrator run internal/gateway/driver/pgdriver/schema.sql' END

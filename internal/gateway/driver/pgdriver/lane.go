@@ -194,6 +194,9 @@ func (d *Driver) decideOnce(ctx context.Context, s *laneSession, batch *driver.B
 		}
 		return nil, driver.Answer{}, err
 	}
+	if !d.primary.has(s.conn) { // a read may have been repeated on the new server
+		return nil, driver.Answer{}, errOldServer
+	}
 	if s.notifiers.mayHaveMerged() {
 		return nil, driver.Answer{}, errRedo
 	}
@@ -402,7 +405,7 @@ func (d *Driver) takeSession(ctx context.Context, batch *driver.Batch) (*laneSes
 	}
 	if s := d.idleSession.Swap(nil); s != nil {
 		// The server may have ended a session that was idle for long, which is no failure of this batch.
-		if s.lane == batch.Lane && s.grant == batch.Grant && (time.Since(s.lastUsed) < time.Second || s.conn.Ping(ctx) == nil) {
+		if s.lane == batch.Lane && s.grant == batch.Grant && d.primary.has(s.conn) && (time.Since(s.lastUsed) < time.Second || s.conn.Ping(ctx) == nil) {
 			return s, nil
 		}
 		s.close()

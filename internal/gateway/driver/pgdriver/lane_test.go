@@ -196,7 +196,7 @@ func readOnlyServer(l *lab) {
 	l.url += "&default_transaction_read_only=on"
 	l.open()
 	for range 10 {
-		l.wantAnswer(l.batch(steps{l.add("stock/a", 1)}), driver.NoAnswer, "25006")
+		l.wantAnswer(l.batch(steps{l.add("stock/a", 1)}), driver.Retry, "is read-only")
 	}
 	l.url = writable
 	l.open()

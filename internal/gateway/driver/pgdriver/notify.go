@@ -49,7 +49,8 @@ var traceSettings = map[string]string{"trace_notify": "on", "client_min_messages
 
 // trace passes those reports to n.
 func (n *notifiers) trace(config *pgconn.Config) {
-	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) {
+	config.OnNotice = func(conn *pgconn.PgConn, notice *pgconn.Notice) {
+		noteUnreplicated(conn, notice)
 		n.heard = n.heard || notice.Routine == "Async_Notify"
 	}
 }

@@ -34,6 +34,7 @@ type Driver struct {
 	driver.Unsupported
 	service   *catalog.Service
 	pool      *pgxpool.Pool
+	primary   primary
 	timeZone  string
 	prepared  atomic.Bool // its own tables exist
 	indexing  sync.Once   // of documents
@@ -89,7 +90,7 @@ func New(service *catalog.Service) (*Driver, error) {
 		}
 	}
 	d.configure(&config.ConnConfig.Config, poolLockTimeout, service.Timeout, nil)
-	config.AfterConnect, config.PrepareConn = d.notePooledTypes, d.renewPooledPlans
+	config.AfterConnect, config.PrepareConn = d.notePooledTypes, d.mayLend
 	d.pool, err = pgxpool.NewWithConfig(context.Background(), config)
 	if err != nil {
 		return nil, fmt.Errorf("services.%s: %w", service.Name, err)
@@ -125,7 +126,11 @@ func (d *Driver) transact(ctx context.Context, deadline time.Time, mode pgx.TxAc
 		return d.failed(driver.Retry, err)
 	}
 	defer d.resetAndRelease(ctx, conn)
-	tx, err := conn.BeginTx(ctx, pgx.TxOptions{IsoLevel: pgx.ReadCommitted, AccessMode: mode})
+	options := pgx.TxOptions{IsoLevel: pgx.ReadCommitted}
+	if mode == pgx.ReadOnly { // BEGIN READ WRITE would write to an old primary that default_transaction_read_only has fenced off
+		options.AccessMode = mode
+	}
+	tx, err := conn.BeginTx(ctx, options)
 	if err != nil {
 		return d.failed(driver.Retry, err)
 	}
@@ -138,9 +143,12 @@ func (d *Driver) transact(ctx context.Context, deadline time.Time, mode pgx.TxAc
 		if refusal, ok := d.refusal(err, mode); ok && mode == pgx.ReadOnly {
 			return refusal
 		}
+		if hasCode(err, readOnlyTransaction) { // the server has ceased to take writes, and the url may reach its successor
+			d.pool.Reset()
+		}
 		return d.failed(driver.Retry, err)
 	}
-	if err := tx.Commit(ctx); err != nil {
+	if err := checkReplicated(conn.Conn().PgConn(), tx.Commit(ctx)); err != nil {
 		return d.failed(driver.NoAnswer, err)
 	}
 	return answer
@@ -237,6 +245,11 @@ func (d *Driver) failed(kind driver.Kind, err error) driver.Answer {
 	}
 	if errors.Is(err, errMisfit) || errors.Is(err, errCancelUnseen) {
 		return driver.Answer{Kind: kind, Reason: err.Error()}
+	}
+	for _, own := range []error{errNotPrimary, errOldServer, errUnreplicated} {
+		if errors.Is(err, own) { // whose wrapping may quote the url
+			return driver.Answer{Kind: kind, Reason: fmt.Sprintf("service %s: %v", d.service.Name, own)}
+		}
 	}
 	if failure, ok := errors.AsType[*pgconn.PgError](err); ok {
 		reason := fmt.Sprintf("service %s answered %s: %s", d.service.Name, failure.Code, d.secrets.Quote(failure.Message))

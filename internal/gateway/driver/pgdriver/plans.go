@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"sluice/internal/gateway/driver"
@@ -37,14 +36,13 @@ func (d *Driver) renewPlans(conn *pgconn.PgConn) []query {
 	return []query{{sql: discardPlansSQL}}
 }
 
-// renewPooledPlans is called before the pool lends a connection. The pool drops one for which it returns false.
-func (d *Driver) renewPooledPlans(ctx context.Context, conn *pgx.Conn) (bool, error) {
-	queries := d.renewPlans(conn.PgConn())
+func (d *Driver) renewPooledPlans(ctx context.Context, conn *pgconn.PgConn) error {
+	queries := d.renewPlans(conn)
 	if len(queries) == 0 {
-		return true, nil
+		return nil
 	}
-	_, err := exchange(ctx, conn.PgConn(), queries...)
-	return err == nil, err
+	_, err := exchange(ctx, conn, queries...)
+	return err
 }
 
 // withFreshPlans makes a request on the pool's connections, and makes it once more if an aged plan may have failed it.

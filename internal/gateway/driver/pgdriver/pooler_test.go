@@ -24,6 +24,17 @@ func TestSettingsHoldBehindAPooler(t *testing.T) {
 	runAll(t, map[string]func(*lab){"that refuses other parameters": behindPooler(true), "that ignores them": behindPooler(false)})
 }
 
+// A pooler in transaction mode gives a server session to one client after another, with the statements that they have prepared.
+func TestNoTwoSessionsGiveAStatementTheSameName(t *testing.T) {
+	runAll(t, map[string]func(*lab){"in the lane or the pool": func(l *lab) {
+		const note = "INSERT INTO seen SELECT pg_backend_pid(), name FROM pg_prepared_statements WHERE name LIKE 'sluice%'"
+		l.start("CREATE TABLE seen (session int, name text)", statement("lane", "bufferable", note, ""), statement("pool", "irreversible", note, ""))
+		l.one("accepted", l.call("lane", "{}"))
+		l.sendUntilAnswered(l.call("pool", "{}").Call)
+		l.want("SELECT count(DISTINCT session), count(*) - count(DISTINCT name) FROM seen", "2,0")
+	}})
+}
+
 // Behind a pooler, that is what a cut just after RESET ALL leaves.
 func TestAPredecessorThatHasLostItsNameIsEnded(t *testing.T) {
 	runAll(t, map[string]func(*lab){"and no other session": func(l *lab) {
@@ -41,7 +52,7 @@ func behindPooler(strict bool) func(*lab) {
 	return func(l *lab) {
 		const settings = `concat_ws(' ', current_setting('timezone'), current_setting('intervalstyle'), left(current_setting('application_name'), 6))`
 		l.db.Run(l, "ALTER DATABASE "+l.db.Text(l, "SELECT current_database()")+" SET timezone = 'America/New_York'")
-		l.url = strings.Replace(l.url, l.db.Address, l.pooler(strict), 1)
+		l.url = strings.Replace(l.url, l.db.Address, l.pooler(strict, func() string { return l.db.Address }), 1)
 		l.start("CREATE TABLE seen (settings text)", statement("note", "bufferable", "INSERT INTO seen SELECT "+settings, ""),
 			statement("look", "read", "SELECT "+settings, ""))
 		note := steps{l.call("note", "{}")}
@@ -56,7 +67,7 @@ func behindPooler(strict bool) func(*lab) {
 
 // pooler returns the address of a proxy that, like PgBouncer, gives the server none of a client's settings as start-up parameters.
 // If it is strict, it hangs up on those that PgBouncer does not know.
-func (l *lab) pooler(strict bool) string {
+func (l *lab) pooler(strict bool, address func() string) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	l.must(err)
 	l.Cleanup(func() { listener.Close() })
@@ -74,7 +85,7 @@ func (l *lab) pooler(strict bool) string {
 			}
 		}
 		maps.DeleteFunc(startup.Parameters, func(name, _ string) bool { return name != "user" && name != "database" })
-		server, err := net.Dial("tcp", l.db.Address)
+		server, err := net.Dial("tcp", address())
 		if err != nil {
 			return
 		}

@@ -2,6 +2,7 @@ package pgdriver
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"maps"
 	"slices"
@@ -21,7 +22,7 @@ import (
 func (d *Driver) configure(config *pgconn.Config, lockTimeout, statementTimeout time.Duration, more map[string]string) {
 	settings := map[string]string{
 		"timezone": d.timeZone, "datestyle": "ISO", "intervalstyle": "postgres", "extra_float_digits": "3",
-		"bytea_output": "hex", "default_transaction_isolation": "read committed",
+		"bytea_output": "hex", "default_transaction_isolation": "read committed", "client_min_messages": "warning",
 		"lock_timeout": milliseconds(lockTimeout), "statement_timeout": milliseconds(statementTimeout),
 		"idle_in_transaction_session_timeout": milliseconds(d.service.Timeout),
 		"tcp_user_timeout":                    milliseconds(d.service.Timeout), "tcp_keepalives_idle": "5",
@@ -41,6 +42,7 @@ func (d *Driver) configure(config *pgconn.Config, lockTimeout, statementTimeout 
 		calls = append(calls, fmt.Sprintf("pg_catalog.set_config('%s', $%d, false)", name, len(restore.params)))
 	}
 	restore.sql = "SELECT " + strings.Join(calls, ", ")
+	config.ValidateConnect, config.OnNotice = d.primary.admit, noteUnreplicated
 	config.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
 		preparedOn(conn).settings = restore
 		_, err := exchange(ctx, conn, restore)
@@ -50,9 +52,6 @@ func (d *Driver) configure(config *pgconn.Config, lockTimeout, statementTimeout 
 
 // pooledParameters are the other start-up parameters that a pooler may turn into SETs.
 var pooledParameters = []string{"application_name", "client_encoding", "search_path", "standard_conforming_strings"}
-
-// durableSQL makes the current transaction's COMMIT wait for the disk, whatever the server's default is.
-const durableSQL = `SELECT set_config('synchronous_commit', 'on', true) WHERE current_setting('synchronous_commit') = 'off'`
 
 const unlockAllSQL = "SELECT pg_advisory_unlock_all()"
 
@@ -104,13 +103,14 @@ const maxPrepared = 1000
 
 // prepared is the statements that one connection has prepared, by their SQL.
 type prepared struct {
-	statements map[string]*pgconn.StatementDescription
-	names      int
-	settings   query  // gives the session the driver's settings
-	isReset    bool   // the connection's last exchange ended with a reset
-	planDoubts uint64 // Driver.planDoubts when the session last discarded its plans
-	types      string // typesSQL when the session was opened
-	pid        string // of its server process, which a pooler does not pass on
+	statements   map[string]*pgconn.StatementDescription
+	settings     query  // gives the session the driver's settings
+	isReset      bool   // the connection's last exchange ended with a reset
+	planDoubts   uint64 // Driver.planDoubts when the session last discarded its plans
+	types        string // typesSQL when the session was opened
+	pid          string // of its server process, which a pooler does not pass on
+	term         uint64 // see primary.go
+	unreplicated bool   // see durable.go
 	// catchesCancels is catchesCancelsSQL when the session was opened. A change to a function ages the session.
 	catchesCancels bool
 	// See settings.go.
@@ -149,8 +149,8 @@ func exchange(ctx context.Context, conn *pgconn.PgConn, queries ...query) (succe
 			pipeline.SendQueryStatement(statement, q.params, nil, nil)
 		default:
 			if names[q.sql] == "" {
-				cache.names++
-				names[q.sql] = "sluice_" + strconv.Itoa(cache.names)
+				// No name is used twice, or a pooler that shares server sessions could run another statement in this one's place.
+				names[q.sql] = "sluice_" + rand.Text()
 				pipeline.SendPrepare(names[q.sql], q.sql, nil)
 			}
 			pipeline.SendQueryPrepared(names[q.sql], q.params, nil, nil)
@@ -184,7 +184,7 @@ func exchange(ctx context.Context, conn *pgconn.PgConn, queries ...query) (succe
 	if succeeded < len(queries) && queries[succeeded].guards != nil && hasCode(err, guardFailed) {
 		err = queries[succeeded].guards
 	}
-	return succeeded, err
+	return succeeded, checkReplicated(conn, err)
 }
 
 func (q *query) receive(result *pgconn.ResultReader) error {

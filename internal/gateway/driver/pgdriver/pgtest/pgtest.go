@@ -30,10 +30,21 @@ type Database struct {
 // Start starts a server, which is removed when the test ends or its process dies.
 func Start(t testing.TB) *Database {
 	t.Helper()
-	url, err := serve(t)
+	return start(t, "")
+}
+
+// Standby is Start for a server that follows this one.
+func (d *Database) Standby(t testing.TB) *Database {
+	t.Helper()
+	return start(t, d.URL)
+}
+
+func start(t testing.TB, primary string) *Database {
+	t.Helper()
+	url, err := serve(t, primary)
 	for range 3 {
 		if err != nil && strings.Contains(err.Error(), "already in use") { // someone took the port first
-			url, err = serve(t)
+			url, err = serve(t, primary)
 		}
 	}
 	if err != nil {
@@ -57,14 +68,14 @@ func reservePort(t testing.TB) (port string, err error) {
 	return "", fmt.Errorf("no free port: %w", err)
 }
 
-func serve(t testing.TB) (url string, err error) {
+func serve(t testing.TB, primary string) (url string, err error) {
 	port, err := reservePort(t)
 	if err != nil {
 		return "", err
 	}
 
 	var complaint strings.Builder
-	server := exec.Command("sh", "-c", script, "postgres.sh", "serve", port)
+	server := exec.Command("sh", "-c", script, "postgres.sh", "serve", port, primary)
 	server.Stderr = &complaint
 	in, _ := server.StdinPipe() // these fail only once it has started
 	out, _ := server.StdoutPipe()

@@ -4,11 +4,12 @@
 #   postgres.sh install      installs PostgreSQL, unless it is there already
 #   postgres.sh serve PORT   serves postgres://postgres@127.0.0.1:PORT/postgres, prints that URL
 #                            once it is ready, and removes it all when its standard input closes
+#   postgres.sh serve PORT URL   does the same for a standby of the server at URL
 set -eu
 
 find_bin() {
 	for dir in "$(dirname "$(command -v initdb || echo /none/initdb)")" /usr/lib/postgresql/*/bin /usr/pgsql-*/bin; do
-		if [ -x "$dir/initdb" ] && [ -x "$dir/pg_ctl" ]; then bin=$dir && return; fi
+		if [ -x "$dir/initdb" ] && [ -x "$dir/pg_ctl" ] && [ -x "$dir/pg_basebackup" ]; then bin=$dir && return; fi
 	done
 	return 1
 }
@@ -39,7 +40,11 @@ serve() {
 	trap 'exit 1' INT TERM HUP PIPE
 	[ "$(id -u)" != 0 ] || chown 65534:65534 "$data"
 	cd "$data"
-	owner "$bin/initdb" -D db -U postgres -A trust -E UTF8 --no-locale --no-sync >/dev/null
+	if [ -n "$2" ]; then
+		owner "$bin/pg_basebackup" -D db -d "$2" --write-recovery-conf --checkpoint fast --no-sync >/dev/null
+	else
+		owner "$bin/initdb" -D db -U postgres -A trust -E UTF8 --no-locale --no-sync >/dev/null
+	fi
 	owner "$bin/pg_ctl" -D db -l log -w -t 120 start \
 		-o "-p $1 -h 127.0.0.1 -k '' -c fsync=off -c max_connections=300 -c shared_buffers=32MB" >/dev/null </dev/null ||
 		{ cat log >&2 && exit 1; }
@@ -49,6 +54,6 @@ serve() {
 
 case "${1-}" in
 install) install ;;
-serve) serve "$2" ;;
-*) echo "usage: postgres.sh install | serve PORT" >&2 && exit 2 ;;
+serve) serve "$2" "${3-}" ;;
+*) echo "usage: postgres.sh install | serve PORT [URL]" >&2 && exit 2 ;;
 esac
