@@ -7629,6 +7629,7 @@ type ConfigureRequest struct {
 	Text           string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
 	Replaces       uint64                 `protobuf:"varint,2,opt,name=replaces,proto3" json:"replaces,omitempty"`                                   // the present version. The request fails if that has changed
 	ParkUnroutable bool                   `protobuf:"varint,3,opt,name=park_unroutable,json=parkUnroutable,proto3" json:"park_unroutable,omitempty"` // park such effects, instead of refusing the request
+	KeepStrings    bool                   `protobuf:"varint,1070,opt,name=keep_strings,json=keepStrings,proto3" json:"keep_strings,omitempty"`       // the first text since the upgrade to level 4 needs this if a statement has a json or jsonb parameter
 	By             string                 `protobuf:"bytes,4,opt,name=by,proto3" json:"by,omitempty"`                                                // as in ResolveRequest
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -7681,6 +7682,13 @@ func (x *ConfigureRequest) GetReplaces() uint64 {
 func (x *ConfigureRequest) GetParkUnroutable() bool {
 	if x != nil {
 		return x.ParkUnroutable
+	}
+	return false
+}
+
+func (x *ConfigureRequest) GetKeepStrings() bool {
+	if x != nil {
+		return x.KeepStrings
 	}
 	return false
 }
@@ -9793,11 +9801,12 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\tR\x06sha256\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x17\n" +
-	"\awall_ms\x18\x04 \x01(\x03R\x06wallMs\"{\n" +
+	"\awall_ms\x18\x04 \x01(\x03R\x06wallMs\"\x9f\x01\n" +
 	"\x10ConfigureRequest\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\x04R\breplaces\x12'\n" +
-	"\x0fpark_unroutable\x18\x03 \x01(\bR\x0eparkUnroutable\x12\x0e\n" +
+	"\x0fpark_unroutable\x18\x03 \x01(\bR\x0eparkUnroutable\x12\"\n" +
+	"\fkeep_strings\x18\xae\b \x01(\bR\vkeepStrings\x12\x0e\n" +
 	"\x02by\x18\x04 \x01(\tR\x02by\".\n" +
 	"\x16ListResolutionsRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\"R\n" +

@@ -54,6 +54,9 @@ A file that drops or changes a tool is refused while an effect or an undo is owe
 	// --park-unroutable changes a tool without waiting for what is owed through it. It is off because committed effects then wait for
 	// an operator. Give it if they can never go out as the tool stands. The gain was not measured. See journal/configuration.md.
 	cmd.Flags().BoolVar(&request.ParkUnroutable, "park-unroutable", false, "apply it even so, and park those effects")
+	// --keep-strings is the operator's word that no caller passes JSON text in a string. It is off because such text would be stored
+	// as a string. Give it once, after the upgrade to level 4, if the file is refused without it. See journal/json-parameters.md.
+	cmd.Flags().BoolVar(&request.KeepStrings, "keep-strings", false, "after the upgrade from 0.2.0, accept that a string stays a string in a JSON parameter")
 	cmd.Flags().Func("replaces", "the `version` in force, which this file is meant to replace", func(text string) error {
 		version, err := strconv.ParseUint(text, 10, 64)
 		replaces = &version

@@ -58,7 +58,7 @@ func (t *Tool) Bind(arguments string) (*Call, *api.Error) {
 
 func (t *Tool) bind(arguments string) (_ *Call, err error) {
 	defer survive(&err)
-	if err := t.checkKeys(); err != nil {
+	if err := t.CheckKeys(); err != nil {
 		return nil, err
 	}
 	if arguments == "" {

@@ -16,7 +16,8 @@ type Catalog struct {
 	// Declarations are what workers have added to the text.
 	Declarations []*api.Declaration
 	// DeclaredBy has the owner of each, or is empty: see wire.Configuration.
-	DeclaredBy []string
+	DeclaredBy   []string
+	KeepsStrings bool // as in wire.Configuration
 	// These are a cluster's, and zero until At has set them.
 	Version          uint64
 	termsSince       map[string]uint64

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"errors"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -19,22 +18,14 @@ var errKeyInLane = errors.New(`a bufferable statement has no {@key}, since it is
 var errKeyInUndo = errors.New(`{@key} in its undo is a new key, and not that of the call, so it cannot name what is to be undone. ` +
 	`Name that by {@result} or by an argument. Where the undo's own idempotency key is meant, write {@undo_key}`)
 
-// checkKeys returns an error for a tool whose {@key} is surely not what its author meant. A new configuration
-// with such a tool is refused, but one that a cluster has stored must load, so there the tool's calls are refused.
-func (t *Tool) checkKeys() error {
+// CheckKeys returns an error for a tool whose {@key} may not be what its author meant. A new configuration with such a tool
+// is refused. One that a cluster has stored must load, so there the tool's calls are refused, and its undos are parked unsent.
+func (t *Tool) CheckKeys() error {
 	if t.InLane() && t.Request != nil && slices.ContainsFunc(t.Request.holes, isKey) {
 		return errKeyInLane
 	}
-	if t.Undo != nil && t.Undo.deletesByKey() {
-		return errKeyInUndo
-	}
-	return nil
-}
-
-// checkNewKeys is checkKeys for a new configuration, which must also say where an undo's own key is meant.
-func (t *Tool) checkNewKeys() error {
 	if t.Undo == nil {
-		return t.checkKeys()
+		return nil
 	}
 	doubtful := countKeys(t.Undo.holes)
 	for _, header := range t.Undo.Headers {
@@ -55,14 +46,4 @@ func countKeys(holes []template.Hole) (n int) {
 		}
 	}
 	return n
-}
-
-var deletion = regexp.MustCompile(`(?i)^\s*DELETE\s`)
-
-// deletesByKey reports whether a request would delete what its own key names. That key is new, so there is no such thing.
-func (r *Request) deletesByKey() bool {
-	if r.Statement != nil {
-		return slices.ContainsFunc(r.holes, isKey) && deletion.MatchString(r.Statement.SQL)
-	}
-	return r.Method == "DELETE" && slices.ContainsFunc(r.Path.Holes(), isKey)
 }

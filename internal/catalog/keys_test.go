@@ -28,21 +28,21 @@ const undoneTool = "[tools.t]\nservice = 's'\ntier = 'reversible'\nundo_leaves_t
 func TestAnUndoCannotTakeItsKeyForThatOfItsCall(t *testing.T) {
 	const put, insert = "request = { method = 'PUT', path = '/{@key}' }\n", "request = { sql = 'INSERT INTO t VALUES ($1)', params = ['{@key}'] }\n"
 	for _, test := range []struct {
-		service, rest     string
-		isTaken, isCalled bool // as a new configuration, and as a stored one
+		service, rest string
+		isTaken       bool // as a new configuration, and as a stored one
 	}{
-		{keyedService, put + "undo = { method = 'DELETE', path = '/{@key}' }", false, false},
-		{sqlService, insert + "undo = { sql = 'DELETE FROM t WHERE k = $1', params = ['{@key}'] }", false, false},
-		{keyedService, put + "undo = { path = '/cancel', body.order = '{@key}' }", false, true},
-		{keyedService, put + "undo = { path = '/cancel', headers.Order = '{@key}' }", false, true},
-		{keyedService, put + "undo = { method = 'DELETE', path = '/{@result.id}', headers.idempotency-key = '{@key}' }", true, true},
-		{keyedService, put + "undo = { path = '/{@result.id}/cancel', body.key = '{@undo_key}' }", true, true},
+		{keyedService, put + "undo = { method = 'DELETE', path = '/{@key}' }", false},
+		{sqlService, insert + "undo = { sql = 'DELETE FROM t WHERE k = $1', params = ['{@key}'] }", false},
+		{keyedService, put + "undo = { path = '/cancel', body.order = '{@key}' }", false},
+		{keyedService, put + "undo = { path = '/cancel', headers.Order = '{@key}' }", false},
+		{keyedService, put + "undo = { method = 'DELETE', path = '/{@result.id}', headers.idempotency-key = '{@key}' }", true},
+		{keyedService, put + "undo = { path = '/{@result.id}/cancel', body.key = '{@undo_key}' }", true},
 	} {
 		c := parseStated(t, test.service, undoneTool+test.rest)
 		if err := c.CheckStated("f"); (err == nil) != test.isTaken {
 			t.Errorf("the configuration with %s got %v", test.rest, err)
 		}
-		if _, err := c.Tools["t"].Bind("{}"); (err == nil) != test.isCalled {
+		if _, err := c.Tools["t"].Bind("{}"); (err == nil) != test.isTaken {
 			t.Errorf("a call of %s got %v", test.rest, err)
 		}
 	}

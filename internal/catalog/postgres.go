@@ -134,22 +134,10 @@ func parseStatement(t *table, in scope) *Statement {
 	}
 }
 
-// Bind returns the statement's parameters: nil for a value that is null or
-// missing, the text of a string, and JSON text for anything else.
-func (s *Statement) Bind(values *template.Values) ([]any, error) {
+// Bind returns the values of the statement's parameters. One that is missing is null.
+func (s *Statement) Bind(values *template.Values) ([]gjson.Result, error) {
 	rendered := s.params.Append(nil, values)
-	var params []any
-	for _, value := range gjson.ParseBytes(rendered).Array() {
-		switch value.Type {
-		case gjson.Null:
-			params = append(params, nil)
-		case gjson.String:
-			params = append(params, value.Str)
-		default:
-			params = append(params, value.Raw)
-		}
-	}
-	return params, checkStorable(rendered)
+	return gjson.ParseBytes(rendered).Array(), checkStorable(rendered)
 }
 
 // ReturnedString is a parameter of an undo that is a string from a row which its call returned.

@@ -116,7 +116,7 @@ func (t *Tool) unstated() (missing []string) {
 		missing = append(missing, path+": "+fmt.Sprintf(format, args...))
 	}
 	tool, service := "tools."+t.Name, "services."+t.Service.Name
-	if err := t.checkNewKeys(); err != nil {
+	if err := t.CheckKeys(); err != nil {
 		add(tool, "%v", err)
 	}
 	if t.Tier == Reversible && !t.statesTrace {

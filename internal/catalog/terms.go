@@ -205,6 +205,7 @@ func (c *Catalog) At(configuration *wire.Configuration) *Catalog {
 	}
 	versioned.earlierLifetimes, versioned.DeclaredBy = configuration.EarlierLifetimes, configuration.Owners
 	versioned.loweredLifetimes, versioned.droppedTools = configuration.LoweredLifetimes, configuration.DroppedTools
+	versioned.KeepsStrings = configuration.KeepsStrings
 	versioned.earlierSchemas = indexEarlierSchemas(configuration.EarlierSchemas)
 	versioned.earlierRequests = slices.DeleteFunc(slices.Clone(configuration.EarlierSchemas), func(e *wire.EarlierSchema) bool { return e.Requests == nil })
 	return &versioned

@@ -266,7 +266,7 @@ func (t *Attempt) addAccess(seal *wire.Seal, c *Call) {
 }
 
 func (t *Attempt) payload(c *Call) []byte {
-	payload := &wire.Payload{Tool: c.Tool.Name, Arguments: c.Arguments}
+	payload := &wire.Payload{Tool: c.Tool.Name, Arguments: c.Arguments, Strings: t.gateway.Relay.StringsFor(c.Tool)}
 	if c.reversible != nil {
 		payload.Hold = t.pendingCall(c).GetResult().GetValue()
 	}

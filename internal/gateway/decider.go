@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidwall/gjson"
+
 	"sluice/api"
 	"sluice/internal/catalog"
 	"sluice/internal/catalog/template"
@@ -136,13 +138,14 @@ func (t *Attempt) sameNotification(c *Call) *Call {
 	if !c.Tool.OnlyNotifies() {
 		return nil
 	}
-	params := func(of *Call) []any {
+	params := func(of *Call) []gjson.Result {
 		params, _ := c.Tool.Request.Statement.Bind(&template.Values{Arguments: of.Arguments}) // Vet reports an error
 		return params
 	}
+	sameText := func(a, b gjson.Result) bool { return a.String() == b.String() }
 	own := params(c)
 	for _, earlier := range t.calls[:c.index] {
-		if earlier.stands() && earlier.Tool.Name == c.Tool.Name && slices.Equal(params(earlier), own) {
+		if earlier.stands() && earlier.Tool.Name == c.Tool.Name && slices.EqualFunc(params(earlier), own, sameText) {
 			return earlier
 		}
 	}

@@ -251,7 +251,7 @@ func (t *Attempt) logCall(ctx context.Context, c *Call) error {
 	if nonIdempotent && t.gateway.leaving.Load() {
 		return t.awaitMove(ctx)
 	}
-	p := newPendingCall(c, t.name(c))
+	p := t.newPendingCall(c, t.name(c))
 	p.Exclusive, p.Origin = exclusive, t.origin
 	logCall := &wire.Command{Body: &wire.Command_LogCall{LogCall: &wire.LogCall{PendingCall: p, Informed: t.informed(p)}}}
 	t.describeTrace(c, logCall.GetLogCall())
@@ -332,11 +332,11 @@ func (t *Attempt) deliver(c *Call, job *wire.Job) (result *wire.Result, err erro
 	return result, nil
 }
 
-func newPendingCall(c *Call, name callName) *wire.PendingCall {
+func (t *Attempt) newPendingCall(c *Call, name callName) *wire.PendingCall {
 	call := c.reversible
 	p := &wire.PendingCall{Name: name[:], Service: call.Tool.Service.Name, Resources: call.Resources}
 	p.ConfigurationVersion = c.version
-	payload := &wire.Payload{Tool: call.Tool.Name, Arguments: call.Arguments}
+	payload := &wire.Payload{Tool: call.Tool.Name, Arguments: call.Arguments, Strings: t.gateway.Relay.StringsFor(call.Tool)}
 	if c.completed != nil {
 		payload.Arguments = c.completed
 	}

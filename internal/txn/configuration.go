@@ -43,7 +43,7 @@ func (m *Machine) configure(command uint64, c *wire.Configure) *wire.Reply {
 	switch {
 	case row == nil || r == nil || c.Settings == nil:
 		return cluster.Failure(api.Error_INVALID, "there is no configuration to replace, or none to replace it with")
-	case row.Text == r.Text:
+	case row.Text == r.Text && row.KeepsStrings == m.keepsStrings():
 		return &wire.Reply{Configuration: row}
 	case row.Version != r.Replaces:
 		return cluster.Failure(api.Error_INVALID, "the configuration is at version %d, not %d: somebody has changed it, so look at it anew",
@@ -62,6 +62,7 @@ func (m *Machine) configure(command uint64, c *wire.Configure) *wire.Reply {
 	noteLoweredLifetimes(row, c.LoweredLifetimes)
 	m.noteDroppedTools(row, c.DroppedTools)
 	m.noteRaisedOutcomeMemory(row, c.Settings)
+	row.KeepsStrings = m.keepsStrings()
 	m.replace(row, changed, r.Text, c.Settings, r.By)
 	return &wire.Reply{Configuration: row}
 }

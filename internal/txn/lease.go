@@ -20,7 +20,9 @@ func (m *Machine) join(gateway uint64, join *wire.Join) *wire.Reply {
 	}
 	if m.configuration() == nil && join.Settings != nil {
 		m.log.Settings.Level = join.Level
-		m.install(m.configurations.Insert(0), join.Text, join.Settings, "the first gateway")
+		row := m.configurations.Insert(0)
+		row.KeepsStrings = m.keepsStrings()
+		m.install(row, join.Text, join.Settings, "the first gateway")
 	}
 	m.renewRelay(gateway)
 	return &wire.Reply{

@@ -1,5 +1,7 @@
 # mcp-header-not-sent: an MCP tool with a parameter in a header could not be called
 
+**Closed** by the rule that [a driver lists its tools once, in the background](../json-parameters.md). The rest is as it was while the bug was open.
+
 ## How it showed
 
 **Open.** A tester of the connectors found it at 8371b97a. The official Python server rejected each call of a tool with `x-mcp-header` in its schema, with the code -32020. A write would have committed, and then been parked in doubt.

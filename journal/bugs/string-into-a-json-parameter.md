@@ -1,5 +1,7 @@
 # string-into-a-json-parameter: an undo restores a jsonb string as a number
 
+**Closed** by the rule that [a JSON parameter is given JSON](../json-parameters.md). The rest is as it was while the bug was open.
+
 ## How it showed
 
 A tester of the clients found it. A reversible `DELETE ... RETURNING v` had an undo that inserted `{@result.rows.0.v}`. After an abort the jsonb `"90210"` was a number and `"true"` a boolean, and the undo of `"dark"` was refused and parked.

@@ -40,6 +40,9 @@ func (a admin) Configure(ctx context.Context, r *api.ConfigureRequest) (*api.Con
 	if err == nil && tools.Text != present.Text {
 		err = a.checkStatedAt(ctx, tools, level)
 	}
+	if err == nil {
+		err = checkStringsAreMeant(ctx, r, level, present, tools)
+	}
 	if err != nil {
 		return nil, api.Errorf(api.Error_INVALID, "%s", validText(err.Error()))
 	}

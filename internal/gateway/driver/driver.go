@@ -57,6 +57,7 @@ type Call struct {
 	Arguments []byte
 	Key       string // the same for every resend; empty for a read
 	Hold      []byte // the result of the tool's hold
+	Strings   wire.Payload_Strings
 
 	Undo   bool   // send the call's compensation, and not the call
 	Result []byte // in an undo, what the call returned

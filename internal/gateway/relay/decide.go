@@ -100,7 +100,7 @@ func (e *retryLoop) stepOf(step *wire.Step) (driver.Step, error) {
 	if step.Searched != "" && (searched == nil || searched.Service != e.service) {
 		return driver.Step{}, fmt.Errorf("service %s has no collection of records called %s", e.service.Name, step.Searched)
 	}
-	call := &driver.Call{Tool: tool, Arguments: payload.Arguments, Hold: payload.Hold}
+	call := &driver.Call{Tool: tool, Arguments: payload.Arguments, Hold: payload.Hold, Strings: payload.Strings}
 	return driver.Step{Call: call, Result: step.Result, Searched: searched}, nil
 }
 

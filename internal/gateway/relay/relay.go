@@ -157,7 +157,7 @@ func (c *Relay) report(job *wire.Job, result *wire.Result) {
 // Read makes an opaque read. The result is DONE or REFUSED.
 func (c *Relay) Read(ctx context.Context, call *catalog.Call) (*wire.Result, []*api.ServiceWait, *api.Error) {
 	e := c.newRead(call.Tool.Service)
-	request := &driver.Call{Tool: call.Tool, Arguments: call.Arguments}
+	request := &driver.Call{Tool: call.Tool, Arguments: call.Arguments, Strings: c.StringsFor(call.Tool)}
 	answer, failure := e.read(ctx, func(deadline time.Time) driver.Answer {
 		return e.driver.Send(ctx, deadline, request)
 	})

@@ -123,6 +123,11 @@ func (c *Relay) callOf(effect *wire.Effect) (*driver.Call, error) {
 		Key:       Key(c.config.Cluster, effect),
 		Hold:      payload.Hold,
 		Undo:      effect.Undo,
+		Strings:   payload.Strings,
+	}
+	keepOldMeaning(call)
+	if err := tool.CheckKeys(); err != nil && effect.Undo {
+		return nil, err
 	}
 	if effect.RenewedHold != nil && tool.Held() {
 		call.Hold = effect.RenewedHold

@@ -170,3 +170,16 @@ func TestAChangeOfTermsIsNoRefusalOfACallOrACommit(t *testing.T) {
 		}
 	}
 }
+
+// The undo would name an order that does not exist, be told that it is gone, and count as done.
+func TestAnOwedUndoThatMayMeanItsCallsKeyIsParkedUnsent(t *testing.T) {
+	for hole, want := range map[string]wire.Result_Kind{"{@key}": wire.Result_REFUSED, "{@undo_key}": wire.Result_DONE} {
+		undo := "tier = 'reversible'\nundo = { path = '/cancel', body.order = '" + hole + "' }\n[tools.ask]"
+		w := worldOf(parse(t, strings.Replace(fmt.Sprintf(configuration, "key", true), "[tools.ask]", undo, 1)))
+		w.job.Effects[0].Undo = true
+		result, err := w.deliver()
+		if sent := len(w.answers) > 0; err != nil || result.Kind != want || sent != (want == wire.Result_DONE) {
+			t.Errorf("with %s, got %v, %v, and that it was sent is %t", hole, result, err, sent)
+		}
+	}
+}

@@ -235,6 +235,56 @@ func (Verdict_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{49, 0}
 }
 
+// What a json or jsonb parameter of its statement, or of its undo, makes of a string.
+type Payload_Strings int32
+
+const (
+	Payload_READ_AS_JSON Payload_Strings = 0 // as at level 3, where "5" is stored as 5
+	Payload_KEPT         Payload_Strings = 1
+	Payload_UNCONFIRMED  Payload_Strings = 2 // the file is from level 3, so a new call with such a string is refused
+)
+
+// Enum value maps for Payload_Strings.
+var (
+	Payload_Strings_name = map[int32]string{
+		0: "READ_AS_JSON",
+		1: "KEPT",
+		2: "UNCONFIRMED",
+	}
+	Payload_Strings_value = map[string]int32{
+		"READ_AS_JSON": 0,
+		"KEPT":         1,
+		"UNCONFIRMED":  2,
+	}
+)
+
+func (x Payload_Strings) Enum() *Payload_Strings {
+	p := new(Payload_Strings)
+	*p = x
+	return p
+}
+
+func (x Payload_Strings) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Payload_Strings) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_transport_wire_log_proto_enumTypes[4].Descriptor()
+}
+
+func (Payload_Strings) Type() protoreflect.EnumType {
+	return &file_internal_transport_wire_log_proto_enumTypes[4]
+}
+
+func (x Payload_Strings) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Payload_Strings.Descriptor instead.
+func (Payload_Strings) EnumDescriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73, 0}
+}
+
 type Links_Followers int32
 
 const (
@@ -268,11 +318,11 @@ func (x Links_Followers) String() string {
 }
 
 func (Links_Followers) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_transport_wire_log_proto_enumTypes[4].Descriptor()
+	return file_internal_transport_wire_log_proto_enumTypes[5].Descriptor()
 }
 
 func (Links_Followers) Type() protoreflect.EnumType {
-	return &file_internal_transport_wire_log_proto_enumTypes[4]
+	return &file_internal_transport_wire_log_proto_enumTypes[5]
 }
 
 func (x Links_Followers) Number() protoreflect.EnumNumber {
@@ -320,11 +370,11 @@ func (x Result_Kind) String() string {
 }
 
 func (Result_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_transport_wire_log_proto_enumTypes[5].Descriptor()
+	return file_internal_transport_wire_log_proto_enumTypes[6].Descriptor()
 }
 
 func (Result_Kind) Type() protoreflect.EnumType {
-	return &file_internal_transport_wire_log_proto_enumTypes[5]
+	return &file_internal_transport_wire_log_proto_enumTypes[6]
 }
 
 func (x Result_Kind) Number() protoreflect.EnumNumber {
@@ -6072,8 +6122,9 @@ type Configuration struct {
 	DroppedTools           []*DroppedTool          `protobuf:"bytes,6531,rep,name=dropped_tools,json=droppedTools,proto3" json:"dropped_tools,omitempty"`             // those through which something may have been owed at the last change
 	EarlierSchemas         []*EarlierSchema        `protobuf:"bytes,910,rep,name=earlier_schemas,json=earlierSchemas,proto3" json:"earlier_schemas,omitempty"`        // the oldest first
 	EarlierOutcomeMemories []*EarlierOutcomeMemory `protobuf:"bytes,911,rep,name=earlier_outcome_memories,json=earlierOutcomeMemories,proto3" json:"earlier_outcome_memories,omitempty"`
-	Declarations           []*api.Declaration      `protobuf:"bytes,260,rep,name=declarations,proto3" json:"declarations,omitempty"` // what workers have added to the text
-	Owners                 []string                `protobuf:"bytes,870,rep,name=owners,proto3" json:"owners,omitempty"`             // who has last changed each of those, as in Grant. It is empty if no token has since level 3
+	KeepsStrings           bool                    `protobuf:"varint,1070,opt,name=keeps_strings,json=keepsStrings,proto3" json:"keeps_strings,omitempty"` // the text was applied at level 4 or later: see Payload.strings
+	Declarations           []*api.Declaration      `protobuf:"bytes,260,rep,name=declarations,proto3" json:"declarations,omitempty"`                       // what workers have added to the text
+	Owners                 []string                `protobuf:"bytes,870,rep,name=owners,proto3" json:"owners,omitempty"`                                   // who has last changed each of those, as in Grant. It is empty if no token has since level 3
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -6176,6 +6227,13 @@ func (x *Configuration) GetEarlierOutcomeMemories() []*EarlierOutcomeMemory {
 		return x.EarlierOutcomeMemories
 	}
 	return nil
+}
+
+func (x *Configuration) GetKeepsStrings() bool {
+	if x != nil {
+		return x.KeepsStrings
+	}
+	return false
 }
 
 func (x *Configuration) GetDeclarations() []*api.Declaration {
@@ -7397,6 +7455,7 @@ type Payload struct {
 	Tool          string                 `protobuf:"bytes,1,opt,name=tool,proto3" json:"tool,omitempty"`
 	Arguments     []byte                 `protobuf:"bytes,2,opt,name=arguments,proto3" json:"arguments,omitempty"`
 	Hold          []byte                 `protobuf:"bytes,3,opt,name=hold,proto3" json:"hold,omitempty"` // the result of the tool's hold
+	Strings       Payload_Strings        `protobuf:"varint,1070,opt,name=strings,proto3,enum=sluice.wire.Payload_Strings" json:"strings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7450,6 +7509,13 @@ func (x *Payload) GetHold() []byte {
 		return x.Hold
 	}
 	return nil
+}
+
+func (x *Payload) GetStrings() Payload_Strings {
+	if x != nil {
+		return x.Strings
+	}
+	return Payload_READ_AS_JSON
 }
 
 // Effect is one thing owed to a service.
@@ -9846,7 +9912,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04undo\x18\x02 \x03(\tR\x04undo\"L\n" +
 	"\x14EarlierOutcomeMemory\x12$\n" +
 	"\x0eraised_wall_ms\x18\x01 \x01(\x03R\fraisedWallMs\x12\x0e\n" +
-	"\x02us\x18\x02 \x01(\x03R\x02us\"\x84\x05\n" +
+	"\x02us\x18\x02 \x01(\x03R\x02us\"\xaa\x05\n" +
 	"\rConfiguration\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12*\n" +
@@ -9857,7 +9923,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x11lowered_lifetimes\x18\x823 \x03(\v2\x1c.sluice.wire.LoweredLifetimeR\x10loweredLifetimes\x12>\n" +
 	"\rdropped_tools\x18\x833 \x03(\v2\x18.sluice.wire.DroppedToolR\fdroppedTools\x12D\n" +
 	"\x0fearlier_schemas\x18\x8e\a \x03(\v2\x1a.sluice.wire.EarlierSchemaR\x0eearlierSchemas\x12\\\n" +
-	"\x18earlier_outcome_memories\x18\x8f\a \x03(\v2!.sluice.wire.EarlierOutcomeMemoryR\x16earlierOutcomeMemories\x12;\n" +
+	"\x18earlier_outcome_memories\x18\x8f\a \x03(\v2!.sluice.wire.EarlierOutcomeMemoryR\x16earlierOutcomeMemories\x12$\n" +
+	"\rkeeps_strings\x18\xae\b \x01(\bR\fkeepsStrings\x12;\n" +
 	"\fdeclarations\x18\x84\x02 \x03(\v2\x16.sluice.v1.DeclarationR\fdeclarations\x12\x17\n" +
 	"\x06owners\x18\xe6\x06 \x03(\tR\x06owners\"\x97\x02\n" +
 	"\aDeclare\x12\x1a\n" +
@@ -9959,11 +10026,16 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04send\x18\x02 \x01(\v2\x11.sluice.wire.SendR\x04send\"5\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x14\n" +
-	"\x05owner\x18\x02 \x01(\tR\x05owner\"O\n" +
+	"\x05owner\x18\x02 \x01(\tR\x05owner\"\xc0\x01\n" +
 	"\aPayload\x12\x12\n" +
 	"\x04tool\x18\x01 \x01(\tR\x04tool\x12\x1c\n" +
 	"\targuments\x18\x02 \x01(\fR\targuments\x12\x12\n" +
-	"\x04hold\x18\x03 \x01(\fR\x04hold\"\xa5\n" +
+	"\x04hold\x18\x03 \x01(\fR\x04hold\x127\n" +
+	"\astrings\x18\xae\b \x01(\x0e2\x1c.sluice.wire.Payload.StringsR\astrings\"6\n" +
+	"\aStrings\x12\x10\n" +
+	"\fREAD_AS_JSON\x10\x00\x12\b\n" +
+	"\x04KEPT\x10\x01\x12\x0f\n" +
+	"\vUNCONFIRMED\x10\x02\"\xa5\n" +
 	"\n" +
 	"\x06Effect\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
@@ -10197,328 +10269,330 @@ func file_internal_transport_wire_log_proto_rawDescGZIP() []byte {
 	return file_internal_transport_wire_log_proto_rawDescData
 }
 
-var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
 var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 90)
 var file_internal_transport_wire_log_proto_goTypes = []any{
 	(Base_State)(0),                     // 0: sluice.wire.Base.State
 	(Op_Kind)(0),                        // 1: sluice.wire.Op.Kind
 	(Decider_Kind)(0),                   // 2: sluice.wire.Decider.Kind
 	(Verdict_Kind)(0),                   // 3: sluice.wire.Verdict.Kind
-	(Links_Followers)(0),                // 4: sluice.wire.Links.Followers
-	(Result_Kind)(0),                    // 5: sluice.wire.Result.Kind
-	(*Entry)(nil),                       // 6: sluice.wire.Entry
-	(*Batch)(nil),                       // 7: sluice.wire.Batch
-	(*Command)(nil),                     // 8: sluice.wire.Command
-	(*Query)(nil),                       // 9: sluice.wire.Query
-	(*Reply)(nil),                       // 10: sluice.wire.Reply
-	(*Mark)(nil),                        // 11: sluice.wire.Mark
-	(*Lookup)(nil),                      // 12: sluice.wire.Lookup
-	(*Home)(nil),                        // 13: sluice.wire.Home
-	(*Pause)(nil),                       // 14: sluice.wire.Pause
-	(*HomeReplica)(nil),                 // 15: sluice.wire.HomeReplica
-	(*Placement)(nil),                   // 16: sluice.wire.Placement
-	(*Cursor)(nil),                      // 17: sluice.wire.Cursor
-	(*Chunk)(nil),                       // 18: sluice.wire.Chunk
-	(*Pull)(nil),                        // 19: sluice.wire.Pull
-	(*Chunks)(nil),                      // 20: sluice.wire.Chunks
-	(*Attempt)(nil),                     // 21: sluice.wire.Attempt
-	(*Begin)(nil),                       // 22: sluice.wire.Begin
-	(*Base)(nil),                        // 23: sluice.wire.Base
-	(*Probe)(nil),                       // 24: sluice.wire.Probe
-	(*Read)(nil),                        // 25: sluice.wire.Read
-	(*OpaqueRead)(nil),                  // 26: sluice.wire.OpaqueRead
-	(*LogCall)(nil),                     // 27: sluice.wire.LogCall
-	(*PendingCall)(nil),                 // 28: sluice.wire.PendingCall
-	(*Undo)(nil),                        // 29: sluice.wire.Undo
-	(*Seal)(nil),                        // 30: sluice.wire.Seal
-	(*Told)(nil),                        // 31: sluice.wire.Told
-	(*Answers)(nil),                     // 32: sluice.wire.Answers
-	(*Standing)(nil),                    // 33: sluice.wire.Standing
-	(*Ask)(nil),                         // 34: sluice.wire.Ask
-	(*Access)(nil),                      // 35: sluice.wire.Access
-	(*Search)(nil),                      // 36: sluice.wire.Search
-	(*Op)(nil),                          // 37: sluice.wire.Op
-	(*Held)(nil),                        // 38: sluice.wire.Held
-	(*Stale)(nil),                       // 39: sluice.wire.Stale
-	(*Refusal)(nil),                     // 40: sluice.wire.Refusal
-	(*KeepAlive)(nil),                   // 41: sluice.wire.KeepAlive
-	(*Abort)(nil),                       // 42: sluice.wire.Abort
-	(*Submit)(nil),                      // 43: sluice.wire.Submit
-	(*Excuse)(nil),                      // 44: sluice.wire.Excuse
-	(*PauseWithReads)(nil),              // 45: sluice.wire.PauseWithReads
-	(*BuriedRead)(nil),                  // 46: sluice.wire.BuriedRead
-	(*Take)(nil),                        // 47: sluice.wire.Take
-	(*Decider)(nil),                     // 48: sluice.wire.Decider
-	(*Intents)(nil),                     // 49: sluice.wire.Intents
-	(*Intent)(nil),                      // 50: sluice.wire.Intent
-	(*StoppedIntent)(nil),               // 51: sluice.wire.StoppedIntent
-	(*Verdicts)(nil),                    // 52: sluice.wire.Verdicts
-	(*Steps)(nil),                       // 53: sluice.wire.Steps
-	(*Step)(nil),                        // 54: sluice.wire.Step
-	(*Verdict)(nil),                     // 55: sluice.wire.Verdict
-	(*Row)(nil),                         // 56: sluice.wire.Row
-	(*Join)(nil),                        // 57: sluice.wire.Join
-	(*Configure)(nil),                   // 58: sluice.wire.Configure
-	(*EarlierSchema)(nil),               // 59: sluice.wire.EarlierSchema
-	(*EarlierRequests)(nil),             // 60: sluice.wire.EarlierRequests
-	(*EarlierOutcomeMemory)(nil),        // 61: sluice.wire.EarlierOutcomeMemory
-	(*Configuration)(nil),               // 62: sluice.wire.Configuration
-	(*Declare)(nil),                     // 63: sluice.wire.Declare
-	(*DroppedTool)(nil),                 // 64: sluice.wire.DroppedTool
-	(*EarlierLifetime)(nil),             // 65: sluice.wire.EarlierLifetime
-	(*LoweredLifetime)(nil),             // 66: sluice.wire.LoweredLifetime
-	(*Leave)(nil),                       // 67: sluice.wire.Leave
-	(*Identity)(nil),                    // 68: sluice.wire.Identity
-	(*Settings)(nil),                    // 69: sluice.wire.Settings
-	(*EmbeddedCollection)(nil),          // 70: sluice.wire.EmbeddedCollection
-	(*Route)(nil),                       // 71: sluice.wire.Route
-	(*ServiceLimits)(nil),               // 72: sluice.wire.ServiceLimits
-	(*HeartbeatBatch)(nil),              // 73: sluice.wire.HeartbeatBatch
-	(*Offers)(nil),                      // 74: sluice.wire.Offers
-	(*Offer)(nil),                       // 75: sluice.wire.Offer
-	(*Forward)(nil),                     // 76: sluice.wire.Forward
-	(*Ticket)(nil),                      // 77: sluice.wire.Ticket
-	(*Grant)(nil),                       // 78: sluice.wire.Grant
-	(*Payload)(nil),                     // 79: sluice.wire.Payload
-	(*Effect)(nil),                      // 80: sluice.wire.Effect
-	(*Links)(nil),                       // 81: sluice.wire.Links
-	(*Write)(nil),                       // 82: sluice.wire.Write
-	(*Reference)(nil),                   // 83: sluice.wire.Reference
-	(*Job)(nil),                         // 84: sluice.wire.Job
-	(*Assigned)(nil),                    // 85: sluice.wire.Assigned
-	(*Send)(nil),                        // 86: sluice.wire.Send
-	(*Report)(nil),                      // 87: sluice.wire.Report
-	(*Postponement)(nil),                // 88: sluice.wire.Postponement
-	(*Failing)(nil),                     // 89: sluice.wire.Failing
-	(*Result)(nil),                      // 90: sluice.wire.Result
-	(*Receipt)(nil),                     // 91: sluice.wire.Receipt
-	(*Digest)(nil),                      // 92: sluice.wire.Digest
-	nil,                                 // 93: sluice.wire.Command.TimeoutsMsEntry
-	nil,                                 // 94: sluice.wire.Command.LifetimesMsEntry
-	(*Standing_Call)(nil),               // 95: sluice.wire.Standing.Call
-	(*api.GetSubmissionRequest)(nil),    // 96: sluice.v1.GetSubmissionRequest
-	(*api.SteerRequest)(nil),            // 97: sluice.v1.SteerRequest
-	(*api.RecordSteps)(nil),             // 98: sluice.v1.RecordSteps
-	(*api.Release)(nil),                 // 99: sluice.v1.Release
-	(*api.ResolveRequest)(nil),          // 100: sluice.v1.ResolveRequest
-	(*api.ApprovalDecision)(nil),        // 101: sluice.v1.ApprovalDecision
-	(*api.GetOutcomeRequest)(nil),       // 102: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 103: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 104: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 105: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 106: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 107: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 108: sluice.v1.ListSubmissionsRequest
-	(*api.ListResolutionsRequest)(nil),  // 109: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 110: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 111: sluice.v1.ListApprovalsRequest
-	(*api.Error)(nil),                   // 112: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 113: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 114: sluice.v1.Status
-	(*api.HotResource)(nil),             // 115: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 116: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 117: sluice.v1.ListWorkflowsResponse
-	(*api.Submission)(nil),              // 118: sluice.v1.Submission
-	(*api.Assignment)(nil),              // 119: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 120: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 121: sluice.v1.ListApprovalsResponse
-	(*api.Preview)(nil),                 // 122: sluice.v1.Preview
-	(*api.SubmitRequest)(nil),           // 123: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 124: sluice.v1.Take
-	(*api.ConfigureRequest)(nil),        // 125: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 126: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 127: sluice.v1.Declaration
-	(*api.Invocation)(nil),              // 128: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 129: sluice.v1.Return
+	(Payload_Strings)(0),                // 4: sluice.wire.Payload.Strings
+	(Links_Followers)(0),                // 5: sluice.wire.Links.Followers
+	(Result_Kind)(0),                    // 6: sluice.wire.Result.Kind
+	(*Entry)(nil),                       // 7: sluice.wire.Entry
+	(*Batch)(nil),                       // 8: sluice.wire.Batch
+	(*Command)(nil),                     // 9: sluice.wire.Command
+	(*Query)(nil),                       // 10: sluice.wire.Query
+	(*Reply)(nil),                       // 11: sluice.wire.Reply
+	(*Mark)(nil),                        // 12: sluice.wire.Mark
+	(*Lookup)(nil),                      // 13: sluice.wire.Lookup
+	(*Home)(nil),                        // 14: sluice.wire.Home
+	(*Pause)(nil),                       // 15: sluice.wire.Pause
+	(*HomeReplica)(nil),                 // 16: sluice.wire.HomeReplica
+	(*Placement)(nil),                   // 17: sluice.wire.Placement
+	(*Cursor)(nil),                      // 18: sluice.wire.Cursor
+	(*Chunk)(nil),                       // 19: sluice.wire.Chunk
+	(*Pull)(nil),                        // 20: sluice.wire.Pull
+	(*Chunks)(nil),                      // 21: sluice.wire.Chunks
+	(*Attempt)(nil),                     // 22: sluice.wire.Attempt
+	(*Begin)(nil),                       // 23: sluice.wire.Begin
+	(*Base)(nil),                        // 24: sluice.wire.Base
+	(*Probe)(nil),                       // 25: sluice.wire.Probe
+	(*Read)(nil),                        // 26: sluice.wire.Read
+	(*OpaqueRead)(nil),                  // 27: sluice.wire.OpaqueRead
+	(*LogCall)(nil),                     // 28: sluice.wire.LogCall
+	(*PendingCall)(nil),                 // 29: sluice.wire.PendingCall
+	(*Undo)(nil),                        // 30: sluice.wire.Undo
+	(*Seal)(nil),                        // 31: sluice.wire.Seal
+	(*Told)(nil),                        // 32: sluice.wire.Told
+	(*Answers)(nil),                     // 33: sluice.wire.Answers
+	(*Standing)(nil),                    // 34: sluice.wire.Standing
+	(*Ask)(nil),                         // 35: sluice.wire.Ask
+	(*Access)(nil),                      // 36: sluice.wire.Access
+	(*Search)(nil),                      // 37: sluice.wire.Search
+	(*Op)(nil),                          // 38: sluice.wire.Op
+	(*Held)(nil),                        // 39: sluice.wire.Held
+	(*Stale)(nil),                       // 40: sluice.wire.Stale
+	(*Refusal)(nil),                     // 41: sluice.wire.Refusal
+	(*KeepAlive)(nil),                   // 42: sluice.wire.KeepAlive
+	(*Abort)(nil),                       // 43: sluice.wire.Abort
+	(*Submit)(nil),                      // 44: sluice.wire.Submit
+	(*Excuse)(nil),                      // 45: sluice.wire.Excuse
+	(*PauseWithReads)(nil),              // 46: sluice.wire.PauseWithReads
+	(*BuriedRead)(nil),                  // 47: sluice.wire.BuriedRead
+	(*Take)(nil),                        // 48: sluice.wire.Take
+	(*Decider)(nil),                     // 49: sluice.wire.Decider
+	(*Intents)(nil),                     // 50: sluice.wire.Intents
+	(*Intent)(nil),                      // 51: sluice.wire.Intent
+	(*StoppedIntent)(nil),               // 52: sluice.wire.StoppedIntent
+	(*Verdicts)(nil),                    // 53: sluice.wire.Verdicts
+	(*Steps)(nil),                       // 54: sluice.wire.Steps
+	(*Step)(nil),                        // 55: sluice.wire.Step
+	(*Verdict)(nil),                     // 56: sluice.wire.Verdict
+	(*Row)(nil),                         // 57: sluice.wire.Row
+	(*Join)(nil),                        // 58: sluice.wire.Join
+	(*Configure)(nil),                   // 59: sluice.wire.Configure
+	(*EarlierSchema)(nil),               // 60: sluice.wire.EarlierSchema
+	(*EarlierRequests)(nil),             // 61: sluice.wire.EarlierRequests
+	(*EarlierOutcomeMemory)(nil),        // 62: sluice.wire.EarlierOutcomeMemory
+	(*Configuration)(nil),               // 63: sluice.wire.Configuration
+	(*Declare)(nil),                     // 64: sluice.wire.Declare
+	(*DroppedTool)(nil),                 // 65: sluice.wire.DroppedTool
+	(*EarlierLifetime)(nil),             // 66: sluice.wire.EarlierLifetime
+	(*LoweredLifetime)(nil),             // 67: sluice.wire.LoweredLifetime
+	(*Leave)(nil),                       // 68: sluice.wire.Leave
+	(*Identity)(nil),                    // 69: sluice.wire.Identity
+	(*Settings)(nil),                    // 70: sluice.wire.Settings
+	(*EmbeddedCollection)(nil),          // 71: sluice.wire.EmbeddedCollection
+	(*Route)(nil),                       // 72: sluice.wire.Route
+	(*ServiceLimits)(nil),               // 73: sluice.wire.ServiceLimits
+	(*HeartbeatBatch)(nil),              // 74: sluice.wire.HeartbeatBatch
+	(*Offers)(nil),                      // 75: sluice.wire.Offers
+	(*Offer)(nil),                       // 76: sluice.wire.Offer
+	(*Forward)(nil),                     // 77: sluice.wire.Forward
+	(*Ticket)(nil),                      // 78: sluice.wire.Ticket
+	(*Grant)(nil),                       // 79: sluice.wire.Grant
+	(*Payload)(nil),                     // 80: sluice.wire.Payload
+	(*Effect)(nil),                      // 81: sluice.wire.Effect
+	(*Links)(nil),                       // 82: sluice.wire.Links
+	(*Write)(nil),                       // 83: sluice.wire.Write
+	(*Reference)(nil),                   // 84: sluice.wire.Reference
+	(*Job)(nil),                         // 85: sluice.wire.Job
+	(*Assigned)(nil),                    // 86: sluice.wire.Assigned
+	(*Send)(nil),                        // 87: sluice.wire.Send
+	(*Report)(nil),                      // 88: sluice.wire.Report
+	(*Postponement)(nil),                // 89: sluice.wire.Postponement
+	(*Failing)(nil),                     // 90: sluice.wire.Failing
+	(*Result)(nil),                      // 91: sluice.wire.Result
+	(*Receipt)(nil),                     // 92: sluice.wire.Receipt
+	(*Digest)(nil),                      // 93: sluice.wire.Digest
+	nil,                                 // 94: sluice.wire.Command.TimeoutsMsEntry
+	nil,                                 // 95: sluice.wire.Command.LifetimesMsEntry
+	(*Standing_Call)(nil),               // 96: sluice.wire.Standing.Call
+	(*api.GetSubmissionRequest)(nil),    // 97: sluice.v1.GetSubmissionRequest
+	(*api.SteerRequest)(nil),            // 98: sluice.v1.SteerRequest
+	(*api.RecordSteps)(nil),             // 99: sluice.v1.RecordSteps
+	(*api.Release)(nil),                 // 100: sluice.v1.Release
+	(*api.ResolveRequest)(nil),          // 101: sluice.v1.ResolveRequest
+	(*api.ApprovalDecision)(nil),        // 102: sluice.v1.ApprovalDecision
+	(*api.GetOutcomeRequest)(nil),       // 103: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 104: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 105: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 106: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 107: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 108: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 109: sluice.v1.ListSubmissionsRequest
+	(*api.ListResolutionsRequest)(nil),  // 110: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 111: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 112: sluice.v1.ListApprovalsRequest
+	(*api.Error)(nil),                   // 113: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 114: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 115: sluice.v1.Status
+	(*api.HotResource)(nil),             // 116: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 117: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 118: sluice.v1.ListWorkflowsResponse
+	(*api.Submission)(nil),              // 119: sluice.v1.Submission
+	(*api.Assignment)(nil),              // 120: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 121: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 122: sluice.v1.ListApprovalsResponse
+	(*api.Preview)(nil),                 // 123: sluice.v1.Preview
+	(*api.SubmitRequest)(nil),           // 124: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 125: sluice.v1.Take
+	(*api.ConfigureRequest)(nil),        // 126: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 127: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 128: sluice.v1.Declaration
+	(*api.Invocation)(nil),              // 129: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 130: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
-	7,   // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
-	8,   // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
-	21,  // 2: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
-	12,  // 3: sluice.wire.Command.lookup:type_name -> sluice.wire.Lookup
-	93,  // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
-	94,  // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
-	22,  // 6: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
-	25,  // 7: sluice.wire.Command.read:type_name -> sluice.wire.Read
-	26,  // 8: sluice.wire.Command.opaque_read:type_name -> sluice.wire.OpaqueRead
-	27,  // 9: sluice.wire.Command.log_call:type_name -> sluice.wire.LogCall
-	29,  // 10: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
-	30,  // 11: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
-	41,  // 12: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
-	42,  // 13: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
-	43,  // 14: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
-	96,  // 15: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
-	97,  // 16: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
-	47,  // 17: sluice.wire.Command.take:type_name -> sluice.wire.Take
-	98,  // 18: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
-	99,  // 19: sluice.wire.Command.release:type_name -> sluice.v1.Release
-	45,  // 20: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
-	44,  // 21: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
-	57,  // 22: sluice.wire.Command.join:type_name -> sluice.wire.Join
-	58,  // 23: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
-	63,  // 24: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
-	76,  // 25: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
-	73,  // 26: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
-	78,  // 27: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	86,  // 28: sluice.wire.Command.send:type_name -> sluice.wire.Send
-	87,  // 29: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	100, // 30: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
-	9,   // 31: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	67,  // 32: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
-	40,  // 33: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
-	101, // 34: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
-	52,  // 35: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
-	20,  // 36: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
-	13,  // 37: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
-	14,  // 38: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
-	21,  // 39: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
-	12,  // 40: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
-	19,  // 41: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
-	21,  // 42: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
-	24,  // 43: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
-	36,  // 44: sluice.wire.Query.search:type_name -> sluice.wire.Search
-	26,  // 45: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	85,  // 46: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	102, // 47: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	103, // 48: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	104, // 49: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	105, // 50: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	106, // 51: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	107, // 52: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	108, // 53: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	109, // 54: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	110, // 55: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	111, // 56: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	32,  // 57: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
-	11,  // 58: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	112, // 59: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	113, // 60: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
-	23,  // 61: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
-	28,  // 62: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	84,  // 63: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
-	39,  // 64: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	46,  // 65: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
-	33,  // 66: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
-	68,  // 67: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	62,  // 68: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	114, // 69: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	115, // 70: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	116, // 71: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	117, // 72: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	80,  // 73: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	51,  // 74: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	118, // 75: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	118, // 76: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	119, // 77: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	120, // 78: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	121, // 79: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
-	12,  // 80: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
-	16,  // 81: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
-	20,  // 82: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
-	17,  // 83: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	92,  // 84: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
-	15,  // 85: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
-	13,  // 86: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
-	18,  // 87: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
-	17,  // 88: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
-	17,  // 89: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
+	8,   // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
+	9,   // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
+	22,  // 2: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
+	13,  // 3: sluice.wire.Command.lookup:type_name -> sluice.wire.Lookup
+	94,  // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
+	95,  // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
+	23,  // 6: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
+	26,  // 7: sluice.wire.Command.read:type_name -> sluice.wire.Read
+	27,  // 8: sluice.wire.Command.opaque_read:type_name -> sluice.wire.OpaqueRead
+	28,  // 9: sluice.wire.Command.log_call:type_name -> sluice.wire.LogCall
+	30,  // 10: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
+	31,  // 11: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
+	42,  // 12: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
+	43,  // 13: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
+	44,  // 14: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
+	97,  // 15: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
+	98,  // 16: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
+	48,  // 17: sluice.wire.Command.take:type_name -> sluice.wire.Take
+	99,  // 18: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
+	100, // 19: sluice.wire.Command.release:type_name -> sluice.v1.Release
+	46,  // 20: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
+	45,  // 21: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
+	58,  // 22: sluice.wire.Command.join:type_name -> sluice.wire.Join
+	59,  // 23: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
+	64,  // 24: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
+	77,  // 25: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
+	74,  // 26: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
+	79,  // 27: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	87,  // 28: sluice.wire.Command.send:type_name -> sluice.wire.Send
+	88,  // 29: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	101, // 30: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	10,  // 31: sluice.wire.Command.query:type_name -> sluice.wire.Query
+	68,  // 32: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	41,  // 33: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
+	102, // 34: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
+	53,  // 35: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
+	21,  // 36: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
+	14,  // 37: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
+	15,  // 38: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
+	22,  // 39: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
+	13,  // 40: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
+	20,  // 41: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
+	22,  // 42: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
+	25,  // 43: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
+	37,  // 44: sluice.wire.Query.search:type_name -> sluice.wire.Search
+	27,  // 45: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
+	86,  // 46: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	103, // 47: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	104, // 48: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	105, // 49: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	106, // 50: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	107, // 51: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	108, // 52: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	109, // 53: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	110, // 54: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	111, // 55: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	112, // 56: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	33,  // 57: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
+	12,  // 58: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
+	113, // 59: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	114, // 60: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	24,  // 61: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
+	29,  // 62: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
+	85,  // 63: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	40,  // 64: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
+	47,  // 65: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
+	34,  // 66: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
+	69,  // 67: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	63,  // 68: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	115, // 69: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	116, // 70: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	117, // 71: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	118, // 72: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	81,  // 73: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	52,  // 74: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
+	119, // 75: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	119, // 76: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	120, // 77: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	121, // 78: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	122, // 79: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	13,  // 80: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
+	17,  // 81: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
+	21,  // 82: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
+	18,  // 83: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
+	93,  // 84: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	16,  // 85: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
+	14,  // 86: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
+	19,  // 87: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
+	18,  // 88: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
+	18,  // 89: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
 	0,   // 90: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	23,  // 91: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	23,  // 92: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	23,  // 93: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	21,  // 94: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
-	28,  // 95: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	31,  // 96: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
-	90,  // 97: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
-	35,  // 98: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	26,  // 99: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
-	36,  // 100: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
-	38,  // 101: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	43,  // 102: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	112, // 103: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	34,  // 104: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	48,  // 105: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	46,  // 106: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
-	33,  // 107: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
-	31,  // 108: sluice.wire.Seal.told:type_name -> sluice.wire.Told
-	31,  // 109: sluice.wire.Answers.told:type_name -> sluice.wire.Told
-	95,  // 110: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	122, // 111: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	23,  // 112: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	37,  // 113: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	24,  // 91: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	24,  // 92: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	24,  // 93: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	22,  // 94: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
+	29,  // 95: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
+	32,  // 96: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
+	91,  // 97: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	36,  // 98: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	27,  // 99: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
+	37,  // 100: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
+	39,  // 101: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	44,  // 102: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	113, // 103: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	35,  // 104: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	49,  // 105: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	47,  // 106: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	34,  // 107: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
+	32,  // 108: sluice.wire.Seal.told:type_name -> sluice.wire.Told
+	32,  // 109: sluice.wire.Answers.told:type_name -> sluice.wire.Told
+	96,  // 110: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	123, // 111: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	24,  // 112: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	38,  // 113: sluice.wire.Access.ops:type_name -> sluice.wire.Op
 	1,   // 114: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	55,  // 115: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	112, // 116: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	112, // 117: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
-	46,  // 118: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	123, // 119: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	99,  // 120: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	46,  // 121: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	26,  // 122: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	90,  // 123: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	124, // 124: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	56,  // 115: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	113, // 116: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	113, // 117: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	47,  // 118: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
+	124, // 119: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	100, // 120: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	47,  // 121: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	27,  // 122: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	91,  // 123: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	125, // 124: sluice.wire.Take.request:type_name -> sluice.v1.Take
 	2,   // 125: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	50,  // 126: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	55,  // 127: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	54,  // 128: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	37,  // 129: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	90,  // 130: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	51,  // 126: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	56,  // 127: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	55,  // 128: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	38,  // 129: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	91,  // 130: sluice.wire.Step.result:type_name -> sluice.wire.Result
 	3,   // 131: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	56,  // 132: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	69,  // 133: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	68,  // 134: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	125, // 135: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	69,  // 136: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	59,  // 137: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	66,  // 138: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	64,  // 139: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	60,  // 140: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	71,  // 141: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	126, // 142: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	65,  // 143: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	66,  // 144: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	64,  // 145: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	59,  // 146: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	61,  // 147: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	127, // 148: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	127, // 149: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	69,  // 150: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	64,  // 151: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	72,  // 152: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	71,  // 153: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	70,  // 154: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	74,  // 155: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	92,  // 156: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	75,  // 157: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	128, // 158: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	129, // 159: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	87,  // 160: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	86,  // 161: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	82,  // 162: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	83,  // 163: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	90,  // 164: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	89,  // 165: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	81,  // 166: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	37,  // 167: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	28,  // 168: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	4,   // 169: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	80,  // 170: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	49,  // 171: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	76,  // 172: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	90,  // 173: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	88,  // 174: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	89,  // 175: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	90,  // 176: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	5,   // 177: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	55,  // 178: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	23,  // 179: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	26,  // 180: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	90,  // 181: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	182, // [182:182] is the sub-list for method output_type
-	182, // [182:182] is the sub-list for method input_type
-	182, // [182:182] is the sub-list for extension type_name
-	182, // [182:182] is the sub-list for extension extendee
-	0,   // [0:182] is the sub-list for field type_name
+	57,  // 132: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	70,  // 133: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	69,  // 134: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	126, // 135: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	70,  // 136: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	60,  // 137: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	67,  // 138: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	65,  // 139: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	61,  // 140: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	72,  // 141: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	127, // 142: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	66,  // 143: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	67,  // 144: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	65,  // 145: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	60,  // 146: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	62,  // 147: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	128, // 148: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	128, // 149: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	70,  // 150: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	65,  // 151: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	73,  // 152: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	72,  // 153: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	71,  // 154: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	75,  // 155: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	93,  // 156: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	76,  // 157: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	129, // 158: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	130, // 159: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	88,  // 160: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	87,  // 161: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	4,   // 162: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	83,  // 163: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	84,  // 164: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	91,  // 165: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	90,  // 166: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	82,  // 167: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	38,  // 168: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	29,  // 169: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	5,   // 170: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	81,  // 171: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	50,  // 172: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	77,  // 173: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	91,  // 174: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	89,  // 175: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	90,  // 176: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	91,  // 177: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	6,   // 178: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	56,  // 179: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	24,  // 180: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	27,  // 181: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	91,  // 182: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	183, // [183:183] is the sub-list for method output_type
+	183, // [183:183] is the sub-list for method input_type
+	183, // [183:183] is the sub-list for extension type_name
+	183, // [183:183] is the sub-list for extension extendee
+	0,   // [0:183] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -10598,7 +10672,7 @@ func file_internal_transport_wire_log_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_log_proto_rawDesc), len(file_internal_transport_wire_log_proto_rawDesc)),
-			NumEnums:      6,
+			NumEnums:      7,
 			NumMessages:   90,
 			NumExtensions: 0,
 			NumServices:   0,

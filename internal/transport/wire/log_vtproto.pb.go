@@ -6648,6 +6648,18 @@ func (m *Configuration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x92
 		}
 	}
+	if m.KeepsStrings {
+		i--
+		if m.KeepsStrings {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x42
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.EarlierOutcomeMemories) > 0 {
 		for iNdEx := len(m.EarlierOutcomeMemories) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.EarlierOutcomeMemories[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -8020,6 +8032,13 @@ func (m *Payload) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Strings != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Strings))
+		i--
+		dAtA[i] = 0x42
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.Hold) > 0 {
 		i -= len(m.Hold)
@@ -12740,6 +12759,9 @@ func (m *Configuration) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.KeepsStrings {
+		n += 3
+	}
 	if len(m.LoweredLifetimes) > 0 {
 		for _, e := range m.LoweredLifetimes {
 			l = e.SizeVT()
@@ -13247,6 +13269,9 @@ func (m *Payload) SizeVT() (n int) {
 	l = len(m.Hold)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Strings != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Strings))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -29449,6 +29474,26 @@ func (m *Configuration) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1070:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsStrings", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsStrings = bool(v != 0)
 		case 6530:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LoweredLifetimes", wireType)
@@ -32546,6 +32591,25 @@ func (m *Payload) UnmarshalVT(dAtA []byte) error {
 				m.Hold = []byte{}
 			}
 			iNdEx = postIndex
+		case 1070:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Strings", wireType)
+			}
+			m.Strings = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Strings |= Payload_Strings(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

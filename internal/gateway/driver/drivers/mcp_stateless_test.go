@@ -2,17 +2,19 @@ package drivers_test
 
 import (
 	"context"
+	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/modelcontextprotocol/go-sdk/jsonrpc"
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"sluice/internal/gateway/driver"
-	"sluice/internal/lab/knownbug"
 )
 
 // serveStateless serves the tool act without sessions, behind a proxy. It returns a configuration.
@@ -58,11 +60,81 @@ func TestA404OutsideAnMCPSessionLeavesACallInDoubt(t *testing.T) {
 var schemaWithHeader = map[string]any{"type": "object", "properties": map[string]any{"name": map[string]any{"type": "string", "x-mcp-header": "Name"}}}
 
 func TestAnMCPToolGetsTheHeadersThatItsSchemaAsksFor(t *testing.T) {
-	if knownbug.Open(t, "mcp-header-not-sent") {
-		return
+	t.Parallel()
+	send := sender(t, serveStateless(t, schemaWithHeader, succeed, passOn))
+	for _, name := range []string{"a", "Zürich", " padded ", "two\nlines", "=?base64?YQ==?="} {
+		send(name, driver.Done, "ok")
 	}
-	send := sender(t, serveStateless(t, schemaWithHeader, func() error { return nil }, func(w http.ResponseWriter, r *http.Request, server http.Handler) {
+}
+
+func succeed() error { return nil }
+
+func TestAnMCPUndoGetsItsHeadersToo(t *testing.T) {
+	t.Parallel()
+	schema := map[string]any{"type": "object", "properties": map[string]any{"order": map[string]any{"type": "object", "properties": map[string]any{
+		"a.b": map[string]any{"type": "integer", "x-mcp-header": "Number"}, "rush": map[string]any{"type": "boolean", "x-mcp-header": "Rush"},
+	}}}}
+	tools, d := open(t, serveStateless(t, schema, succeed, passOn)+`tier = "reversible"
+		request.tool = "other"
+		undo = { tool = "act", arguments.order = { "a.b" = "{@result.id}", rush = true } }`)
+	undo := &driver.Call{Tool: tools.Tools["act"], Arguments: []byte("{}"), Undo: true, Result: []byte(`{"id":7}`)}
+	if answer := d.Send(t.Context(), time.Now().Add(maxWait), undo); answer.Kind != driver.Done {
+		t.Error(answer.Reason)
+	}
+}
+
+func TestNoMCPCallSpendsItsTimeOnAListing(t *testing.T) {
+	t.Parallel()
+	var listings, effects atomic.Int32
+	listed := make(chan struct{})
+	config := serveStateless(t, schemaWithHeader, func() error { effects.Add(1); return nil }, func(w http.ResponseWriter, r *http.Request, server http.Handler) {
+		if r.Header.Get("Mcp-Method") == "tools/list" {
+			listings.Add(1)
+			<-listed
+		}
+		server.ServeHTTP(w, r)
+	})
+	send := sender(t, config)
+	send("a", driver.Retry, "not sent")
+	close(listed)
+	send("a", driver.Done, "ok")
+	send("b", driver.Done, "ok")
+	if listings.Load() != 1 || effects.Load() != 2 {
+		t.Errorf("there were %d listings and %d effects", listings.Load(), effects.Load())
+	}
+}
+
+func TestAnMCPServerThatListsNothingIsCalledAndAskedAgainOnceItMissesAHeader(t *testing.T) {
+	t.Parallel()
+	var lists atomic.Bool
+	send := sender(t, serveStateless(t, schemaWithHeader, succeed, func(w http.ResponseWriter, r *http.Request, server http.Handler) {
+		if r.Header.Get("Mcp-Method") == "tools/list" && !lists.Load() {
+			http.Error(w, "no", http.StatusForbidden)
+			return
+		}
 		server.ServeHTTP(w, r)
 	}))
+	send("a", driver.Retry, "not sent")
+	send("a", driver.Retry, "not sent")
+	send("a", driver.NoAnswer, "-32020")
+	lists.Store(true)
 	send("a", driver.Done, "ok")
+}
+
+func TestAnUnknownTypeOfMCPResultLeavesACallInDoubt(t *testing.T) {
+	t.Parallel()
+	config := serveStateless(t, map[string]any{"type": "object"}, succeed, func(w http.ResponseWriter, r *http.Request, server http.Handler) {
+		recorded := httptest.NewRecorder()
+		server.ServeHTTP(recorded, r)
+		maps.Copy(w.Header(), recorded.Header())
+		body := recorded.Body.String()
+		if r.Header.Get("Mcp-Method") == "tools/call" {
+			body = strings.Replace(body, `"resultType":"complete"`, `"resultType":"task"`, 1)
+		}
+		fmt.Fprint(w, body)
+	})
+	for _, sign := range []string{"", `request.done.contains = "ok"`, `request.refused.contains = "ok"`} {
+		sender(t, config+sign)("a", driver.NoAnswer, `unknown type "task"`)
+	}
+	sender(t, config+`tier = "read"`)("a", driver.Failed, `unknown type "task"`)
 }

@@ -2,6 +2,7 @@ package mcpdriver
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -24,6 +25,7 @@ import (
 type Driver struct {
 	driver.Unsupported
 	*sessions
+	listings             listings
 	secrets, credentials *driver.Redactor
 }
 
@@ -54,8 +56,14 @@ func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call
 		return driver.Answer{Kind: driver.Retry, Reason: failure}
 	}
 	upstream := call.Request().Upstream
+	arguments := upstream.Arguments.Append(nil, call.Values())
+	headers, known := d.headersFor(ctx, s, upstream.Tool, arguments)
+	if !known {
+		return driver.Answer{Kind: driver.Retry, Reason: "not sent, as the server has yet to list its tools"}
+	}
 	ctx, post := watchPost(ctx)
-	result, err := s.call(ctx, &mcp.CallToolParams{Name: upstream.Tool, Arguments: json.RawMessage(upstream.Arguments.Append(nil, call.Values()))})
+	post.headers = headers
+	result, err := s.call(ctx, &mcp.CallToolParams{Name: upstream.Tool, Arguments: json.RawMessage(arguments)})
 	if err == nil {
 		return d.answer(call, result, valueOf(post.raw()))
 	}
@@ -97,6 +105,9 @@ func (d *Driver) failed(call *driver.Call, err error) driver.Answer {
 		Reason:     fmt.Sprintf("service %s answered %d: %s", d.service.Name, reply.Code, d.secrets.Quote(reply.Message)),
 		Particular: true,
 	}
+	if reply.Code == codeHeaderMismatch {
+		d.listings.forget()
+	}
 	body, _ := json.Marshal(reply) // it has just been decoded
 	if call.Request().Refused.Match(http.StatusOK, body, reply.Message, string(reply.Data)) != nil {
 		answer.Kind = driver.Refused
@@ -113,11 +124,14 @@ func (d *Driver) answer(call *driver.Call, result *mcp.CallToolResult, value []b
 	evidence, texts := call.Request().Evidence, textsIn(result, value)
 	done, refused := evidence.Done.Match(http.StatusOK, value, texts...) != nil, evidence.Refused.Match(http.StatusOK, value, texts...) != nil
 	refused = refused || evidence.ErrorsRefuse && result.IsError
-	failed, what := result.IsError || result.NeedsInput(), "reported an error"
+	kind := typeOf(result)
+	failed, what := result.IsError || kind != "complete", "reported an error"
 	var answer driver.Answer
 	switch {
 	case result.NeedsInput():
 		what = "asked for input, which Sluice cannot give"
+	case kind != "complete": // such as a task that is still working, in which no sign means what it does in a result
+		what, refused = fmt.Sprintf("gave a result of the unknown type %.40q", d.secrets.Hide([]byte(kind))), false
 	case !refused && !failed && mayHideRefusal(&evidence, result, value):
 		what = "answered with text around its JSON"
 	case !refused && (done || evidence.Done == nil && !failed && (value != nil || evidence.Refused == nil)):
@@ -134,6 +148,14 @@ func (d *Driver) answer(call *driver.Call, result *mcp.CallToolResult, value []b
 	answer.Value, answer.Particular = d.bounded(value), true
 	answer.Reason = fmt.Sprintf("service %s %s: %.300s", d.service.Name, what, value)
 	return answer
+}
+
+// typeOf returns a result's resultType, which the library shows only in its JSON. Older revisions have none.
+func typeOf(result *mcp.CallToolResult) string {
+	bare := *result
+	bare.Content, bare.StructuredContent = nil, nil
+	text, _ := json.Marshal(&bare) // it has just been decoded
+	return cmp.Or(gjson.GetBytes(text, "resultType").Str, "complete")
 }
 
 // textsIn returns the server's own spelling of each text that is part of a result's value. The value has compacted a text

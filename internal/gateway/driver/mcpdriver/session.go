@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptrace"
 	"os"
@@ -238,6 +239,7 @@ func (p *sessions) transport(alive context.Context) mcp.Transport {
 // post is what is known of a call that the library does not pass on.
 type post struct {
 	recording
+	headers    http.Header            // see headers.go
 	begun      atomic.Bool            // it has been handed to the transport, which the library does before its call returns
 	turnedAway atomic.Pointer[string] // why it is known to have had no effect
 }
@@ -274,6 +276,7 @@ func (p *poster) RoundTrip(request *http.Request) (*http.Response, error) {
 	if watched == nil {
 		return p.next.RoundTrip(request)
 	}
+	maps.Copy(request.Header, watched.headers)
 	resumed := watched.begun.Swap(true)
 	var connected atomic.Bool // which it is only after the TLS handshake
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }}

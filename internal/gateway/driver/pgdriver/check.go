@@ -46,7 +46,7 @@ func (d *Driver) Check(ctx context.Context, c *catalog.Catalog) (mistakes []stri
 			if err != nil {
 				return err
 			}
-			return checkParameters(request.Statement, described)
+			return checkParameters(request.Statement, described.ParamOIDs)
 		})
 	}
 	return mistakes

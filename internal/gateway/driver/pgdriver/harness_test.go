@@ -261,7 +261,7 @@ func refused(step driver.Step) driver.Step {
 }
 
 func (l *lab) call(tool, arguments string) driver.Step {
-	return driver.Step{Call: &driver.Call{Tool: l.catalog.Tools[tool], Arguments: []byte(arguments)}}
+	return driver.Step{Call: &driver.Call{Tool: l.catalog.Tools[tool], Arguments: []byte(arguments), Strings: wire.Payload_KEPT}}
 }
 
 // read is a SQL read that is answered now.

@@ -60,8 +60,7 @@ func (d *Driver) loadOnce(ctx context.Context, records *catalog.Records, key str
 
 // readRunsCode reports whether reading a row may run the user's code: a policy, the check of a key's domain, or a cast to JSON.
 func (t *table) readRunsCode() bool {
-	const firstUsersOID = 16384
-	return t.RowSecurity || slices.ContainsFunc(t.All, func(c *column) bool { return c.Domain || c.OID >= firstUsersOID })
+	return t.RowSecurity || slices.ContainsFunc(t.All, func(c *column) bool { return c.Domain || c.OID >= firstUserOID })
 }
 
 // withTable calls use with a table's description. If use refuses a request, and the table has been

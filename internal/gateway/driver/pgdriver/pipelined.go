@@ -29,14 +29,15 @@ type plan struct {
 // planner follows what each record should hold as the steps go by.
 type planner struct {
 	plan
+	driver   *Driver
 	step     int
 	expected map[*usage]value // a record is missing if its value is not known
 }
 
 // planOf returns nil for an attempt that needs the driver to judge a result before it may go on.
 // guesses has the likely values of the records that the intent overwrites without reading them.
-func planOf(a *attempt, guesses map[*usage]*stored) *plan {
-	p := &planner{plan: plan{written: map[*usage]value{}}, expected: map[*usage]value{}}
+func (d *Driver) planOf(a *attempt, guesses map[*usage]*stored) *plan {
+	p := &planner{driver: d, plan: plan{written: map[*usage]value{}}, expected: map[*usage]value{}}
 	for _, u := range a.distinct {
 		if guess := guesses[u]; guess != nil {
 			p.expected[u], p.guessed = guess.value, true
@@ -86,7 +87,7 @@ func dropFailingPlans(attempts []*attempt, row *wire.Row) {
 
 func (p *planner) add(step *driver.Step, u *usage) (ok bool) {
 	if step.Call != nil {
-		q, err := callQuery(step.Call)
+		q, err := p.driver.callQuery(step.Call, p.driver.knownTypes(step.Call))
 		p.queue(q)
 		p.indirect = true
 		return err == nil && step.Result == nil && step.Call.Request().Statement.MinRows == 0
@@ -240,20 +241,4 @@ func (p *planner) write(u *usage, b *builder, sql string, mustChange []int) {
 		" THEN true ELSE sluice_unexpected() END, w.* FROM (SELECT) one LEFT JOIN w ON true")
 	q.onRow = func(_ []pgconn.FieldDescription, columns [][]byte) { p.written[u] = scanValue(columns[2:]) }
 	p.queue(q)
-}
-
-// callQuery returns a tool's statement.
-func callQuery(call *driver.Call) (query, error) {
-	statement := call.Request().Statement
-	values, err := statement.Bind(call.Values())
-	if err != nil {
-		return query{}, misfitf("%w", err)
-	}
-	q := query{sql: statement.SQL, params: make([][]byte, len(values)), parseAgain: true}
-	for i, value := range values {
-		if text, ok := value.(string); ok {
-			q.params[i] = append([]byte{}, text...)
-		}
-	}
-	return q, nil
 }

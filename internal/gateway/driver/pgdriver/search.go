@@ -29,7 +29,7 @@ func (s *stepper) searchInPlace(ctx context.Context, step *driver.Step) error {
 	if searched.Plain && s.wrotePlainly() {
 		return nil
 	}
-	q, err := callQuery(step.Call)
+	q, err := s.callQuery(ctx, step.Call)
 	if err != nil {
 		return err
 	}

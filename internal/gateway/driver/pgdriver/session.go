@@ -75,6 +75,8 @@ type query struct {
 	// parseAgain is for a statement whose parameters' types the server infers. A prepared
 	// statement would keep those types after an ALTER TABLE, and refuse or truncate valid values.
 	parseAgain bool
+	onTypes    func([]uint32) error // if set, it is parsed again, and this is told those types
+	onlyParse  bool                 // with onTypes, it is not run
 
 	onRow  func(fields []pgconn.FieldDescription, values [][]byte) // may be nil, and must copy what it keeps
 	guards error                                                   // if set, stands for the guardFailed that it raises
@@ -143,6 +145,11 @@ func exchange(ctx context.Context, conn *pgconn.PgConn, queries ...query) (succe
 	names := map[string]string{} // of the statements that this pipeline prepares
 	for _, q := range queries {
 		switch statement := cache.statements[q.sql]; {
+		case q.onTypes != nil:
+			pipeline.SendPrepare("", q.sql, nil)
+			if !q.onlyParse {
+				pipeline.SendQueryPrepared("", q.params, nil, nil)
+			}
 		case q.parseAgain:
 			pipeline.SendQueryParams(q.sql, q.params, nil, nil, nil)
 		case statement != nil:
@@ -165,8 +172,15 @@ func exchange(ctx context.Context, conn *pgconn.PgConn, queries ...query) (succe
 		}
 		switch q := &queries[succeeded]; result := result.(type) {
 		case *pgconn.StatementDescription:
-			result.Name = names[q.sql]
-			cache.statements[q.sql] = result
+			if q.onTypes == nil {
+				result.Name = names[q.sql]
+				cache.statements[q.sql] = result
+				continue
+			}
+			err = q.onTypes(result.ParamOIDs)
+			if err == nil && q.onlyParse {
+				succeeded++
+			}
 		case *pgconn.ResultReader:
 			err = q.receive(result)
 			if err == nil {

@@ -90,18 +90,18 @@ func (d *Driver) sendOnce(ctx context.Context, deadline time.Time, call *driver.
 // The statement is parsed anew each time, for the reason that query.parseAgain gives. Parsing
 // locks its tables until the transaction ends, so the types that are inferred then still hold when it runs.
 func (d *Driver) run(ctx context.Context, conn *pgconn.PgConn, call *driver.Call) (driver.Answer, error) {
-	q, err := callQuery(call)
+	types, err := d.describe(ctx, sendOn(conn), call.Request().Statement.SQL)
 	if err != nil {
 		return driver.Answer{}, err
 	}
-	described, err := conn.Prepare(ctx, "", q.sql, nil)
+	if err := checkParameters(call.Request().Statement, types.oids); err != nil {
+		return driver.Answer{}, err
+	}
+	q, err := d.callQuery(call, types)
 	if err != nil {
 		return driver.Answer{}, err
 	}
-	if err := checkParameters(call.Request().Statement, described); err != nil {
-		return driver.Answer{}, err
-	}
-	if err := requote(ctx, conn, call, described.ParamOIDs, &q); err != nil {
+	if err := requote(ctx, conn, call, types, &q); err != nil {
 		return driver.Answer{}, err
 	}
 	result := d.newResult(call)
@@ -176,9 +176,9 @@ func checkCount(call *driver.Call, count int64) error {
 	return nil
 }
 
-func checkParameters(statement *catalog.Statement, described *pgconn.StatementDescription) error {
-	if len(described.ParamOIDs) != statement.Params() {
-		return misfitf("the statement takes %d parameters, and params lists %d", len(described.ParamOIDs), statement.Params())
+func checkParameters(statement *catalog.Statement, oids []uint32) error {
+	if len(oids) != statement.Params() {
+		return misfitf("the statement takes %d parameters, and params lists %d", len(oids), statement.Params())
 	}
 	return nil
 }
@@ -211,6 +211,12 @@ func appendValue(list []byte, oid uint32, text []byte) []byte {
 		}
 	}
 	return template.AppendString(list, string(text))
+}
+
+// isUnformatted reports whether a string stands for a whole json value that appendValue could not format, as for a repeated name.
+func isUnformatted(oid uint32, text []byte) bool {
+	_, err := jsontext.AppendFormat(nil, text)
+	return oid == pgtype.JSONOID && err != nil && json.Valid(text)
 }
 
 // storedAnswer is an answer as the driver's tables hold it. They outlive any one version of Sluice.

@@ -503,7 +503,7 @@ func (s *stepper) ignored(ctx context.Context, u *usage, before stored, after va
 }
 
 func (s *stepper) call(ctx context.Context, call *driver.Call) error {
-	q, err := callQuery(call)
+	q, err := s.callQuery(ctx, call)
 	if err != nil {
 		return err
 	}
@@ -519,15 +519,16 @@ func (s *stepper) call(ctx context.Context, call *driver.Call) error {
 // repeatRead runs a SQL read as Send does, in a read-only subtransaction.
 func (t *transaction) repeatRead(ctx context.Context, step *driver.Step) error {
 	result := t.driver.newResult(step.Call)
-	q, err := callQuery(step.Call)
+	t.pending = append(t.pending, query{sql: "SAVEPOINT reading"}, query{sql: "SET LOCAL transaction_read_only = on"})
+	q, err := t.callQuery(ctx, step.Call)
 	if err == nil {
 		q.onRow, q.count = result.add, &result.count
-		_, err = t.send(ctx, query{sql: "SAVEPOINT reading"}, query{sql: "SET LOCAL transaction_read_only = on"}, q)
-		if err != nil && causeOf(err) != causeIntent {
-			return err
-		}
-		t.pending = append(t.pending, query{sql: "ROLLBACK TO reading"}, query{sql: "RELEASE reading"})
+		_, err = t.send(ctx, q)
 	}
+	if err != nil && causeOf(err) != causeIntent {
+		return err
+	}
+	t.pending = append(t.pending, query{sql: "ROLLBACK TO reading"}, query{sql: "RELEASE reading"})
 	if err == nil {
 		err = checkCount(step.Call, result.count)
 	} else if hasCode(err, protocolViolation) {
@@ -561,7 +562,7 @@ func (t *transaction) miscounted(ctx context.Context, call *driver.Call, violati
 	if err != nil {
 		return violation
 	}
-	return cmp.Or(checkParameters(statement, described), violation)
+	return cmp.Or(checkParameters(statement, described.ParamOIDs), violation)
 }
 
 var orderBy = regexp.MustCompile(`(?is)\border\b.*\bby\b`)

@@ -255,7 +255,7 @@ func (t *transaction) decide(ctx context.Context, attempts []*attempt) error {
 	for _, a := range attempts {
 		t.driver.long.expect(a.Steps)
 		if a.foregone == nil && !a.long && a.userSteps <= maxPipelinedCalls && !t.mayCatchCancels(a) {
-			a.plan = planOf(a, t.guesses)
+			a.plan = t.driver.planOf(a, t.guesses)
 		}
 		if t.mayDefineASetting(a) {
 			a.plan = nil // in a pipeline, its successor would run before its settings are looked at

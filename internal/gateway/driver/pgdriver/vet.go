@@ -179,20 +179,13 @@ func plainlyFits(oid uint32, modifier int, text string) bool {
 
 const regclassOID = 2205
 
-// parameterTypes is the types that the server inferred for a statement's parameters.
-type parameterTypes struct {
-	oids      []uint32
-	described time.Time
-}
-
 func (d *Driver) callPlainlyFits(call *driver.Call) bool {
-	q, err := earlyQuery(call)
-	cached, ok := d.parameters.Load(q.sql)
-	if err != nil || !ok {
+	types := d.knownTypes(call)
+	if types == nil || time.Since(types.described) > descriptionLifetime {
 		return false
 	}
-	types := cached.(parameterTypes)
-	if time.Since(types.described) > descriptionLifetime || len(types.oids) != len(q.params) {
+	q, err := d.earlyQuery(call, types)
+	if err != nil || len(types.oids) != len(q.params) {
 		return false
 	}
 	for i, param := range q.params {
@@ -204,33 +197,32 @@ func (d *Driver) callPlainlyFits(call *driver.Call) bool {
 }
 
 // earlyQuery is callQuery at the call, when the key is still to come, as the results of placeholders are.
-func earlyQuery(call *driver.Call) (query, error) {
+func (d *Driver) earlyQuery(call *driver.Call, types *parameterTypes) (query, error) {
 	early := *call
 	early.Key = placeholder.Marker
-	return callQuery(&early)
+	return d.callQuery(&early, types)
 }
 
 func isLate(param []byte) bool { return bytes.Contains(param, []byte(placeholder.Marker)) }
 
 // vetCall has the server parse a statement and its parameters, and does not run the statement.
 func (d *Driver) vetCall(ctx context.Context, conn *pgconn.PgConn, step *driver.Step) error {
-	q, err := earlyQuery(step.Call)
-	if err != nil {
-		return err
-	}
-	described, err := conn.Prepare(ctx, "", q.sql, nil)
+	described, err := d.describe(ctx, sendOn(conn), step.Call.Request().Statement.SQL)
 	if _, answered := errors.AsType[*pgconn.PgError](err); answered && step.Call.Tool.IsIrreversibleStatement() {
 		return nil // an earlier statement may yet make the table that this one uses
 	}
 	if err != nil {
 		return err
 	}
-	if err := checkParameters(step.Call.Request().Statement, described); err != nil {
+	if err := checkParameters(step.Call.Request().Statement, described.oids); err != nil {
 		return err
 	}
-	d.parameters.Store(q.sql, parameterTypes{described.ParamOIDs, time.Now()})
+	q, err := d.earlyQuery(step.Call, described)
+	if err != nil {
+		return err
+	}
 	var tests []string
-	types := slices.Clone(described.ParamOIDs)
+	types := slices.Clone(described.oids)
 	for i, param := range q.params {
 		// An earlier statement may also make the table that a regclass names.
 		if isLate(param) || step.Call.Tool.IsIrreversibleStatement() && types[i] == regclassOID {

@@ -1351,16 +1351,18 @@ class Revision(_message.Message):
     def __init__(self, version: _Optional[int] = ..., sha256: _Optional[str] = ..., by: _Optional[str] = ..., wall_ms: _Optional[int] = ...) -> None: ...
 
 class ConfigureRequest(_message.Message):
-    __slots__ = ("text", "replaces", "park_unroutable", "by")
+    __slots__ = ("text", "replaces", "park_unroutable", "keep_strings", "by")
     TEXT_FIELD_NUMBER: _ClassVar[int]
     REPLACES_FIELD_NUMBER: _ClassVar[int]
     PARK_UNROUTABLE_FIELD_NUMBER: _ClassVar[int]
+    KEEP_STRINGS_FIELD_NUMBER: _ClassVar[int]
     BY_FIELD_NUMBER: _ClassVar[int]
     text: str
     replaces: int
     park_unroutable: bool
+    keep_strings: bool
     by: str
-    def __init__(self, text: _Optional[str] = ..., replaces: _Optional[int] = ..., park_unroutable: bool = ..., by: _Optional[str] = ...) -> None: ...
+    def __init__(self, text: _Optional[str] = ..., replaces: _Optional[int] = ..., park_unroutable: bool = ..., keep_strings: bool = ..., by: _Optional[str] = ...) -> None: ...
 
 class ListResolutionsRequest(_message.Message):
     __slots__ = ("limit",)
