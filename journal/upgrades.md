@@ -26,3 +26,14 @@ To try the test, we built that change without its condition on the level. **The 
 
 A production cluster would be as blind. So the orderer now keeps a hash of its decisions. The leader's goes to a gateway with a heartbeat's reply, and comes back through the log, where each replica compares it with its own.
 That costs a multiplication for each decision and no message. With it, the faulty build stopped replica 1, and the sound one passed. Homes decide nothing, and have no such hash.
+
+## Folding level 2 away
+
+Level 3 was released as 0.2.0, at 7b7186fe. Its 160 conditions on the level were in 79 files. A small program replaced each by a constant and simplified the syntax tree.
+With the migrations and their tests, 902 lines went and 363 came. Nine seeds of the simulator, from all five of its ranges, kept their traces.
+
+Three conditions had a second meaning. Before its first gateway has joined, a group is at level 0, which is also "below 3". A stored log must replay
+as it ran, so those now say so. From level 4 an old rule is kept in `level3*.go`, behind a predicate with a name, and the next level deletes the files.
+
+The tests that only showed what level 2 did, or its switch, went with it. `TestWhatEarlierReleasesStoredOpensWhole` replaces `TestWhatThePreviousReleaseStoredGoesOnWorking`.
+It builds both releases, kills each, and looks for records, outcomes, submissions, and parked and owed effects, from a checkpoint and from the log.

@@ -11,25 +11,20 @@ import (
 
 	"sluice/internal/lab/figures"
 	"sluice/internal/lab/history"
+	"sluice/internal/lab/testbuild"
 	"sluice/internal/transport/wire"
 )
 
 // previousRelease is a commit that knows only the level before this one. The test needs a clone that has it.
 const previousRelease = "7b7186fe82fdd554c2dd5d9a66fe3b117b854f4f"
 
-// buildReleases returns the executables of the previous release and of this one, and the directory of the older one's source.
-func buildReleases(t *testing.T) (older, newer, source string) {
-	dir := t.TempDir()
-	older, newer, source = filepath.Join(dir, "older"), filepath.Join(dir, "newer"), t.TempDir()
-	for _, command := range [][]string{
-		{"git", "-C", "../..", "archive", "--output", source + "/source.tar", previousRelease},
-		{"tar", "-C", source, "-xf", source + "/source.tar"},
-		{"go", "-C", source, "build", "-trimpath", "-o", older, "./cmd/sluice"},
-		{"go", "build", "-trimpath", "-o", newer, "."},
-	} {
-		execute(t, command...)
-	}
-	return older, newer, source
+// buildRelease returns the executable of a commit, and the directory of its source.
+func buildRelease(t *testing.T, commit string) (binary, source string) {
+	source = t.TempDir()
+	execute(t, "git", "-C", "../..", "archive", "--output", source+"/source.tar", commit)
+	execute(t, "tar", "-C", source, "-xf", source+"/source.tar")
+	execute(t, "go", "-C", source, "build", "-trimpath", "-o", "sluice", "./cmd/sluice")
+	return filepath.Join(source, "sluice"), source
 }
 
 func execute(t *testing.T, command ...string) {
@@ -40,9 +35,9 @@ func execute(t *testing.T, command ...string) {
 }
 
 func TestALoadedClusterIsUpgradedNodeByNode(t *testing.T) {
-	older, newer, _ := buildReleases(t)
+	older, _ := buildRelease(t, previousRelease)
 	out := filepath.Join(t.TempDir(), "run")
-	execute(t, newer, "bench", "testdata/upgrade.toml", "--upgrade-from", older, "--homes", "1", "--gateways", "2", "--out", out)
+	execute(t, testbuild.Sluice(t), "bench", "testdata/upgrade.toml", "--upgrade-from", older, "--homes", "1", "--gateways", "2", "--out", out)
 
 	report, err := figures.Read(out)
 	if err != nil {

@@ -1,0 +1,233 @@
+//go:build integration
+
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/tidwall/gjson"
+
+	"sluice/internal/gateway/driver/pgdriver/pgtest"
+	"sluice/internal/lab/cluster"
+	"sluice/internal/lab/testbuild"
+)
+
+// releases has a commit for each format that has been stored, the oldest first.
+var releases = []string{"1ecd375e0281c6110e34ce47b727f1a4f60433b8", previousRelease}
+
+// A cluster is founded by one release. That and each later one stores work and is killed, and this one must find it all.
+func TestWhatEarlierReleasesStoredOpensWhole(t *testing.T) {
+	var servers, workers []string
+	for _, commit := range releases {
+		server, source := buildRelease(t, commit)
+		servers, workers = append(servers, server), append(workers, buildStoredWorker(t, source))
+	}
+	worker := filepath.Join(t.TempDir(), "worker")
+	execute(t, "go", "build", "-o", worker, "./testdata/storedworker")
+	for founder := range releases {
+		t.Run(releases[founder][:7], func(t *testing.T) {
+			s := newStore(t, founder > 0)
+			for i := founder; i < len(releases); i++ {
+				s.open(servers[i])
+				s.leaveWork(releases[i]+"-checkpoint", workers[i])
+				s.await("there is a checkpoint", func() bool {
+					return s.succeeds("backup", s.replicas[0], filepath.Join(t.TempDir(), "backup"))
+				})
+				s.leaveWork(releases[i]+"-log", workers[i])
+			}
+			s.open(testbuild.Sluice(t))
+			s.findWork(worker)
+			s.confirmStrings()
+		})
+	}
+}
+
+func buildStoredWorker(t *testing.T, source string) string {
+	if err := os.CopyFS(filepath.Join(source, "storedworker"), os.DirFS("testdata/storedworker")); err != nil {
+		t.Fatal(err)
+	}
+	execute(t, "go", "-C", source, "build", "-trimpath", "-o", "worker", "./storedworker")
+	return filepath.Join(source, "worker")
+}
+
+// store is one node with a database and a desk, which refuses or delays some effects until it is mended.
+type store struct {
+	*deployment
+	node      *cluster.Process
+	db        *pgtest.Database
+	mended    atomic.Bool
+	delivered sync.Map // has the paths that have been served
+	names     []string // of the work that has been left
+}
+
+// stated adds what a new file must say since 0.2.0.
+func stated(text string) string {
+	return strings.ReplaceAll(text, `tier = "irreversible"`, "tier = 'irreversible'\nnever_refuses = true\nresources = []")
+}
+
+func newStore(t *testing.T, isStated bool) *store {
+	s := &store{deployment: &deployment{t: t, dir: t.TempDir()}, db: pgtest.Start(t)}
+	s.db.Run(t, "CREATE TABLE orders (id text); CREATE TABLE archive (id text, document jsonb)")
+	var keys sync.Map
+	desk := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		key, isRefused := r.Header.Get("Idempotency-Key"), strings.HasPrefix(r.URL.Path, "/refused")
+		if first, _ := keys.LoadOrStore(r.URL.Path, key); first != key && !isRefused {
+			t.Errorf("%s was sent with the keys %s and %s", r.URL.Path, first, key)
+		}
+		switch {
+		case s.mended.Load():
+			s.delivered.Store(r.URL.Path, key)
+		case isRefused:
+			w.WriteHeader(http.StatusUnprocessableEntity)
+		default:
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		fmt.Fprint(w, "{}")
+	}))
+	t.Cleanup(desk.Close)
+	t.Setenv("DESK", desk.URL)
+	t.Setenv("DATABASE", s.db.URL)
+	var err error
+	s.group, _, err = cluster.NewGroup(context.Background(), testbuild.Sluice(t), filepath.Join(s.dir, "logs"))
+	s.must(err)
+	t.Cleanup(s.group.Close)
+	s.replicas, s.gateways = []string{s.freeAddr()}, []string{s.freeAddr()}
+	t.Setenv("SLUICE_GATEWAY", s.gateways[0])
+	text, file := s.read("testdata/stored.toml"), filepath.Join(s.dir, "sluice.toml")
+	if isStated {
+		text = stated(text)
+	}
+	s.must(os.WriteFile(file, []byte(text), 0o644))
+	s.node = s.group.Add("node", cluster.Replica, "serve", "--cluster", "test", "--replicas", "1="+s.replicas[0], "--id", "1",
+		"--data", s.data(0), "--config", file, "--listen", s.gateways[0], "--found")
+	return s
+}
+
+func kill(p *cluster.Process) {
+	if p.Running() {
+		p.Kill()
+		<-p.Exited()
+	}
+}
+
+// open kills the node, starts another release on its disk, and finishes the upgrade.
+func (s *store) open(binary string) {
+	kill(s.node)
+	s.node.Replace(binary)
+	s.must(s.node.Start())
+	s.must(cluster.AwaitHTTP(s.t.Context(), "http://"+s.gateways[0]+"/ready"))
+	s.await("the upgrade is finished", func() bool { return s.succeeds("upgrade", "finish") })
+}
+
+func (s *store) succeeds(args ...string) bool {
+	_, err := sluice(s.t.Context(), args...)
+	return err == nil
+}
+
+func (s *store) startWorker(name, binary string) *cluster.Process {
+	worker := s.group.Add(name, cluster.Worker, s.gateways[0])
+	worker.Replace(binary)
+	s.must(worker.Start())
+	return worker
+}
+
+func (s *store) post(method, workflow, members string) gjson.Result {
+	body := strings.TrimSuffix(fmt.Sprintf(`{"workflow":%q,%s`, workflow, members), ",") + "}"
+	response, err := http.Post("http://"+s.gateways[0]+"/v1/"+method, "application/json", strings.NewReader(body))
+	s.must(err)
+	defer response.Body.Close()
+	answer, err := io.ReadAll(response.Body)
+	s.must(err)
+	return gjson.ParseBytes(answer)
+}
+
+// commit makes calls, each a tool's name and its arguments, and returns the last answer. The workflow's result is its id.
+func (s *store) commit(workflow string, calls ...string) (last string) {
+	s.t.Helper()
+	s.post("Begin", workflow, `"attempt":1`)
+	for _, call := range calls {
+		tool, arguments, _ := strings.Cut(strings.ReplaceAll(call, "ID", workflow), " ")
+		last = s.post("Call", workflow, fmt.Sprintf(`"attempt":1,"tool":%q,"arguments":%s`, tool, arguments)).Raw
+	}
+	s.wantIn(last+s.post("Commit", workflow, fmt.Sprintf(`"attempt":1,"calls":%d,"result":%q`, len(calls), workflow)).Raw, "COMMITTED")
+	return last
+}
+
+func (s *store) wantIn(text, part string) {
+	s.t.Helper()
+	if !strings.Contains(text, part) {
+		s.t.Fatalf("got %s, want it to contain %s", text, part)
+	}
+}
+
+func (s *store) leaveWork(name, workerBinary string) {
+	s.names = append(s.names, name)
+	if len(s.names) == 1 { // a later worker would run what waits
+		worker := s.startWorker("founder", workerBinary)
+		s.await("the workflow is offered", func() bool {
+			return s.post("Submit", "first", `"name":"note","input":"first"`).Get("state").Str == "COMMITTED"
+		})
+		kill(worker)
+	}
+	s.commit("record-"+name, `notes.put {"key":"ID","value":"ID"}`)
+	s.commit("row-"+name, `order {"id":"ID"}`)
+	s.commit("refused-"+name, `send {"path":"ID"}`)
+	s.await("the refused effect is parked", func() bool { return strings.Contains(s.run("parked", "--json"), "refused-"+name) })
+	s.commit("owed-"+name, `send {"path":"ID"}`, `archive {"id":"ID","document":"[5]"}`)
+	s.wantIn(s.post("Submit", "due-"+name, `"name":"note","input":"due-`+name+`"`).Raw, `"state"`)
+	s.wantIn(s.post("Submit", "later-"+name, `"name":"note","input":"later","delay_ms":86400000`).Raw, "WAITING")
+}
+
+func (s *store) findWork(workerBinary string) {
+	parked := gjson.Get(s.run("parked", "--json"), "parked").Array()
+	if len(parked) != len(s.names) || s.db.Text(s.t, "TABLE archive") != "" {
+		s.t.Fatalf("%d effects were parked, and none archived. Now these are parked: %v", len(s.names), parked)
+	}
+	s.mended.Store(true)
+	for _, effect := range parked {
+		s.run("resolve", fmt.Sprintf("%d.%d", effect.Get("effect").Uint(), effect.Get("round").Uint()), "retry")
+	}
+	s.startWorker("worker", workerBinary)
+	for _, name := range s.names {
+		for _, kind := range []string{"record-", "row-", "refused-", "owed-"} {
+			s.wantIn(s.post("GetOutcome", kind+name, "").Get("result").Str, kind+name)
+		}
+		s.wantIn(s.commit("read-"+name, `notes.get {"key":"record-`+name+`"}`), "record-"+name)
+		s.wantIn(s.post("GetSubmission", "due-"+name, `"wait_ms":60000`).Raw, "noted due-"+name)
+		s.wantIn(s.post("GetSubmission", "later-"+name, "").Raw, "WAITING")
+		s.await("all is delivered, with the meaning that it had", func() bool {
+			_, retried := s.delivered.Load("/refused-" + name)
+			_, resent := s.delivered.Load("/owed-" + name)
+			return retried && resent && s.db.Text(s.t, "SELECT document FROM archive WHERE id = $1", "owed-"+name) == "[5]"
+		})
+	}
+	s.commit("last row", `order {"id":"ID"}`)
+	s.wantIn(s.db.Text(s.t, "SELECT count(*), count(DISTINCT id) FROM orders"), fmt.Sprintf("%d,%[1]d", len(s.names)+1))
+}
+
+// confirmStrings shows that the stored file stores no string as JSON any more, and keeps one once it has been applied again.
+func (s *store) confirmStrings() {
+	s.post("Begin", "unconfirmed", `"attempt":1`)
+	s.wantIn(s.post("Call", "unconfirmed", `"attempt":1,"tool":"archive","arguments":{"document":"[5]"}`).Raw, "apply the configuration again")
+	text := stated(s.run("config"))
+	file := filepath.Join(s.dir, "stated.toml")
+	s.must(os.WriteFile(file, []byte(text), 0o644))
+	_, err := sluice(s.t.Context(), "config", "apply", file)
+	s.wantIn(fmt.Sprint(err), "tools.archive.request: $2")
+	s.run("config", "apply", file, "--keep-strings")
+	s.await("the gateway has the new version", func() bool {
+		return strings.Contains(s.post("Call", "unconfirmed", `"attempt":1,"tool":"archive","arguments":{"document":"[5]"}`).Raw, "HELD")
+	})
+	s.commit("confirmed", `archive {"id":"ID","document":"[5]"}`)
+	s.await("the string is stored", func() bool { return s.db.Text(s.t, "SELECT document FROM archive WHERE id = 'confirmed'") == `"[5]"` })
+}
