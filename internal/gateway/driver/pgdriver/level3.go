@@ -21,7 +21,7 @@ func checkStringIsMeant(call *driver.Call, parameter int) error {
 		return nil
 	}
 	return misfitf("$%d takes JSON and was given a string, which 0.2.0 read as JSON text and this release keeps. "+
-		"Write $%[1]d::text::jsonb if it is JSON text, and in either case apply the configuration again", parameter+1)
+		"Write $%d::text::jsonb if it is JSON text, and in either case apply the configuration again", parameter+1, parameter+1)
 }
 
 // requote gives a string its quotation marks back if an undo takes it from a JSON column into a JSON parameter.
