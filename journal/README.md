@@ -21,6 +21,8 @@ Entries keep the words of their time. [words](words.md) translates them.
 | [declines](declines.md) | validating a workflow that ends itself |
 | [names](names.md) | keyed hashes for calls, answers and inputs, and the order of a repair's undos |
 | [deciding-writes](deciding-writes.md) | the database has the last word on a commit |
+| [postgres-sessions](postgres-sessions.md) | a session left on a standby, a cancelled wait for one, and the names of statements |
+| [json-parameters](json-parameters.md) | a string for a JSON parameter, an undo's key, and MCP's results and headers |
 | [embedded-store](embedded-store.md), [search](search.md) | records that the orderer keeps, and the same code on PostgreSQL; a search is validated by making it again |
 | [exactly-once](exactly-once.md) | keys, versions, lookups, and services with none |
 | [leases](leases.md) | a clock that stops without a leader; for HTTP callers, silence that is theirs and not their tries' |
@@ -80,6 +82,7 @@ Entries keep the words of their time. [words](words.md) translates them.
 | [configuration](configuration.md), [cluster-identity](cluster-identity.md), [restore](restore.md) | changing the tools of a running cluster; wrong files, copied disks and lost majorities; restored and rewound histories |
 | [hosted-tools](hosted-tools.md) | a worker's own functions as tools: the worker is a driver |
 | [own-functions-audit](own-functions-audit.md) | what an auditor and a new user found in functions, records and submitted workflows |
+| [declines](declines.md), [failed-reads](failed-reads.md), [undo-traces](undo-traces.md) | three rules in place of asking opaque services again |
 | [approval](approval.md) | waiting for a person |
 | [durable-workflows](durable-workflows.md) | workflows that are submitted by name, and outlive their workers |
 | [submitted-work](submitted-work.md), [delays-and-memory](delays-and-memory.md) | tries, parking, inputs that do not fit, and branches; delays by the log's clock, and a bound on workflows that grow |

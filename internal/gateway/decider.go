@@ -9,10 +9,13 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidwall/gjson"
+
 	"sluice/api"
 	"sluice/internal/catalog"
 	"sluice/internal/catalog/template"
 	"sluice/internal/transport/wire"
+	"sluice/internal/txn/overlap"
 	"sluice/internal/txn/record"
 )
 
@@ -57,7 +60,7 @@ func (c *Call) counts() bool { return c.invalid == nil && c.told.kind() != faile
 
 // ordersWith reports whether two held calls must reach their services in the order in which they were made.
 func (t *Attempt) ordersWith(c, other *Call) bool {
-	return overlap(c.Resources, other.Resources) || c.OrderingKey != "" && c.OrderingKey == other.OrderingKey ||
+	return overlap.Any(c.Resources, other.Resources) || c.OrderingKey != "" && c.OrderingKey == other.OrderingKey ||
 		t.mayRenewOn(c, other) || t.mayRenewOn(other, c)
 }
 
@@ -70,7 +73,7 @@ func (t *Attempt) mayRenew(c *Call) bool {
 // The resources that the purchase names too are left to the rules for its own.
 func (t *Attempt) mayRenewOn(purchase, c *Call) bool {
 	return t.mayRenew(purchase) && slices.ContainsFunc(purchase.reversible.Resources, func(name string) bool {
-		return !slices.Contains(purchase.Resources, name) && overlap([]string{name}, c.Resources)
+		return !slices.Contains(purchase.Resources, name) && overlap.Any([]string{name}, c.Resources)
 	})
 }
 
@@ -135,13 +138,14 @@ func (t *Attempt) sameNotification(c *Call) *Call {
 	if !c.Tool.OnlyNotifies() {
 		return nil
 	}
-	params := func(of *Call) []any {
+	params := func(of *Call) []gjson.Result {
 		params, _ := c.Tool.Request.Statement.Bind(&template.Values{Arguments: of.Arguments}) // Vet reports an error
 		return params
 	}
+	sameText := func(a, b gjson.Result) bool { return a.String() == b.String() }
 	own := params(c)
 	for _, earlier := range t.calls[:c.index] {
-		if earlier.stands() && earlier.Tool.Name == c.Tool.Name && slices.Equal(params(earlier), own) {
+		if earlier.stands() && earlier.Tool.Name == c.Tool.Name && slices.EqualFunc(params(earlier), own, sameText) {
 			return earlier
 		}
 	}
