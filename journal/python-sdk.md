@@ -89,4 +89,5 @@ Each pinned a promise that the contract withdraws. The new cases are named for t
 | `test_app_mistakes.py` | `test_tx.py`, `test_steps.py`, `test_durable.py`, `test_upgrade.py` and the adapters' tests |
 | an exception fails a submission | `test_tries.py` |
 | `withdrawn_setting.py`: a statement beside a function is an error | the run is repaired, and the two take turns |
-| the runner's step in the background | Python refuses it before it begins, so the runner itself says that it is thinking |
+| the runner's step in the background | Python refuses it before it begins, so the runner itself says that it is thinking. At first it did not wait for that thread, and one sale committed before the thread had touched its `tx` |
+| the history's scenario has a step's bare input | it also takes `{"input": ...}`. A declared step shows its arguments' names, by which secrets are hidden |

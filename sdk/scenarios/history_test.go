@@ -1,6 +1,9 @@
 package scenarios
 
-import "strings"
+import (
+	"regexp"
+	"strings"
+)
 
 func theHistoryHasModelSteps(p *troupe) {
 	worker := p.worker(0)
@@ -20,6 +23,7 @@ func theHistoryHasModelSteps(p *troupe) {
 		shown, _ = p.rig.Operate(p.t, "history", "show", p.name)
 		return strings.Count(shown, ", run ") == 2 && strings.Contains(shown, "DELIVERED")
 	})
+	shown = regexp.MustCompile(`\{"input":(.*?)\} ->`).ReplaceAllString(shown, "$1 ->") // Python names a step's arguments
 	for _, text := range []string{`plan {"goal":"ship"} -> {"read":true} (reused)`, `judge 10 -> ""`, `judge 2 -> "(too large)"`, "changed 0"} {
 		if !strings.Contains(shown, text) {
 			p.t.Errorf("%s is missing from:\n%s", text, shown)

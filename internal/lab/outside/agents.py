@@ -1,11 +1,11 @@
 """Agents on the real frameworks, with scripted models, for the probe `agents`. It prints one verdict on each line."""
+
 import json
 import sys
 import traceback
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
-import sluice
 from langchain.agents import create_agent
 from langchain_core.language_models import BaseChatModel
 from langchain_core.messages import AIMessage, HumanMessage, ToolMessage
@@ -14,6 +14,8 @@ from langgraph.checkpoint.memory import InMemorySaver
 from pydantic_ai import Agent, UsageLimits
 from pydantic_ai.messages import ModelResponse, TextPart, ToolCallPart, ToolReturnPart
 from pydantic_ai.models.function import FunctionModel
+
+import sluice
 from sluice import langchain, pydantic_ai
 
 gateways, services = sys.argv[1:]
@@ -27,12 +29,16 @@ def say(kind, **event):
 
 
 def post(path, body):
-    request = urllib.request.Request(f"http://{services}/host/{path}", json.dumps(body).encode(), {"Idempotency-Key": sluice.idempotency_key()})
+    request = urllib.request.Request(
+        f"http://{services}/host/{path}", json.dumps(body).encode(), {"Idempotency-Key": sluice.idempotency_key()}
+    )
     with urllib.request.urlopen(request, timeout=5) as reply:
         return json.load(reply)
 
 
-@app.reversible(undo=lambda receipt, memo: post("undo", {"id": receipt}), undo_leaves_trace=False, dedupe="key", resources=[])
+@app.reversible(
+    undo=lambda receipt, memo: post("undo", {"id": receipt}), undo_leaves_trace=False, dedupe="key", resources=[]
+)
 def charge(memo: str) -> int:
     """Charges for a sale."""
     return post("charge", {"memo": memo})["id"]
@@ -54,10 +60,19 @@ def set_count(tx, n: int) -> int:
 def turn(id, results):
     """Gives the model's next call, or its text. It charges, counts the sale, and ends as its id says."""
     if len(results) < 3:
-        return [lambda: ("charge", {"memo": id}), lambda: ("count", {}), lambda: ("set_count", {"n": int(results[1]) + 1})][len(results)]()
+        return [
+            lambda: ("charge", {"memo": id}),
+            lambda: ("count", {}),
+            lambda: ("set_count", {"n": int(results[1]) + 1}),
+        ][len(results)]()
     if id.endswith("outage"):
         raise OSError("the model is down")  # for good: the adapters would wait out a ConnectionError
-    return {"answer": f"sale {results[2]}", "empty": "", "abort": ("abort_workflow", {"reason": "no"}), "loop": ("count", {})}[id.split("-")[-1]]
+    return {
+        "answer": f"sale {results[2]}",
+        "empty": "",
+        "abort": ("abort_workflow", {"reason": "no"}),
+        "loop": ("count", {}),
+    }[id.split("-")[-1]]
 
 
 def pydantic_model(messages, _):
@@ -74,10 +89,17 @@ class LangChainModel(BaseChatModel):
 
     def _generate(self, messages, *_, **__):
         asked = max(i for i, message in enumerate(messages) if isinstance(message, HumanMessage))
-        id, results = messages[asked].content, [message.content for message in messages[asked:] if isinstance(message, ToolMessage)]
+        id, results = (
+            messages[asked].content,
+            [message.content for message in messages[asked:] if isinstance(message, ToolMessage)],
+        )
         said = turn(id, results)
         if isinstance(said, str):
-            message = AIMessage(said, response_metadata={"finish_reason": "stop"}, additional_kwargs={"saw": sum(isinstance(message, HumanMessage) for message in messages)})
+            message = AIMessage(
+                said,
+                response_metadata={"finish_reason": "stop"},
+                additional_kwargs={"saw": sum(isinstance(message, HumanMessage) for message in messages)},
+            )
         else:
             message = AIMessage("", tool_calls=[{"name": said[0], "args": said[1], "id": f"{id}/{len(results)}"}])
         return ChatResult(generations=[ChatGeneration(message=message)])
@@ -86,7 +108,10 @@ class LangChainModel(BaseChatModel):
 tools = [charge, count, set_count]
 pydantic_agent = Agent(FunctionModel(pydantic_model), tools=pydantic_ai.tools(*tools))
 middlewares = [langchain.SluiceMiddleware() for _ in range(2)]
-graph, threaded = (create_agent(LangChainModel(), langchain.tools(*tools), middleware=[middleware], checkpointer=saver) for middleware, saver in zip(middlewares, (None, InMemorySaver())))
+graph, threaded = (
+    create_agent(LangChainModel(), langchain.tools(*tools), middleware=[middleware], checkpointer=saver)
+    for middleware, saver in zip(middlewares, (None, InMemorySaver()), strict=True)
+)
 THREAD = {"configurable": {"thread_id": "shared"}, "recursion_limit": 20}
 
 
@@ -94,7 +119,9 @@ def sell(id):
     screen, stored = [], []
 
     def work(tx):
-        show = tx.provisional(lambda piece: screen.clear() if isinstance(piece, sluice.Retraction) else screen.append(piece))
+        show = tx.provisional(
+            lambda piece: screen.clear() if isinstance(piece, sluice.Retraction) else screen.append(piece)
+        )
         try:
             if id.startswith("pydantic"):
                 text = pydantic_ai.run_sync(tx, pydantic_agent, id, usage_limits=UsageLimits(request_limit=8)).output
@@ -115,9 +142,22 @@ def sell(id):
 
 
 with app, ThreadPoolExecutor(6) as pool:
-    list(pool.map(sell, [f"{kind}-{i}-{ENDINGS[i % len(ENDINGS)]}" for i in range(35) for kind in ("pydantic", "langchain", "thread")]))
+    list(
+        pool.map(
+            sell,
+            [
+                f"{kind}-{i}-{ENDINGS[i % len(ENDINGS)]}"
+                for i in range(35)
+                for kind in ("pydantic", "langchain", "thread")
+            ],
+        )
+    )
     messages = threaded.get_state(THREAD).values.get("messages", [])
-    say("end", count=app.run(count).value, asked=[message.content for message in messages if isinstance(message, HumanMessage)],
-        saw=[message.additional_kwargs["saw"] for message in messages if "saw" in message.additional_kwargs])
+    say(
+        "end",
+        count=app.run(count).value,
+        asked=[message.content for message in messages if isinstance(message, HumanMessage)],
+        saw=[message.additional_kwargs["saw"] for message in messages if "saw" in message.additional_kwargs],
+    )
     sys.stdout.flush()
     sys.stdin.read()  # only a live worker can undo a charge, so this one stays until the probe has judged

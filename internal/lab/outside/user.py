@@ -1,4 +1,5 @@
 """Small programs on the Python SDK, for probes.py. Each prints what happened."""
+
 import asyncio
 import contextlib
 import functools
@@ -12,8 +13,9 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 
-import sluice
 from cluster import post
+
+import sluice
 
 first, second, part, *args = sys.argv[1:]
 app = sluice.App([first])
@@ -45,7 +47,12 @@ def new_tool(number, pid):
     os.kill(int(pid), signal.SIGSTOP)
     with app:
         os.kill(int(pid), signal.SIGCONT)
-        print(json.dumps(post(second + "/v1/Call", names | {"tool": "fresh" + number, "arguments": {}}, 10), separators=(",", ":")))
+        print(
+            json.dumps(
+                post(second + "/v1/Call", names | {"tool": "fresh" + number, "arguments": {}}, 10),
+                separators=(",", ":"),
+            )
+        )
 
 
 def mistake(kind):
@@ -74,7 +81,10 @@ def mistake(kind):
 
 
 def values():
-    client, value = sluice.Client(first), {"big": 2**63 + 1, "fine": Decimal("0.12345678901234567890123"), "text": "\u2028\x00é😀", "none": [None]}
+    client, value = (
+        sluice.Client(first),
+        {"big": 2**63 + 1, "fine": Decimal("0.12345678901234567890123"), "text": "\u2028\x00é😀", "none": [None]},
+    )
     client.run(lambda tx: tx.call("docs.put", {"key": "odd", "value": value}), id="put")
     back = client.run(lambda tx: tx.call("docs.get", {"key": "odd"}), id="get").value
     print("kept" if back == value else back)
@@ -126,7 +136,15 @@ def steps(seconds):
 
 def offer(version, contract, seconds):
     """Offers a reversible function for a while, and prints which version's undo it has run."""
-    @app.reversible(name="lend", version=int(version), dedupe="key", resources=[contract], undo_leaves_trace=False, undo=lambda receipt, n: print("undo", version, receipt, flush=True))
+
+    @app.reversible(
+        name="lend",
+        version=int(version),
+        dedupe="key",
+        resources=[contract],
+        undo_leaves_trace=False,
+        undo=lambda receipt, n: print("undo", version, receipt, flush=True),
+    )
     def lend(n: int) -> str:
         return "of" + version
 

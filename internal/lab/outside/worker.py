@@ -1,4 +1,5 @@
 """A worker on the Python SDK. It interprets the programs of lab/plan.go, as lab/worker.go does."""
+
 import asyncio
 import json
 import logging
@@ -25,7 +26,9 @@ def log(kind, **event):
 
 
 def send(path, body=None, key=""):
-    request = urllib.request.Request(f"http://{services}{path}", body and json.dumps(body).encode(), {"Idempotency-Key": key})
+    request = urllib.request.Request(
+        f"http://{services}{path}", body and json.dumps(body).encode(), {"Idempotency-Key": key}
+    )
     with urllib.request.urlopen(request, timeout=1.5) as reply:
         return json.load(reply)
 
@@ -34,7 +37,9 @@ def post(path, **body):
     try:
         return {"n": 0} | send(path, body, sluice.idempotency_key())
     except urllib.error.HTTPError as error:
-        raise {422: sluice.Refused("refused on purpose"), 503: sluice.Retry(after=0.05)}.get(error.code, error) from None
+        raise {422: sluice.Refused("refused on purpose"), 503: sluice.Retry(after=0.05)}.get(
+            error.code, error
+        ) from None
 
 
 @app.read(**CELL)
@@ -138,7 +143,15 @@ class ThroughApp:
 
 
 async def interpret(way, job, call_id=""):
-    trace = {"id": job["id"], "salt": job["salt"], "by": me, "call": call_id, "nonce": secrets.token_hex(6), "t0": 0, "calls": []}
+    trace = {
+        "id": job["id"],
+        "salt": job["salt"],
+        "by": me,
+        "call": call_id,
+        "nonce": secrets.token_hex(6),
+        "t0": 0,
+        "calls": [],
+    }
     held, refused, seen = None, False, 0
 
     async def call(tool, way=way, /, **args):
@@ -174,8 +187,16 @@ async def interpret(way, job, call_id=""):
             if refused and op.get("must"):
                 raise Declined(trace)
         elif op["do"] == "together":
-            first, renamed = len(trace["calls"]), lambda each: {"memo": f"{each['args']['memo']}~{fresh}"} if each.get("fresh") else {}
-            await way.tx.all(*(lambda tx, each=each: call(each["tool"], type(way)(tx), **each["args"] | renamed(each)) for each in op["ops"]))
+            first, renamed = (
+                len(trace["calls"]),
+                lambda each: {"memo": f"{each['args']['memo']}~{fresh}"} if each.get("fresh") else {},
+            )
+            await way.tx.all(
+                *(
+                    lambda tx, each=each: call(each["tool"], type(way)(tx), **each["args"] | renamed(each))
+                    for each in op["ops"]
+                )
+            )
             trace.setdefault("groups", []).append([first, len(trace["calls"])])
         elif op["do"] == "update":
             old = await call(tool + "get", key=key)
@@ -184,7 +205,9 @@ async def interpret(way, job, call_id=""):
             await call(tool + "put", key=key, value=value)
         elif op["do"] == "room":
             owned = {"field": "owner", "equals": key}
-            found = await call("docs.find", **[owned, {"prefix": key + "/"}, owned | {"limit": 3}, owned | {"field": "tag"}][ms])
+            found = await call(
+                "docs.find", **[owned, {"prefix": key + "/"}, owned | {"limit": 3}, owned | {"field": "tag"}][ms]
+            )
             if len(found) < 3:
                 await call("docs.put", key=f"{key}/{job['id']}", value={"owner": key, "tag": key, "by": job["id"]})
             else:
@@ -219,24 +242,46 @@ async def program(tx, given):
 def describe(error):
     if isinstance(error, Declined):
         return {"error": "declined", "trace": error.trace}
-    return {"error": type(error).__name__, "message": str(error) + "".join(map(repr, getattr(error, "exceptions", ()))),
-            "code": getattr(error, "code", None), "retryable": getattr(error, "retryable", None)}
+    return {
+        "error": type(error).__name__,
+        "message": str(error) + "".join(map(repr, getattr(error, "exceptions", ()))),
+        "code": getattr(error, "code", None),
+        "retryable": getattr(error, "retryable", None),
+    }
 
 
 async def play(client, job):
     names = {"id": job["id"], "call": secrets.token_hex(6)}
     log("begin", **names, salt=job["salt"], submit=job.get("submit"), scope=job.get("scope"), delay=job.get("delay"))
-    options = {"id": job["id"], "input": {"job": job}, "scope": job.get("scope", ()), "branches": job.get("branches", 1)}
+    options = {
+        "id": job["id"],
+        "input": {"job": job},
+        "scope": job.get("scope", ()),
+        "branches": job.get("branches", 1),
+    }
     try:
         if job.get("submit"):
-            await client.submit("app_program" if job.get("app") else "program", {"job": job}, id=job["id"], delay=job.get("delay", 0) / 1000)
+            await client.submit(
+                "app_program" if job.get("app") else "program",
+                {"job": job},
+                id=job["id"],
+                delay=job.get("delay", 0) / 1000,
+            )
             log("submitted", **names)
             return log("end", **names, nonce=(await client.result(job["id"]))["nonce"])
         if job.get("app"):
             result = await app.run_async(lambda tx: interpret(ThroughApp(tx), job, names["call"]), **options)
         else:
             result = await client.run(lambda tx: interpret(ThroughTx(tx), job, names["call"]), **options)
-        log("end", **names, epoch=result.epoch, repeat=result.repeat, nonce=result.value["nonce"], attempts=result.attempts, repairs=result.repairs)
+        log(
+            "end",
+            **names,
+            epoch=result.epoch,
+            repeat=result.repeat,
+            nonce=result.value["nonce"],
+            attempts=result.attempts,
+            repairs=result.repairs,
+        )
     except Exception as error:
         log("end", **names, **describe(error))
 
@@ -251,7 +296,9 @@ async def main():
         while True:
             await asyncio.sleep(0.03)
             try:
-                plan = await asyncio.to_thread(send, "/next", {"name": me, "language": "python", "room": 200 - len(tasks)})
+                plan = await asyncio.to_thread(
+                    send, "/next", {"name": me, "language": "python", "room": 200 - len(tasks)}
+                )
             except OSError:
                 continue
             for job in plan["jobs"]:

@@ -99,7 +99,7 @@ class Branch:
             self.steps.append(made)
             if may_rethink and index < len(seen) and any(made[f] != seen[index][f] for f in ("value", "refused")):
                 may_rethink = False
-                await tx.step(f"rethink {tx.run}", None, partial(self.rethink, tx.run))
+                await tx.step(f"rethink {tx.run}", None, partial(self.rethink, tx.run), pure=True)
             if made["refused"] and not step["optional"]:
                 return "refused"
         return "withdrawn" if self.plan["abort"] else "sealed"

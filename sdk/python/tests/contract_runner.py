@@ -126,7 +126,7 @@ async def obey(tx, answers, verb, *arguments):
             variables[word()] = start(swallow(tx, operation))
         case "wait", []:
             write(event="waiting")
-            await done(asyncio.wrap_future(threads.submit(permits.get)) if ASYNC else permits.get())
+            await done(asyncio.shield(asyncio.wrap_future(threads.submit(permits.get))) if ASYNC else permits.get())
         case "keep", []:
             variables["tx"] = tx
         case "kept", [operation]:

@@ -39,7 +39,7 @@ def started():
 @pytest.fixture
 def sku():
     key = uuid.uuid4().hex
-    app.run(lambda tx: [products.set(tx, each, Product(10)) for each in (key, f"other/{key}")])
+    app.run(lambda tx: [products.set(tx, each, Product(10)) for each in (key, f"other-{key}")])
     return key
 
 
@@ -103,7 +103,7 @@ def another_member_after_the_call(tx, sku):
 @cases(Product(8))
 def the_call_changed_another_record(tx, sku):
     for qty in 1, 2:
-        old, _ = products.get(tx, sku), reserve(tx, f"other/{sku}", qty)
+        old, _ = products.get(tx, sku), reserve(tx, f"other-{sku}", qty)
         products.update(tx, sku, stock=old.stock - 1)
 
 
@@ -163,12 +163,12 @@ def test_no_write_undoes_the_call(sku, place, body, expected):
 
 def test_an_update_after_its_callers_call_is_dropped_with_its_function(sku):
     def workflow(tx):
-        products.get(tx, sku), reserve(tx, f"other/{sku}", 1)
+        products.get(tx, sku), reserve(tx, f"other-{sku}", 1)
         with contextlib.suppress(ZeroDivisionError):
             app.transactional(lambda tx: (products.update(tx, sku, buyer="ada"), 1 / 0))(tx)
 
     app.run(workflow)
-    assert (stored(sku), stored(f"other/{sku}")) == (Product(10), Product(9))
+    assert (stored(sku), stored(f"other-{sku}")) == (Product(10), Product(9))
 
 
 def test_a_record_that_is_found_does_not_undo_the_call(sku):
@@ -214,7 +214,7 @@ needs_refusals = pytest.mark.skipif(not os.environ.get("RECORD_TOOLS_REFUSE"), r
 
 @needs_refusals
 def test_a_refused_line_leaves_the_rest_of_its_batch(sku):
-    other = f"other/{sku}"
+    other = f"other-{sku}"
 
     @app.transactional
     def take(tx, key: str, qty: int):

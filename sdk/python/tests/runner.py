@@ -27,7 +27,7 @@ numbers = itertools.count(1)
 inboxes = {}
 servers = []
 bodies = {}  # of the steps that are being called, by thread or by task
-app = sluice.App()  # which only declares steps
+app, steps, declaring = sluice.App(), {}, threading.Lock()  # it only declares steps, and never starts
 background = []  # asyncio does not keep its tasks alive
 
 
@@ -111,14 +111,17 @@ def try_call(action, *arguments):
         return error
 
 
-@app.recorded
-def declared_step(name: str, input):
-    return bodies[threading.current_thread()]()
+def declared_step(name, is_async):
+    def blocking(input):
+        return bodies[threading.current_thread()]()
 
+    async def awaiting(input):
+        return await bodies[asyncio.current_task()]()
 
-@app.recorded
-async def declared_async_step(name: str, input):
-    return await bodies[asyncio.current_task()]()
+    with declaring:
+        if name not in steps:
+            steps[name] = app.recorded(name=name)(awaiting if is_async else blocking)
+        return steps[name]
 
 
 def action(tx, order, body):
@@ -131,7 +134,7 @@ def action(tx, order, body):
         return partial(tx.step, order["name"], expand(order.get("input")), body, pure=True)
     is_async = isinstance(tx, sluice.AsyncTx)
     bodies[asyncio.current_task() if is_async else threading.current_thread()] = body
-    return partial(declared_async_step if is_async else declared_step, tx, order["name"], expand(order.get("input")))
+    return partial(declared_step(order["name"], is_async), tx, expand(order.get("input")))
 
 
 def start(tx, function, order):
@@ -166,7 +169,8 @@ def obey(job, input, tx):
                     start(tx, function, order)
                 case {"background": True}:  # Python refuses such a step before its body can say this
                     write("thinking", fn=function.fn)
-                    threading.Thread(target=perform, args=[tx, function, order]).start()
+                    (thread := threading.Thread(target=perform, args=[tx, function, order])).start()
+                    thread.join()
                 case _:
                     function.answer(order, perform(tx, function, order))
 

@@ -5,17 +5,15 @@ import contextlib
 import copy
 import dataclasses
 import pickle
-import re
 import threading
 from datetime import date
-from pathlib import Path
 from typing import Annotated, Any, Literal, NamedTuple
 
 import pydantic
 import pytest
 import typing_extensions
 from pydantic.alias_generators import to_camel
-from support import app, new_app, unique  # noqa: F401
+from support import app, unique  # noqa: F401
 
 import sluice
 
@@ -171,22 +169,10 @@ def test_a_member_is_written_as_a_search_spells_it_even_if_it_is_equal(app, kind
 @pytest.mark.parametrize("value", [Parcel(crateCount=3), Pallet(3)])
 def test_aliased_record_splits_in_two_no_more(app, value):
     records = holding(app, dict[str, type(value)], {"a": {"crate_count": 3, "crateCount": 103}})
-    with pytest.raises(ValueError, match="crate_count, whose name in JSON is crateCount"):
+    with pytest.raises(ValueError, match="crate_count, whose name in JSON is crateCount.*records rename"):
         read(app, records)
     app.run(lambda tx: (records.set(tx, "1", {"a": value}), records.update(tx, "1", b=value)))
     assert stored(app, records) == dict.fromkeys("ab", {"crateCount": 3, "insured": True, "day": None})
-
-
-def test_the_guides_program_renames_a_member_that_the_last_release_has_stored(app):
-    records = app.records(unique(), Parcel)
-    old = {"crate_count": 3, "unknown": 1}
-    app.run(lambda tx: [tx.call(f"{records.name}.put", {"key": str(key), "value": old}) for key in range(150)])
-    page = (Path(__file__).parents[3] / "docs/python.md").read_text().partition("# Rename a member")[2]
-    program = re.search(r"```py\n(.*?)```", page, re.DOTALL)[1].replace('"orders"', repr(records.name))
-    with new_app() as untyped:
-        exec(program, {"app": untyped})
-    assert [each.crate_count for each in app.run(lambda tx: records.find(tx)).value.values()] == [3] * 150
-    assert stored(app, records) == {"crateCount": 3, "unknown": 1}
 
 
 def test_an_update_may_change_a_records_class(app):

@@ -182,7 +182,7 @@ class Records(Generic[T]):
             return self._codec.load(encode(document, ordered=True))
         except (ValueError, KeyError) as error:  # a validator's KeyError would say that there is no such record
             reason = repr(error) if isinstance(error, KeyError) else str(error)
-            advice = '. See "Rename a member" in docs/python.md' if isinstance(error, Misnamed) else ""
+            advice = f". See `sluice records rename {self.name} OLD NEW`" if isinstance(error, Misnamed) else ""
             message = f"the record {self.name}/{key} does not fit its collection's type: {reason}"
             raise ValueError(message + advice) from error
 

@@ -414,8 +414,10 @@ def require_tx(tx: Any, name: str, advice: str = "") -> BaseTx:
 
 
 def missing_tx(name: str, advice: str) -> MissingTx:
-    call = f"{name}(tx, ...)"
-    return MissingTx(f"{name} takes a tx first: call {call}, or to commit it alone, app.run(lambda tx: {call}){advice}")
+    return MissingTx(
+        f"{name} was called outside a workflow, or without its tx: "
+        f"call {name}(tx, ...), or to commit it alone, app.run(lambda tx: {name}(tx, ...)){advice}"
+    )
 
 
 def _here() -> object:
