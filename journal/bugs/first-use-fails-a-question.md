@@ -1,5 +1,7 @@
 # first-use-fails-a-question: the first workflow to use a shared object in its input failed at its question
 
+**Closed** by rule 5 of [the contract](../sdk-contract.md): an input is known by its JSON. In TypeScript, plain data that a schema shares between inputs is frozen.
+
 ## How it showed
 
 A developer found it while attacking the fix of [fingerprint-asks-for-ever](fingerprint-asks-for-ever.md). A workflow's input held a shared object that is filled in at its first use: a model with a `cached_property`, a dataclass whose client starts as `None`, or a Pydantic AI agent without a name.

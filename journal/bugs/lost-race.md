@@ -1,5 +1,7 @@
 # lost-race: a call that has lost a race commits with its replacement
 
+**Closed** by rule 2 of [the contract](../sdk-contract.md): a replacement is refused while the loser runs. A call that has ended is part of the workflow.
+
 ## How it showed
 
 **Open in part.** It was found by reading. A workflow stops waiting for a charge without cancelling it, as with `Promise.race`, `asyncio.wait`, a future's time-out or `select`, and charges another card. If the first is answered before the workflow returns, both commit.

@@ -1,5 +1,7 @@
 # part-of-a-default-is-copied: a tool wrote into a copy of an outbox that was inside its default
 
+**Closed** by rule 5 of [the contract](../sdk-contract.md): the shared part is frozen, so a change to it is a `TypeError`.
+
 ## How it showed
 
 **Open.** A developer found it while fixing [copied-default-swallows-an-effect](copied-default-swallows-an-effect.md) in TypeScript. A tool's schema had `.default(() => ({ outbox }))`, where the outbox was the program's own array.

@@ -1,5 +1,7 @@
 # pending-call-fails-a-caught-refusal: a caught error ends a workflow whose call is still being prepared
 
+**Closed** by rule 2 of [the contract](../sdk-contract.md): the overlap is refused at its line.
+
 ## How it showed
 
 A tester of recent fixes found it, in TypeScript. A function changed a record, started a call that uses its collection, and changed the record again. Before it awaited that call, it called a nested function which changed nothing and threw.

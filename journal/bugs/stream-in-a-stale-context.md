@@ -1,5 +1,7 @@
 # stream-in-a-stale-context: a step that streams through the workflow's own connection is reused without its events
 
+**Closed** by rule 5 of [the contract](../sdk-contract.md): a step streams through its own `emit`.
+
 ## How it showed
 
 **Open in part.** A tester of recent fixes found it, with real processes. A step streamed through a socket, or a reader task, that an earlier step or the workflow itself had opened. After a pause the workflow committed "Dear Ada", and the screen had a part of that or nothing.

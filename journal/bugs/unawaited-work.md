@@ -1,5 +1,7 @@
 # unawaited-work: a workflow commits without the work that it did not wait for
 
+**Closed** by rule 1 of [the contract](../sdk-contract.md): the late call is an error, and a workflow is what it did before it returned.
+
 ## How it showed
 
 **Open.** It is what remains of [half-a-function](half-a-function.md). A function debits, and starts a promise that waits for something other than Sluice and then credits. Nothing awaits that promise. The workflow returns and commits the debit, and the credit then fails with an error. A goroutine or a thread that has made no call yet does the same.

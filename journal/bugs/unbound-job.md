@@ -1,5 +1,7 @@
 # unbound-job: a shared queue runs a job that is not bound in another workflow
 
+**Closed** by rule 1 of [the contract](../sdk-contract.md): a job belongs to the workflow whose `tx` it holds.
+
 ## How it showed
 
 **Open.** It is what remains of [call-joins-another](call-joins-another.md), in Python and TypeScript, when code does not follow the guide and `bind` its jobs.

@@ -131,17 +131,35 @@ func anAgentIsRefused(a *agency) {
 	a.returns("No.")
 }
 
+// anAgentIsCutShort is parked by an adapter that ends the workflow, and tried again by one whose agent only raises.
 func anAgentIsCutShort(a *agency) {
 	a.submit()
 	a.asked(0).calls(a.call("charge"))
 	a.asked(1).says("Now I will bo", "length")
-	if _, err := client.Await[string](a.t.Context(), a.client, a.order); !strings.Contains(fmt.Sprint(err), "did not finish") {
-		a.t.Fatalf("an answer that was cut short gave %v", err)
+	ended := make(chan error, 1)
+	go func() {
+		_, err := client.Await[string](a.t.Context(), a.client, a.order)
+		ended <- err
+	}()
+	leftOnly := func(effects ...string) {
+		equal(a.t, "the effects", a.shop.Effects(a.order), effects)
+		equal(a.t, "the events", a.events(), []string{})
+		Await(a.t, "the retraction", func() bool { return a.text() == "" || strings.HasSuffix(a.text(), "<retracted>") })
 	}
-	a.rig.Drain(a.t)
-	equal(a.t, "the effects", a.shop.Effects(a.order), []string{"charge()", "refund()"})
-	equal(a.t, "the events", a.events(), []string{})
-	Await(a.t, "the retraction", func() bool { return a.text() == "" || strings.HasSuffix(a.text(), "<retracted>") })
+	select {
+	case err := <-ended:
+		if !strings.Contains(fmt.Sprint(err), "did not finish") {
+			a.t.Fatalf("an answer that was cut short gave %v", err)
+		}
+		a.rig.Drain(a.t)
+		leftOnly("charge()", "refund()")
+	case again := <-a.requests:
+		equal(a.t, "the results that the next try shows", len(again.results), 1)
+		leftOnly("charge()", "refund()", "charge()")
+		again.says("Done.", "stop")
+		a.returns("Done.", "charge()", "refund()", "charge()")
+		must(a.t, <-ended)
+	}
 }
 
 func anAgentIsDenied(a *agency) {

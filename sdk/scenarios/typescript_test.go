@@ -11,12 +11,17 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 )
 
 func TestTypeScript(t *testing.T) { testRunner(t, "node", compiled(t, "runner.js")) }
+
+func TestTypeScriptContract(t *testing.T) {
+	testContract(t, "node", compiled(t, "contract_runner.js"))
+}
 
 func TestTypeScriptHost(t *testing.T) { testHost(t, "node", compiled(t, "host.js")) }
 
@@ -61,14 +66,20 @@ func TestTypeScriptClient(t *testing.T) {
 	}
 }
 
-func TestTypeScriptDurable(t *testing.T) { testInShop(t, "durable.test.js") }
+// TestTypeScriptRules runs the SDK's own tests of each rule of the contract.
+func TestTypeScriptRules(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"handles", "records", "steps", "ai", "repeats", "values", "durable", "tries"} {
+		t.Run(name, func(t *testing.T) { testInShop(t, name+".test.js", time.Minute) })
+	}
+}
 
-func TestTypeScriptAgentHazards(t *testing.T) { testInShop(t, "ai.test.js") }
+func TestTypeScriptOutdatedWorker(t *testing.T) { testInShop(t, "outdated.test.js", 3*time.Second) }
 
 // testInShop gives one file of the SDK's own tests a cluster and a shop.
-func testInShop(t *testing.T, file string) {
+func testInShop(t *testing.T, file string, lease time.Duration) {
 	t.Parallel()
-	rig, shop := StartShop(t, Build(t, "sluice/cmd/sluice"), time.Minute)
+	rig, shop := StartShop(t, Build(t, "sluice/cmd/sluice"), lease)
 	cmd := exec.CommandContext(t.Context(), "node", compiled(t, file))
 	cmd.Env = append(os.Environ(), "GATEWAYS="+rig.GatewayList(), "SHOP="+shop.URL)
 	if output, err := cmd.CombinedOutput(); err != nil {
@@ -119,10 +130,8 @@ func TestTypeScriptUnderFaults(t *testing.T) {
 // compiled returns the path of a program in the SDK's test directory. It lists the SDK's
 // files, which tells go test not to reuse a result from before they changed.
 func compiled(t *testing.T, program string) string {
-	for _, dir := range []string{"src", "test"} {
-		if _, err := os.ReadDir("../typescript/dist/" + dir); err != nil {
-			t.Fatalf("run `make typescript` first: %v", err)
-		}
+	if err := filepath.WalkDir("../typescript/dist", func(_ string, _ os.DirEntry, err error) error { return err }); err != nil {
+		t.Fatalf("run `make typescript` first: %v", err)
 	}
 	return "../typescript/dist/test/" + program
 }
@@ -147,21 +156,6 @@ func TestTypeScriptRecordsGuide(t *testing.T) {
 	testRecordsGuide(t, "ts", "../typescript", "node", "--input-type=module")
 }
 
-func TestTypeScriptRecordMistakes(t *testing.T) { testInEmptyCluster(t, "records.test.js") }
-
-func TestTypeScriptValues(t *testing.T) { testInEmptyCluster(t, "values.test.js") }
-
-// testInEmptyCluster gives one file of the SDK's own tests a cluster with no configuration.
-func testInEmptyCluster(t *testing.T, file string) {
-	t.Parallel()
-	rig := Start(t, Build(t, "sluice/cmd/sluice"), "")
-	cmd := exec.CommandContext(t.Context(), "node", compiled(t, file))
-	cmd.Env = append(os.Environ(), "SLUICE_GATEWAY="+rig.GatewayList())
-	if output, err := cmd.CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, output)
-	}
-}
-
 func TestTypeScriptRecordTools(t *testing.T) {
 	testRecordTools(t, "node", compiled(t, "record_tools.test.js"))
 }
@@ -174,9 +168,4 @@ func TestTypeScriptWithdrawnSetting(t *testing.T) {
 func TestTypeScriptWithdrawnSettingBesideAFunction(t *testing.T) {
 	t.Parallel()
 	withdrawSetting(t, "node", compiled(t, "withdrawn_setting.js"), "sibling")
-}
-
-func TestTypeScriptWithdrawnSettingAheadOfTheAnswer(t *testing.T) {
-	t.Parallel()
-	withdrawSetting(t, "node", compiled(t, "withdrawn_setting.js"), "unawaited")
 }

@@ -29,59 +29,59 @@ function send(path, body, key = "") {
   });
 }
 
-const post = (path) => async (body) => ({ n: 0, ...(await send(path, body, sluice.idempotencyKey())) });
+const post = (path) => async (body, { idempotencyKey }) => ({ n: 0, ...(await send(path, body, idempotencyKey)) });
+const undo = (path) => ({ undo: (result, _, invocation) => post(path)(result, invocation), undoLeavesTrace: false });
 const Change = z.object({ key: z.string(), n: z.int(), memo: z.string() });
 const cell = { resources: ["cell/{key}"], timeoutMs: 3000 };
 const bare = { resources: [], dedupe: "none", timeoutMs: 3000 };
 const hosted = {
   h_get: app.read("h_get", z.object({ key: z.string() }), ({ key }) => send(`/host/count/${key}`).catch(() => Promise.reject(new sluice.Retry("no answer", 50))), cell),
-  h_swap: app.reversible("h_swap", Change, post("/host/h_swap"), { ...cell, undo: post("/host/undo"), dedupe: "key", remembersRefusals: true }),
+  h_swap: app.reversible("h_swap", Change, post("/host/h_swap"), { ...cell, ...undo("/host/undo"), dedupe: "key", remembersRefusals: true }),
   h_set: app.irreversible("h_set", Change, post("/host/h_set"), { ...cell, dedupe: "key", neverRefuses: true }),
-  h_poke: app.reversible("h_poke", Change, post("/bare/h_poke"), { ...bare, undo: post("/bare/undo") }),
+  h_poke: app.reversible("h_poke", Change, post("/bare/h_poke"), { ...bare, ...undo("/bare/undo") }),
   h_once: app.irreversible("h_once", Change, post("/bare/h_once"), { ...bare, neverRefuses: true }),
+  h_pay: app.irreversible("h_pay", Change, post("/host/h_pay"), { ...cell, dedupe: "key", remembersRefusals: true, decides: true }),
 };
-if (!process.env.OLD_RELEASE) hosted.h_pay = app.irreversible("h_pay", Change, post("/host/h_pay"), { ...cell, dedupe: "key", remembersRefusals: true, decides: true });
 const docs = app.records("docs", z.looseObject({ owner: z.string().optional() }), { index: ["owner"] });
-const useDocs = app.transactional("use_docs", z.any(), async ({ tool, args }) => {
-  if (tool === "docs.get") return structuredClone((await docs.get(args.key)) ?? null);
+const useDocs = app.transactional("use_docs", z.any(), async (tx, { tool, args }) => {
+  if (tool === "docs.get") return (await docs.get(tx, args.key)) ?? null;
   if (tool === "docs.find") {
-    const found = await docs.find(args.field ? { owner: args.equals } : {}, { prefix: args.prefix, limit: args.limit });
-    return [...found].map(([key, value]) => ({ key, value: structuredClone(value) }));
+    const found = await docs.find(tx, args.field ? { owner: args.equals } : {}, { prefix: args.prefix, limit: args.limit });
+    return [...found].map(([key, value]) => ({ key, value }));
   }
-  await (tool === "docs.delete" ? docs.delete(args.key) : docs.set(args.key, structuredClone(args.value)));
+  await docs.delete(tx, args.key); // since set replaces no object that has been read
+  if (tool !== "docs.delete") await docs.set(tx, args.key, args.value);
   if (tool === "spoil") throw new sluice.Refused("this write must leave no trace");
   return null;
 });
+const think = app.recorded("think", z.any(), ({ ms, result }) => sleep(ms, result));
 
 const nameOf = (job) => (job.app ? "app_program" : "program");
-const throughTx = (tx) => ({
-  run: tx.run,
-  call: (tool, args) => tx.call(tool, args),
-  think: (given, ms, result) => tx.step("think", given, () => sleep(ms, result), { pure: ms % 2 === 1 }),
-  pause: (question) => tx.pause(question),
-  submit: (job) => tx.submit(nameOf(job), { job }),
-});
+const throughTx = {
+  call: (tx, tool, args) => tx.call(tool, args),
+  think: (tx, given, ms, result) => (ms % 2 === 1 ? tx.step("think", given, () => sleep(ms, result), { pure: true }) : think(tx, { given, ms, result })),
+  submit: (tx, job) => tx.submit(nameOf(job), { job }),
+};
 const throughApp = {
-  call: (tool, args) => (hosted[tool] ? hosted[tool](args) : useDocs({ tool, args })),
-  think: (given, ms, result) => sluice.step("think", { given, ms, result }, ({ ms, result }) => sleep(ms, result)),
-  pause: sluice.pause,
-  submit: async (job) => (await appProgram.submit({ job })).id,
+  call: (tx, tool, args) => (hosted[tool] ? hosted[tool](tx, args) : useDocs(tx, { tool, args })),
+  think: (tx, given, ms, result) => think(tx, { given, ms, result }),
+  submit: async (tx, job) => (await appProgram.submit(tx, { job })).id,
 };
 
-class Declined extends Error {
+class Declined extends sluice.Fail {
   constructor(trace) {
     super("declined on purpose");
     this.trace = trace;
   }
 }
 
-async function interpret(way, job, callId = "") {
+async function interpret(way, tx, job, callId = "") {
   const trace = { id: job.id, salt: job.salt, by: me, call: callId, nonce: nonce(), t0: 0, calls: [] };
   let held, refused, seen = 0;
-  async function call(tool, args) {
+  async function call(tool, args, own = tx) {
     let value;
     try {
-      [value, refused] = [await way.call(tool, args), false];
+      [value, refused] = [await way.call(own, tool, args), false];
     } catch (error) {
       if (error instanceof sluice.CallError && job.wild && (args.memo || ["tally", "notes", "h_get"].includes(tool))) return (refused = false);
       if (!(error instanceof sluice.RefusedError)) throw error;
@@ -92,7 +92,7 @@ async function interpret(way, job, callId = "") {
     trace.t0 ||= (Date.now() + 1) / 1000;
     return value;
   }
-  const wild = job.wild && way.run <= 6, fresh = job.wild && !wild ? "calm" : trace.nonce, ops = [...job.ops.entries()];
+  const wild = job.wild && way === throughTx && tx.run <= 6, fresh = job.wild && !wild ? "calm" : trace.nonce, ops = [...job.ops.entries()];
   for (const [i, op] of wild && job.shuffle ? ops.sort(() => Math.random() - 0.5) : ops) {
     if (wild && op.maybe && Math.random() < 0.5) continue;
     const { key, tool = "", ms = 0 } = op;
@@ -104,13 +104,13 @@ async function interpret(way, job, callId = "") {
       if (refused && op.must) throw new Declined(trace);
     } else if (op.do === "together") {
       const first = trace.calls.length;
-      const made = op.ops.map(({ tool, args, fresh: renamed }) => call(tool, renamed ? { ...args, memo: `${args.memo}~${fresh}` } : args));
-      for (const { status, reason } of await Promise.allSettled(made)) if (status === "rejected") throw reason;
+      const made = op.ops.map(({ tool, args, fresh: renamed }) => (own) => call(tool, renamed ? { ...args, memo: `${args.memo}~${fresh}` } : args, own));
+      await tx.all(...made);
       (trace.groups ??= []).push([first, trace.calls.length]);
     } else if (op.do === "update") {
       const old = await call(tool + "get", { key });
       seen = old?.n ?? 0;
-      await call(tool + "put", { key, value: await way.think([i, old], ms, { n: seen + 1, by: job.id, prev: old?.by ?? null }) });
+      await call(tool + "put", { key, value: await way.think(tx, [i, old], ms, { n: seen + 1, by: job.id, prev: old?.by ?? null }) });
     } else if (op.do === "room") {
       const owned = { field: "owner", equals: key };
       const found = await call("docs.find", [owned, { prefix: key + "/" }, { ...owned, limit: 3 }, { ...owned, field: "tag" }][ms]);
@@ -121,17 +121,17 @@ async function interpret(way, job, callId = "") {
         await call("docs.put", { key: found[1].key, value: { owner: tool, tag: tool, by: job.id } });
       }
     } else if (op.do === "spoil" && way === throughApp) {
-      await useDocs({ tool: "spoil", args: { key, value: { n: -1, by: "spoiled" } } }).catch((error) => {
+      await useDocs(tx, { tool: "spoil", args: { key, value: { n: -1, by: "spoiled" } } }).catch((error) => {
         if (!(error instanceof sluice.Refused)) throw error;
         trace.calls.push(["spoil", { key }, null]);
       });
     } else if (op.do === "think") {
-      await way.think(i, ms, i);
+      await way.think(tx, i, ms, i);
     } else if (op.do === "ask") {
       const question = { id: job.id, op: i };
-      trace.calls.push(["ask", question, way.pause(question)]);
+      trace.calls.push(["ask", question, tx.pause(question)]);
     } else if (op.do === "child") {
-      trace.calls.push(["child", { id: op.child.id }, await way.submit(op.child)]);
+      trace.calls.push(["child", { id: op.child.id }, await way.submit(tx, op.child)]);
     } else if (op.do === "fail") {
       throw new Declined(trace);
     }
@@ -139,10 +139,10 @@ async function interpret(way, job, callId = "") {
   return { ...trace, t1: Date.now() / 1000 };
 }
 
-const appProgram = app.workflow("app_program", z.any(), ({ job }) => interpret(throughApp, job));
+const appProgram = app.workflow("app_program", z.any(), (tx, { job }) => interpret(throughApp, tx, job));
 await app.start();
 const client = await sluice.connect({ gateways, name: me + "-plain", signal: AbortSignal.timeout(3600_000), logger: console });
-await client.serve({ program: (tx, { job }) => interpret(throughTx(tx), job) }, { slots: 50 });
+await client.serve({ program: (tx, { job }) => interpret(throughTx, tx, job) }, { slots: 50 });
 
 function describe(error) {
   if (error instanceof Declined) return { error: "declined", trace: error.trace };
@@ -160,7 +160,7 @@ async function play(job) {
       log("submitted", names);
       return log("end", { ...names, nonce: (await client.result(job.id)).nonce });
     }
-    const result = await (job.app ? app.run(() => interpret(throughApp, job, names.call), options) : client.run(options, (tx) => interpret(throughTx(tx), job, names.call)));
+    const result = await (job.app ? app.run((tx) => interpret(throughApp, tx, job, names.call), options) : client.run(options, (tx) => interpret(throughTx, tx, job, names.call)));
     log("end", { ...names, epoch: Number(result.epoch), repeat: result.repeat, nonce: result.value.nonce, attempts: result.attempts, repairs: result.repairs });
   } catch (error) {
     log("end", { ...names, ...describe(error) });

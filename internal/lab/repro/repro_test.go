@@ -52,35 +52,30 @@ func TestStaleStep(t *testing.T) {
 		"$SCRIPTS/run.sh $SLUICE py_steps.py step_reads_a_global tx_step_reads_a_closure recorded_reads_a_global",
 		"$SCRIPTS/run.sh $SLUICE py_steps.py captured_choice_among_captured captured_class captured_library_function",
 		"$SCRIPTS/run.sh $SLUICE py_steps.py answer_arrives_during_a_step",
-		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs step_reads_a_closure",
 	)
 }
 
 func TestHalfAFunction(t *testing.T) {
 	play(t,
 		"$SCRIPTS/run.sh $SLUICE py_records.py half_of_a_nested_function",
-		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs half_of_a_nested_function function_returns_during_its_read",
 	)
 }
 
 func TestValuesChange(t *testing.T) {
 	play(t,
 		"$SCRIPTS/run.sh $SLUICE py_records.py record_with_init_false record_with_aliases record_of_a_union record_with_a_validator record_with_integer_keys argument_of_a_union",
-		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs record_with_a_transform date_becomes_a_string",
 	)
 }
 
 func TestUnfinishedFunctions(t *testing.T) {
 	play(t,
 		"$SCRIPTS/run.sh $SLUICE py_functions.py task_between_two_functions task_whose_refusal_nobody_saw",
-		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs unhandled_refusal_of_a_transactional_function",
 	)
 }
 
 func TestApprovalLosesHistory(t *testing.T) {
 	play(t,
 		"$SCRIPTS/run.sh $SLUICE py_agents.py history_is_lost_after_an_approval after_commit_and_stream_after_an_approval",
-		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs after_commit_after_an_approval",
 	)
 }
 
@@ -88,7 +83,6 @@ func TestSkippedWrite(t *testing.T) {
 	play(t,
 		"$SCRIPTS/run.sh $SLUICE py_steps.py step_changes_its_input",
 		"$SCRIPTS/run.sh $SLUICE py_agents.py tool_that_fills_a_library_object",
-		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs tool_writes_a_variable",
 	)
 }
 
@@ -96,7 +90,6 @@ func TestStrayCall(t *testing.T) {
 	play(t,
 		"$SCRIPTS/run.sh $SLUICE py_functions.py pool_call_after_the_workflow",
 		"$SCRIPTS/run.sh $SLUICE py_functions.py pool_submits_during_the_workflow",
-		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs listener_after_the_workflow",
 	)
 }
 
@@ -107,7 +100,6 @@ func TestLoneCallArguments(t *testing.T) {
 func TestNestedStep(t *testing.T) {
 	play(t,
 		"$SCRIPTS/run.sh $SLUICE py_steps.py nested_step_shares_its_result pause_in_a_step_gets_the_last_answer",
-		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs nested_step_shares_its_result pause_in_a_step_gets_the_last_answer",
 	)
 }
 
@@ -121,12 +113,11 @@ func TestStaleRefusalReason(t *testing.T) {
 func TestApprovalNotWithdrawn(t *testing.T) {
 	play(t,
 		"$SCRIPTS/run.sh $SLUICE py_records.py cancelled_approval_of_a_record_commits",
-		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs cancelled_approval_of_a_record_commits",
 	)
 }
 
 func TestValueComputedFromAnOldObject(t *testing.T) {
-	for _, script := range []string{"py_records.py", "ts_cases.mjs"} {
+	for _, script := range []string{"py_records.py"} {
 		t.Run(script, func(t *testing.T) {
 			if knownbug.Open(t, "second-read-lets-an-old-value-undo-an-add") {
 				return
@@ -134,20 +125,6 @@ func TestValueComputedFromAnOldObject(t *testing.T) {
 			play(t, "$SCRIPTS/run.sh $SLUICE "+script+" value_is_computed_from_an_old_object")
 		})
 	}
-}
-
-func TestOldObjectAssignedToTheFreshOne(t *testing.T) {
-	if knownbug.Open(t, "second-read-lets-an-old-value-undo-an-add") {
-		return
-	}
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs old_object_is_assigned_to_the_fresh_one")
-}
-
-func TestPendingCallBesideACaughtRefusal(t *testing.T) {
-	if knownbug.Open(t, "pending-call-fails-a-caught-refusal") {
-		return
-	}
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs pending_call_fails_a_caught_refusal")
 }
 
 func TestStubRuns(t *testing.T) {
@@ -197,63 +174,14 @@ func TestManySetsBesideACall(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py many_sets_beside_a_call")
 }
 
-func TestCallJoinsAnother(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs call_joins_another_workflow")
-}
-
-func TestUnboundJob(t *testing.T) {
-	if knownbug.Open(t, "unbound-job") {
-		return
-	}
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs unbound_job_joins_another_workflow")
-}
-
-func TestDefaultOfAnotherDay(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs undo_gets_the_next_days_default")
-}
-
-func TestLostRace(t *testing.T) {
-	if knownbug.Open(t, "lost-race") {
-		return
-	}
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs call_that_lost_a_race_commits")
-}
-
-func TestAChangeThatIsRacedDirectlyDoesNotCommitWithItsReplacement(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs call_that_lost_a_race_is_never_awaited")
-}
-
 func TestStreamOfAReusedStep(t *testing.T) {
 	play(t,
 		"$SCRIPTS/run.sh $SLUICE py_steps.py step_streams_before_an_approval",
-		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs step_streams_before_an_approval",
 	)
-}
-
-func TestStreamOpenedInAStep(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs step_opens_its_stream_before_an_approval")
-}
-
-func TestStreamInTheWorkflowsContext(t *testing.T) {
-	if knownbug.Open(t, "stream-in-a-stale-context") {
-		return
-	}
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs step_streams_through_the_workflows_callback")
 }
 
 func TestUntoldModelAborts(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE py_agents.py refusal_is_redacted malformed_call_has_no_id")
-}
-
-func TestUnawaitedWork(t *testing.T) {
-	if knownbug.Open(t, "unawaited-work") {
-		return
-	}
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs unawaited_work_resumes_after_the_commit")
-}
-
-func TestUnseenWorkChangesTheCallersObject(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs unseen_work_changes_the_callers_object")
 }
 
 func TestUnboundJobChangesTheCallersObject(t *testing.T) {
@@ -264,7 +192,7 @@ func TestUnboundJobChangesTheCallersObject(t *testing.T) {
 }
 
 func TestEqualAssignmentIsUnseen(t *testing.T) {
-	for _, script := range []string{"py_records.py", "ts_cases.mjs"} {
+	for _, script := range []string{"py_records.py"} {
 		for _, name := range []string{"old_value_is_assigned_after_a_tool", "equal_time_is_assigned"} {
 			t.Run(script+" "+name, func(t *testing.T) {
 				if script == "py_records.py" && knownbug.Open(t, "equal-assignment-is-unseen") {
@@ -276,13 +204,8 @@ func TestEqualAssignmentIsUnseen(t *testing.T) {
 	}
 }
 
-func TestFrozenToolSet(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs unadapted_agent_with_a_frozen_tool_set")
-}
-
 func TestUnfinishedAgent(t *testing.T) {
 	play(t,
-		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs agent_error_is_caught agent_stream_is_unread unadapted_agent unadapted_agent_with_a_frozen_tool",
 		"$SCRIPTS/run.sh $SLUICE py_agents.py unadapted_agent_inside_an_adapted_one",
 	)
 }
@@ -391,43 +314,8 @@ func TestNestedMemberDropped(t *testing.T) {
 
 func TestGeneratorCountsAsDone(t *testing.T) {
 	play(t,
-		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs generator_counts_as_done",
 		"$SCRIPTS/run.sh $SLUICE py_functions.py generator_as_an_undo",
 	)
-}
-
-func TestUndoGetsAnotherDefault(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs undo_gets_another_default")
-}
-
-func TestEachRunHasTheSameDayInItsInput(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs input_gets_the_next_days_default")
-}
-
-func TestLeftBehindCodeDoesNotEndTheProcess(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs left_behind_code_ends_the_process")
-}
-
-func TestAWrappedStopDoesNotEndTheProcess(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs wrapped_stop_ends_the_process")
-}
-
-func TestAToolGetsItsSharedDefault(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs tool_gets_a_copy_of_a_shared_default")
-}
-
-func TestAToolGetsASharedPartOfItsDefault(t *testing.T) {
-	if knownbug.Open(t, "part-of-a-default-is-copied") {
-		return
-	}
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs tool_gets_a_copy_of_a_part_of_a_default")
-}
-
-func TestASharedInputGainsAKey(t *testing.T) {
-	if knownbug.Open(t, "first-use-fails-a-question") {
-		return
-	}
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs shared_input_gains_a_key")
 }
 
 func TestNoStepIsReusedWithAnotherRunsPrivateID(t *testing.T) {
@@ -445,7 +333,6 @@ func TestMcpSaysStartOver(t *testing.T) {
 func TestAWorkerRunsNoWorkflowBeforeItsFunctionsAreAccepted(t *testing.T) {
 	play(t,
 		"$SCRIPTS/run.sh $SLUICE py_functions.py worker_takes_work_before_it_is_refused",
-		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs worker_takes_work_before_it_is_refused",
 	)
 }
 
@@ -460,7 +347,6 @@ func TestARefusalsReasonIsComparedWhenItsReadIsRepeated(t *testing.T) {
 func TestRefusedWorkerTakesWork(t *testing.T) {
 	play(t,
 		"$SCRIPTS/run.sh $SLUICE py_functions.py refused_worker_fails_submissions",
-		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs refused_worker_fails_submissions",
 	)
 }
 

@@ -128,7 +128,7 @@ class Branch {
       this.#steps.push(made);
       if (mayRethink && seen[index] && (made.value !== seen[index].value || made.refused !== seen[index].refused)) {
         mayRethink = false;
-        await tx.step(`rethink ${tx.run}`, null, (signal) => this.#rethink(tx.run, signal));
+        await tx.step(`rethink ${tx.run}`, null, (signal) => this.#rethink(tx.run, signal), { pure: true });
       }
       if (made.refused && !step.optional) return "refused";
     }

@@ -10,6 +10,29 @@ export class Latch {
   }
 }
 
+/** Runs jobs one at a time, in the order in which they come. One that finds no other starts at once. */
+export class Turns {
+  #last?: Latch;
+
+  /** @param waitFor awaits the earlier job, and may give that up by rejecting */
+  constructor(private readonly waitFor: (earlier: Promise<void>) => Promise<void>) {}
+
+  get isFree(): boolean {
+    return this.#last?.isSet ?? true;
+  }
+
+  async take<T>(job: () => T | Promise<T>): Promise<T> {
+    const [earlier, own] = [this.isFree ? undefined : this.#last, new Latch()];
+    this.#last = own;
+    try {
+      if (earlier) await this.waitFor(earlier.promise);
+      return await job();
+    } finally {
+      own.set();
+    }
+  }
+}
+
 /** A lifetime. It keeps the first cause that ended it, and its children end with it. */
 export class Context {
   #controller?: AbortController; // made on demand, since it costs more than all the rest

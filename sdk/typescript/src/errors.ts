@@ -1,5 +1,5 @@
 import { type Error as WireError, Error_Code } from "./gen/sluice_pb.js";
-import type { Result } from "./workflow.js";
+import type { Result } from "./result.js";
 
 /** The name of an Error.Code in api/sluice.proto, such as "DEADLINE". */
 export type Code = keyof typeof Error_Code;
@@ -139,6 +139,22 @@ export class FailedError extends Error {
   }
 }
 
+/** A submitted workflow has been given up, as when it is out of tries. Nothing of it has committed, and an operator can retry it. */
+export class ParkedError extends Error {
+  override name = "ParkedError";
+  constructor(
+    readonly workflow: string,
+    readonly reason: string,
+  ) {
+    super(`workflow "${workflow}" is parked: ${reason}`);
+  }
+}
+
+/** Throw it in a workflow to say no for good. After any other error of its own, a submitted workflow is tried again. */
+export class Fail extends Error {
+  override name = "Fail";
+}
+
 /** The cause of whatever Client.close interrupts or comes before. */
 export class ClosedError extends Error {
   override name = "ClosedError";
@@ -166,6 +182,12 @@ export function causeOf(error: unknown, found = new Map<unknown, SluiceError | u
   return cause;
 }
 
+/** Notes on a workflow's own error what Outcome.unchecked has said of the run that threw it. */
+export function withUnchecked(error: unknown, tools: string[]): unknown {
+  if (Object(error) === error) Reflect.defineProperty(error as object, "unchecked", { value: tools, configurable: true, enumerable: tools.length > 0 });
+  return error;
+}
+
 export function fromWire(e: WireError | undefined): SluiceError {
   if (!e) return new SluiceError("CODE_UNSPECIFIED", "the gateway's response does not fit the request");
   return new SluiceError((Error_Code[e.code] ?? "CODE_UNSPECIFIED") as Code, e.message, e.retryable, e.retryAfterMs, e.raised);
@@ -175,13 +197,8 @@ export function describe(error: unknown): string {
   return error instanceof Error ? error.message : String(error);
 }
 
+/** A call that lacks its tx. It is a mistake in the program, and so is never passed on to a model. */
+export class MissingTx extends TypeError {}
+
 /** A string that cannot be a record's key. A model that has given it is told so, and may try another. */
 export class BadKey extends TypeError {}
-
-/** @internal */
-export const howToWait = "await all that a transactional function starts, as by Promise.allSettled";
-
-/** @internal */
-export function leftBehindError(name: string): SluiceError {
-  return new SluiceError("INVALID", `${name} had ended while code that it started was running: ${howToWait}`);
-}

@@ -11,20 +11,25 @@
  *
  * @module
  */
-export { App, type AppConfig } from "./app.js";
-export { type Client, connect, type Tool } from "./client.js";
-export { bind } from "./current.js";
-export { type Handle, pause, step, type SubmittableWorkflow, type WorkflowOptions } from "./durable.js";
-export { AbortedError, CallError, causeOf, ClosedError, type Code, CommitRefusedError, CommittedError, FailedError, Refused, RefusedError, Retry, SluiceError, UnknownOutcomeError } from "./errors.js";
-export { type ChangeOptions, type HostedFunction, idempotencyKey, type IrreversibleOptions, type ReadOptions, type Returned, type ReversibleOptions } from "./functions.js";
-export { ExactNumber } from "./json.js";
-export type { Config } from "./link.js";
-export { afterCommit, provisional, Retraction } from "./provisional.js";
-export type { Schema } from "./schema.js";
-export type { ServeOptions, Server } from "./server.js";
-export type { StepOptions } from "./steps.js";
-export type { TlsOptions } from "./stream.js";
-export type { Schedule, Status, SubmitOptions } from "./submissions.js";
-export { type Answer, type CallOptions, type Change, Placeholder, type Tx } from "./tx.js";
-export type { Observer, Options, Outcome, Result, Attempt, Workflow } from "./workflow.js";
-export type { FindOptions, Records, RecordsOptions } from "./records.js";
+export { App, type AppConfig } from "./app/app.js";
+export type { FunctionOptions, RecordedFunction, StepOptions } from "./app/declared.js";
+export type { Handle, SubmittableWorkflow, WorkflowOptions } from "./app/durable.js";
+export type { ChangeOptions, HostedFunction, Invocation, IrreversibleOptions, ReadOptions, ReversibleOptions } from "./app/functions.js";
+export type { FindOptions, Members, Records, RecordsOptions } from "./app/records.js";
+export { AbortedError, CallError, causeOf, ClosedError, type Code, CommitRefusedError, CommittedError, Fail, FailedError } from "./errors.js";
+export { ParkedError, Refused, RefusedError, Retry, SluiceError, UnknownOutcomeError } from "./errors.js";
+export type { StepContext } from "./handle/steps.js";
+export type { Config } from "./link/link.js";
+export type { TlsOptions } from "./link/stream.js";
+export type { Schedule, Status, SubmitOptions } from "./link/submissions.js";
+export { afterCommit, bind, pause, provisional, step } from "./removed.js";
+export type { Result } from "./result.js";
+export { type Answer, Placeholder } from "./run/answer.js";
+export type { Attempt, Observer, Options, Outcome, Workflow } from "./run/job.js";
+export { type CallOptions, type Change, Retraction, type Tx } from "./run/tx.js";
+export type { Frozen } from "./values/frozen.js";
+export { ExactNumber } from "./values/json.js";
+export type { Schema } from "./values/schema.js";
+export type { Returned } from "./values/values.js";
+export { type Client, connect, type Tool } from "./worker/client.js";
+export type { ServeOptions, Server } from "./worker/server.js";

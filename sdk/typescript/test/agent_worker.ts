@@ -4,7 +4,7 @@ import { createOpenAI } from "@ai-sdk/openai";
 import { generateText, stepCountIs, streamText, tool } from "ai";
 import { z } from "zod";
 import { catalogTools, recorded, recordedTool, tools } from "../src/ai.js";
-import { afterCommit, App, provisional, Refused, Retraction } from "../src/index.js";
+import { App, Refused, Retraction } from "../src/index.js";
 
 const [gateways, url] = process.argv.slice(2);
 const app = new App({ gateways: gateways.split(","), signal: AbortSignal.timeout(120_000) });
@@ -18,19 +18,19 @@ const report = (order: string, body: string, kind = "events") => (reports = repo
 const note = recordedTool(tool({ inputSchema: Order, execute: ({ order }) => report(order, "note").then(() => randomUUID()) }));
 const ship = tool({ inputSchema: Order, needsApproval: true, execute: ({ order }) => report(order, "ship").then(() => "shipped") });
 const notify = app.irreversible("notify", Order, async ({ order }) => void (await report(order, "notify")), { dedupe: "key", resources: [], mayRefuse: true });
-const take = app.transactional("take", Order.extend({ qty: z.number() }), async ({ order, qty }) => {
-  const left = (await crates.get(order)) ?? 10;
+const take = app.transactional("take", Order.extend({ qty: z.number() }), async (tx, { order, qty }) => {
+  const left = (await crates.get(tx, order)) ?? 10;
   if (left < qty) throw new Refused("too few are left", { left });
-  await crates.set(order, left - qty);
+  await crates.set(tx, order, left - qty);
   return left - qty;
 });
 
-app.workflow("agent", Order.extend({ streamed: z.boolean() }), async ({ order, streamed }) => {
+app.workflow("agent", Order.extend({ streamed: z.boolean() }), async (tx, { order, streamed }) => {
   const all = { note, ship, ...tools(take, notify), ...catalogTools(await app.client(), ["get", "put", "charge", "credit"]) };
-  const settings = recorded({ model, prompt: order, tools: all, stopWhen: stepCountIs(8) });
+  const settings = recorded(tx, { model, prompt: order, tools: all, stopWhen: stepCountIs(8) });
   let text = "";
   if (streamed) {
-    const show = provisional<string>((event) => report(order, event instanceof Retraction ? "<retracted>" : event, "text"));
+    const show = tx.provisional<string>((event) => report(order, event instanceof Retraction ? "<retracted>" : event, "text"));
     for await (const piece of streamText({ ...settings, onError: () => {} }).textStream) {
       show(piece);
       text += piece;
@@ -38,7 +38,7 @@ app.workflow("agent", Order.extend({ streamed: z.boolean() }), async ({ order, s
   } else {
     text = (await generateText(settings)).text;
   }
-  afterCommit(() => report(order, `saved: ${text}`));
+  tx.afterCommit(() => report(order, `saved: ${text}`));
   return text;
 });
 

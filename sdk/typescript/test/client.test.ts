@@ -5,22 +5,15 @@ import { connect as connectTcp, createServer, type AddressInfo, type Socket } fr
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Latch } from "../src/context.js";
-import { describeSteps } from "../src/history.js";
 import { AbortedError, causeOf, ClosedError, type Config, connect, ExactNumber, RefusedError, SluiceError, type Tx, UnknownOutcomeError } from "../src/index.js";
+import { describeSteps } from "../src/run/history.js";
+import { expectEffects } from "./shop.js";
 
-const { GATEWAYS, SHOP, TLS_GATEWAY, TLS_CA } = process.env as Record<string, string>;
+const { GATEWAYS, TLS_GATEWAY, TLS_CA } = process.env as Record<string, string>;
 const timeoutMs = 120_000;
 const dial = (config?: Partial<Config>) => connect({ gateways: GATEWAYS.split(","), signal: AbortSignal.timeout(timeoutMs), ...config });
 const client = await dial();
 after(() => client.close());
-
-async function expectEffects(order: string, want: string[]): Promise<void> {
-  let got: unknown[] = [];
-  for (const deadline = Date.now() + timeoutMs; got.length < want.length && Date.now() < deadline; await sleep(10)) {
-    got = (await (await fetch(`${SHOP}/effects/${order}`)).json()) as unknown[];
-  }
-  assert.deepEqual(got, want);
-}
 
 test("TLS and a bearer token", async () => {
   const guarded = { gateways: [TLS_GATEWAY], tls: { ca: TLS_CA, servername: "example.com" }, token: "open sesame" };
@@ -180,18 +173,12 @@ async function abortsAsUnfinished(order: string, leaveBehind: (tx: Tx) => unknow
   await expectEffects(order, ["charge()", "refund()"]);
 }
 
-test("a refusal that nobody awaited aborts the attempt, and not the process", () =>
-  abortsAsUnfinished("unread", async (tx) => {
-    void tx.call("reserve", { key: "unread", qty: 11 });
-    await tx.call("get", { key: "unread" }); // which is answered after it
-  }));
-
 test("code that has just been answered cannot lose its next call to the commit", () =>
   abortsAsUnfinished("sibling", async (tx) => {
     const read = tx.call("get", { key: "sibling" });
     const sibling = async () => {
       await read;
-      for (let i = 0; i < 100; i++) await null; // as the layers of a framework do
+      for (let i = 0; i < 100; i++) await Promise.resolve(); // as the layers of a framework do
       await tx.call("book", { order: "sibling" });
     };
     sibling().catch(() => {});
@@ -202,14 +189,14 @@ const overwrite = (key: string) => client.run({ id: `${key}/other` }, (tx) => tx
 
 test("each run has its own copy of the input, and a step beside a call is remembered", async () => {
   const ship = client.workflow(async (tx, parcels: string[]) => {
-    const [thought] = await Promise.all([tx.step("think", null, () => ({ run: tx.run, at: new Date(5) })), tx.call("get", { key: "copy" })]);
+    const [thought] = await tx.all((tx) => tx.step("think", null, () => ({ run: tx.run }), { pure: true }), (tx) => tx.call("get", { key: "copy" }));
     while (parcels.length > 0) await tx.call("book", { order: "copy", text: parcels.pop() });
     if (tx.run === 1) await overwrite("copy");
     return thought;
   });
   const parcels = ["crate"];
   const { value, repairs } = await ship("copy", parcels);
-  assert.deepEqual([value, repairs, parcels], [{ run: 1, at: new Date(5) }, 1, ["crate"]]);
+  assert.deepEqual([value, repairs, parcels], [{ run: 1 }, 1, ["crate"]]);
   await expectEffects("copy", ["book(crate)"]);
 });
 
@@ -221,9 +208,9 @@ test("values that would lose their meaning are refused", async () => {
   }
   await client.run({ id: "lossy" }, async (tx) => {
     for (const value of [new Reply(), new Set([1]), NaN, new Date(NaN), () => 1]) {
-      await assert.rejects(tx.step("input", { value }, () => 1), /the input of step input.value is/);
+      await assert.rejects(tx.step("input", { value }, () => 1, { pure: true }), /the input of step input.value is/);
     }
-    await assert.rejects(tx.step("result", null, () => [new Reply()]), /the result of step result\[0\] is a Reply/);
+    await assert.rejects(tx.step("result", null, () => [new Reply()], { pure: true }), /the result of step result\[0\] is a Reply/);
   });
 });
 
@@ -260,8 +247,8 @@ test("a refusal that ends as an unhandled rejection aborts, unless it is handled
   const ship = (id: string, handles: boolean) =>
     client.run({ id }, async (tx) => {
       reported = new Latch();
-      const reserving = (async () => void (await tx.call("reserve", { key: id, qty: 11 })))();
       await tx.call("charge", { order: id });
+      const reserving = (async () => void (await tx.call("reserve", { key: id, qty: 11 })))();
       await reported.promise;
       if (handles) await reserving.catch(() => {});
     });
@@ -278,11 +265,11 @@ test("a retry of a call that lost a race aborts, whether or not that call has be
   for (const id of ["raced-in-flight", "raced-answered"]) {
     const running = client.run({ id }, async (tx) => {
       const first = tx.call("book", { order: id });
-      await Promise.race([first, "timed out"]);
+      await Promise.race([first, Promise.resolve("timed out")]);
       if (id === "raced-answered") await first;
       await tx.call("book", { order: id });
     });
-    await assert.rejects(running, /called twice with the same arguments/);
+    await assert.rejects(running, id === "raced-answered" ? /called twice with the same arguments/ : /still busy/);
   }
   await client.run({ id: "meant-twice" }, async (tx) => {
     await tx.call("book", { order: "meant-twice" });
@@ -319,7 +306,7 @@ test("a call's signal aborts the attempt, but only while the call is unanswered"
 test("the history is sent large steps while there is room, and is told of those that are left out", () => {
   const [large, leftOut] = ["x".repeat(600_000), '"(too large)"'];
   const results = (values: unknown[]) =>
-    describeSteps(values.map((result) => ({ name: "s", inputJson: "1", result, afterCalls: 0 }))).map((step) => step.resultJson);
+    describeSteps(values.map((result) => ({ name: "s", inputJson: "1", resultJson: JSON.stringify(result), afterCalls: 0 }))).map((step) => step.resultJson);
   assert.deepEqual(results([large, large, 2]), [`"${large}"`, leftOut, "2"]);
   assert.ok(!results(Array(4096).fill(2)).includes(leftOut));
   assert.deepEqual(results(Array(4097).fill(2)).slice(-2), ["2", leftOut]);

@@ -4,7 +4,7 @@ import { connect } from "../src/index.js";
 const client = await connect({ gateways: process.argv[2].split(","), signal: AbortSignal.timeout(60_000) });
 const sell = client.workflow(
   async (tx, order: string) => {
-    const [count] = await Promise.all([tx.call<number>("get", { key: "counter" }), tx.call("charge", { order }), tx.call("book", { order })]);
+    const [count] = await tx.all((tx) => tx.call<number>("get", { key: "counter" }), (tx) => tx.call("charge", { order }), (tx) => tx.call("book", { order }));
     await tx.call("put", { key: "counter", value: count + 1 });
   },
   { maxAttempts: 100 },

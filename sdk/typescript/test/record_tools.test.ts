@@ -1,10 +1,10 @@
 // A tool changes a transactional function's records. TestTypeScriptRecordTools in sdk/scenarios runs this.
+// A case is named for its file in journal/bugs.
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { after, test } from "node:test";
 import { z } from "zod";
-import { currentTx } from "../src/current.js";
-import { App, step } from "../src/index.js";
+import { App, type Tx } from "../src/index.js";
 
 process.env.SLUICE_GATEWAY = process.env.RECORD_TOOLS_GATEWAYS;
 const app = new App({ signal: AbortSignal.timeout(120_000) });
@@ -12,305 +12,130 @@ const products = app.records("products", z.object({ stock: z.number(), buyer: z.
 const sales = new App().records("products", z.object({ buyer: z.string() }));
 after(() => app.stop());
 
-const reserve = (sku: string, qty: number) => currentTx()!.call("reserve", { sku, qty });
-const asFunction = <T>(fn: () => T | Promise<T>) => app.transactional("use", z.void(), fn)();
-const inFunction = async <T>(fn: () => T | Promise<T>) => (await app.run(() => asFunction(fn))).value;
-const stored = (sku: string) => inFunction(() => products.get(sku));
-const readAgain = /read the record again after the call/;
+const reserve = (tx: Tx, sku: string, qty: number) => tx.call("reserve", { sku, qty });
+const asFunction = <T>(tx: Tx, fn: (tx: Tx) => T) => app.transactional("use", z.void(), fn)(tx);
+const inFunction = async <T>(fn: (tx: Tx) => T) => (await app.run((tx) => asFunction(tx, fn))).value;
+const stored = (sku: string) => inFunction((tx) => products.get(tx, sku));
 
 async function stocked(): Promise<string> {
   const sku = randomUUID();
-  await app.run(() => products.set(sku, { stock: 10, buyer: "" }));
+  await app.run((tx) => products.set(tx, sku, { stock: 10, buyer: "" }));
   return sku;
 }
 
-for (const how of ["in place", "set", "read again", "call again"]) {
-  test(`a write of the old value is refused: ${how}`, async () => {
+/** Each follows a read of a stock of 10, and a tool that takes 6. */
+const afterTheTool: Record<string, [write: (tx: Tx, sku: string) => Promise<unknown>, ending: RegExp | object]> = {
+  "add-lost-inside-a-function": [(tx, sku) => products.update(tx, sku, { stock: 9 }), /its stock was read as 10, and is now 4/],
+  "equal-assignment-is-unseen": [(tx, sku) => products.update(tx, sku, { stock: 10 }), /its stock was read as 10, and is now 4/],
+  "second-read-lets-an-old-value-undo-an-add": [(tx, sku) => products.get(tx, sku).then(() => products.update(tx, sku, { stock: 9 })), /was read as 10/],
+  "has-after-a-tool-hides-a-set-copy": [(tx, sku) => products.has(tx, sku).then(() => products.set(tx, sku, { stock: 9, buyer: "" })), /has been read/],
+  "an old value that is passed to a setter": [(tx, sku) => asFunction(tx, (inner) => products.update(inner, sku, { stock: 9 })), /was read as 10/],
+  "a delete": [(tx, sku) => products.delete(tx, sku), /could undo a change/],
+  "another member": [(tx, sku) => products.update(tx, sku, { buyer: "ada" }), { stock: 4, buyer: "ada" }],
+  "a schema that lacks the tool's member": [(tx, sku) => sales.update(tx, sku, { buyer: "ada" }), { stock: 4, buyer: "ada" }],
+  "a function of its own": [(tx, sku) => asFunction(tx, async (own) => products.update(own, sku, { stock: (await products.get(own, sku))!.stock - 1 })), { stock: 3, buyer: "" }],
+};
+for (const [name, [write, ending]] of Object.entries(afterTheTool)) {
+  test(`${name}: no write undoes the tool's change`, async () => {
     const sku = await stocked();
-    const sell = async () => {
-      const product = (await products.get(sku))!;
-      await reserve(sku, 6);
-      if (how === "read again") await products.get(sku);
-      product.buyer = "ada";
-      if (how === "set") await products.set(sku, { ...product });
-      if (how === "call again") await reserve(sku, 1);
-    };
-    await assert.rejects(inFunction(sell), readAgain);
-    assert.deepEqual(await stored(sku), { stock: 10, buyer: "" });
+    const selling = inFunction(async (tx) => {
+      await products.get(tx, sku);
+      await reserve(tx, sku, 6);
+      await write(tx, sku);
+    });
+    await (ending instanceof RegExp ? assert.rejects(selling, ending) : selling);
+    assert.deepEqual(await stored(sku), ending instanceof RegExp ? { stock: 10, buyer: "" } : ending);
   });
 }
 
-test("a second read does not let the old value undo the call", async () => {
-  const sku = await stocked();
-  await inFunction(async () => {
-    const old = (await products.get(sku))!;
-    await reserve(sku, 6);
-    const fresh = (await products.get(sku))!;
-    assert.throws(() => products.set(sku, { ...old, buyer: "ada" }), readAgain);
-    await products.set(sku, { ...fresh, buyer: "bob" });
+test("a read sees the call, the call sees a write, and other records are written as before", async () => {
+  const [sku, other] = [await stocked(), await stocked()];
+  const left = await inFunction(async (tx) => {
+    await products.get(tx, other);
+    await products.set(tx, sku, { stock: 100, buyer: "ada" });
+    await tx.all((tx) => reserve(tx, sku, 1), (tx) => reserve(tx, sku, 2));
+    await products.update(tx, other, { stock: 9 });
+    return (await products.get(tx, sku))!.stock;
   });
-  assert.deepEqual(await stored(sku), { stock: 4, buyer: "bob" });
-  await inFunction(async () => {
-    const old = (await products.get(sku))!;
-    await reserve(sku, 1);
-    await products.has(sku);
-    await products.delete(sku);
-    await products.set(sku, { ...old, buyer: "on purpose" });
-  });
-  assert.deepEqual(await stored(sku), { stock: 4, buyer: "on purpose" });
+  assert.deepEqual([left, await stored(sku), await stored(other)], [97, { stock: 97, buyer: "ada" }, { stock: 9, buyer: "" }]);
 });
 
-test("a call and `has` do not let an old object replace a copy", async () => {
-  const sku = await stocked();
-  const wider = z.object({ stock: z.number(), buyer: z.string(), by: z.string().default("sea") });
-  const ship = app.transactional("ship", wider, (copy) => ((copy.buyer = "ada"), products.set(sku, copy)));
-  await inFunction(async () => {
-    const old = (await products.get(sku))!;
-    await ship(old);
-    await reserve(sku, 1);
-    await products.has(sku);
-    assert.throws(() => products.set(sku, { ...old, stock: 1 }), /read the record again before you set it/);
-    await products.set(sku, { ...(await products.get(sku))!, stock: 1 });
-  });
-  assert.deepEqual(await stored(sku), { stock: 1, buyer: "ada" });
-});
-
-test("a read sees the call, and the call sees a write", async () => {
-  const sku = await stocked();
-  const left = await inFunction(async () => {
-    Object.assign((await products.get(sku))!, { stock: 100, buyer: "ada" });
-    const [, , product] = await Promise.all([reserve(sku, 1), reserve(sku, 2), products.get(sku)]);
-    await reserve(sku, 4);
-    (await products.get(sku))!.buyer += " and bob";
-    return product!.stock;
-  });
-  assert.equal(left, 97);
-  assert.deepEqual(await stored(sku), { stock: 93, buyer: "ada and bob" });
-});
-
-test("a record may change while a call is pending", async () => {
-  const [sku, ...others] = [await stocked(), await stocked(), await stocked()];
-  await inFunction(async () => {
-    const product = (await products.get(sku!))!;
-    const calls = others.map((other) => ((product.buyer += "a"), reserve(other, 1)));
-    product.buyer += "b";
-    await Promise.all(calls);
-  });
-  assert.deepEqual(await stored(sku!), { stock: 10, buyer: "aab" });
-});
-
-test("a set does not overtake a call that is pending", async () => {
+test("add-overtakes-a-blind-write, write-ahead-races-with-a-change: a call and a write keep their order", async () => {
   const [a, b] = [await stocked(), await stocked()];
-  await inFunction(async () => {
-    products.set(b, { stock: 50, buyer: "" });
-    const calls = [reserve(b, 1), reserve(a, 1)];
-    products.set(a, { stock: 100, buyer: "" });
-    await Promise.all(calls);
-  });
-  assert.deepEqual([(await stored(a))!.stock, (await stored(b))!.stock], [100, 49]);
-  const setAgain = async () => {
-    const product = { stock: 5, buyer: "" };
-    products.set(a, product);
-    const call = reserve(a, 1);
-    products.set(a, { ...product, buyer: "ada" });
-    await call;
-  };
-  await assert.rejects(inFunction(setAgain), readAgain);
+  const restock = (sku: string) => (tx: Tx) => products.set(tx, sku, { stock: 100, buyer: "" });
+  await inFunction((tx) => tx.all((tx) => asFunction(tx, restock(a)), (tx) => reserve(tx, a, 3), (tx) => reserve(tx, b, 3), restock(b)));
+  assert.deepEqual([(await stored(a))!.stock, (await stored(b))!.stock], [97, 100]);
+  await assert.rejects(inFunction((tx) => Promise.all([reserve(tx, a, 1), restock(a)(tx)])), /still busy/);
 });
 
 test("a record that is found does not undo the call", async () => {
   const sku = await stocked();
-  await inFunction(async () => {
-    await reserve(sku, 6);
-    (await products.find({}, { prefix: sku })).get(sku)!.buyer = "ada";
+  await inFunction(async (tx) => {
+    await reserve(tx, sku, 6);
+    await products.find(tx, {}, { prefix: sku });
+    await products.update(tx, sku, { buyer: "ada" });
   }).then(
     async () => assert.deepEqual(await stored(sku), { stock: 4, buyer: "ada" }),
     (error) => assert.match(error.message, /search before that call/), // a search cannot see a statement
   );
 });
 
-test("a call follows a blind write, and other records are written as before", async () => {
-  const [sku, otherSku] = [await stocked(), await stocked()];
-  await inFunction(async () => {
-    const other = (await products.get(otherSku))!;
-    await products.set(sku, { stock: 100, buyer: "" });
-    await reserve(sku, 3);
-    other.buyer = "ada";
+test("unrelated-statement-sends-records-ahead: 100 writes with a call after each stay within the limit on calls", async () => {
+  const [prefix, counter] = [`${randomUUID()}/`, randomUUID()];
+  await inFunction(async (tx) => {
+    await products.set(tx, counter, { stock: 100, buyer: "" });
+    for (let i = 0; i < 100; i++) await products.set(tx, `${prefix}${i}`, { stock: i, buyer: "" });
   });
-  assert.deepEqual([await stored(sku), await stored(otherSku)], [{ stock: 97, buyer: "" }, { stock: 10, buyer: "ada" }]);
-});
-
-test("a call beside the function is not overwritten", async () => {
-  const sku = await stocked();
-  const both = () => {
-    let hasRead!: () => void;
-    const reserved = new Promise<void>((resolve) => (hasRead = resolve)).then(() => reserve(sku, 6));
-    return asFunction(async () => {
-      const product = (await products.get(sku))!;
-      hasRead();
-      await reserved;
-      product.buyer = "ada";
-    });
-  };
-  await assert.rejects(app.run(both), readAgain);
-});
-
-/** Sets a record in a function, which then waits for a call that a listener makes in the workflow's context. */
-function setBesideACall(key: string, sku: string, then = () => {}): Promise<void> {
-  let hasSet!: () => void;
-  const reserved = new Promise<void>((resolve) => (hasSet = resolve)).then(() => reserve(sku, 3));
-  return asFunction(async () => {
-    await products.set(key, { stock: 100, buyer: "" });
-    hasSet();
-    await reserved;
-    then();
+  await inFunction(async (tx) => {
+    for (const [sku, { stock }] of await products.find(tx, {}, { prefix })) {
+      await products.update(tx, sku, { stock: stock + 1 });
+      await tx.call("reserve", { sku: counter, qty: 1 }, { repeat: true });
+    }
   });
-}
-
-test("a listener without bind does not overtake a blind write", async () => {
-  const [sku, otherSku] = [await stocked(), await stocked()];
-  await assert.rejects(app.run(() => setBesideACall(sku, sku)), /in a job that has `bind`/);
-  await app.run(() => setBesideACall(otherSku, sku));
-  assert.deepEqual([await stored(sku), await stored(otherSku)], [{ stock: 7, buyer: "" }, { stock: 100, buyer: "" }]);
-});
-
-test("a blind write is dropped after a call beside it", async () => {
-  const sku = await stocked();
-  await app.run(() => setBesideACall(sku, sku, () => assert.fail("not today")).catch(() => {}));
-  assert.deepEqual(await stored(sku), { stock: 7, buyer: "" });
-});
-
-test("a member that the schema lacks keeps the add", async () => {
-  const sku = await stocked();
-  await app.run(async () => {
-    await asFunction(() => sales.get(sku));
-    await reserve(sku, 6);
-    await sales.set(sku, { buyer: "ada" });
-  });
-  assert.deepEqual(await stored(sku), { stock: 4, buyer: "ada" });
-});
-
-test("writes that were sent ahead do not outlast an error", async () => {
-  const sku = await stocked();
-  const sell = async () => {
-    (await products.get(sku))!.buyer = "ada";
-    await reserve(sku, 11);
-    throw new Error("there are too few");
-  };
-  await assert.rejects(app.run(() => asFunction(sell).catch(() => {})));
-  assert.deepEqual(await stored(sku), { stock: 10, buyer: "" });
+  assert.deepEqual([(await stored(counter))!.stock, (await stored(`${prefix}99`))!.stock], [0, 100]);
 });
 
 // A statement is never refused at the call.
-const batches = { skip: process.env.RECORD_TOOLS_REFUSE ? false : "the tool cannot refuse" };
-
-test("a refused line leaves the rest of its batch", batches, async () => {
-  const [a, b] = [await stocked(), await stocked()];
-  const take = (sku: string, qty: number) => asFunction(async () => (await reserve(sku, qty), ((await products.get(sku))!.buyer += "a"), "taken"));
-  const outcomes = await inFunction(async () => {
-    const outcomes = [];
-    for (const [sku, qty] of [[a, 3], [b, 11], [a, 1], [a, 11], [b, 2]] as const) outcomes.push(await take(sku, qty).catch(() => "sold out"));
-    return outcomes;
-  });
-  assert.deepEqual(outcomes, ["taken", "sold out", "taken", "sold out", "taken"]);
-  assert.deepEqual([await stored(a), await stored(b)], [{ stock: 6, buyer: "aa" }, { stock: 8, buyer: "a" }]);
-});
-
-for (const writer of ["the nested function", "its caller"]) {
-  test(`a write that is sent ahead in a nested function goes with the error of ${writer}`, batches, async () => {
-    const sku = await stocked();
-    const write = async () => void ((await products.get(sku))!.buyer = "ada");
-    const outer = async () => {
-      if (writer === "its caller") await write();
-      await asFunction(async () => (writer === "its caller" || (await write()), reserve(sku, 11))).catch(() => {});
-      if (writer === "its caller") throw new Error("there are too few");
+if (process.env.RECORD_TOOLS_REFUSE) {
+  test("write-ahead-fails-a-batch: a refused line leaves the rest of its batch", async () => {
+    const [a, b] = [await stocked(), await stocked()];
+    const take = (sku: string, qty: number) => async (tx: Tx) => {
+      await reserve(tx, sku, qty);
+      await products.update(tx, sku, { buyer: `${(await products.get(tx, sku))!.buyer}a` });
+      return "taken";
     };
-    await assert.rejects(app.run(() => asFunction(outer).catch(() => {})));
-    assert.deepEqual(await stored(sku), { stock: 10, buyer: "" });
+    const outcomes = await inFunction(async (tx) => {
+      const each = [];
+      for (const [sku, qty] of [[a, 3], [b, 11], [a, 1], [a, 11], [b, 2]] as const) each.push(await asFunction(tx, take(sku, qty)).catch(() => "sold out"));
+      return each;
+    });
+    assert.deepEqual(outcomes, ["taken", "sold out", "taken", "sold out", "taken"]);
+    assert.deepEqual([await stored(a), await stored(b)], [{ stock: 6, buyer: "aa" }, { stock: 8, buyer: "a" }]);
   });
-}
 
-test("a read in SQL does not miss its function's write", { skip: "RECORD_TOOLS_REFUSE" in process.env }, async () => {
-  const sku = randomUUID();
-  const add = (countFirst: boolean) => async () => {
-    if (!countFirst) await products.set(sku, { stock: 1, buyer: "" });
-    await currentTx()!.call("count", { sku });
-    await products.set(sku, { stock: 2, buyer: "" });
-  };
-  await assert.rejects(inFunction(add(false)), /call it first/);
-  await inFunction(add(true));
-  assert.deepEqual(await stored(sku), { stock: 2, buyer: "" });
-});
-
-for (const how of ["at once", "read again", "call again"]) {
-  test(`an assignment of the old value is refused: ${how}`, async () => {
-    const sku = await stocked();
-    const restock = async () => {
-      const product = (await products.get(sku))!;
-      await reserve(sku, 6);
-      if (how === "read again") await products.get(sku);
-      product.stock = 10;
-      if (how === "call again") await reserve(sku, 1);
+  for (const [writer, thrower] of [["inner", "inner"], ["inner", "outer"], ["outer", "outer"]]) {
+    test(`a write of the ${writer} function that was sent ahead does not outlast an error of the ${thrower} one`, async () => {
+      const sku = await stocked();
+      const part = (name: string, body: (tx: Tx) => Promise<unknown>) => async (tx: Tx) => {
+        if (writer === name) await products.update(tx, sku, { buyer: "ada" });
+        await body(tx).catch(() => {});
+        if (thrower === name) throw new Error("there are too few");
+      };
+      const outer = part("outer", (tx) => asFunction(tx, part("inner", (inner) => reserve(inner, sku, 11))));
+      await assert.rejects(app.run((tx) => asFunction(tx, outer).catch(() => {})), /too few/);
+      assert.deepEqual(await stored(sku), { stock: 10, buyer: "" });
+    });
+  }
+} else {
+  test("sql-read-misses-its-functions-write", async () => {
+    const sku = randomUUID();
+    const add = (countFirst: boolean) => async (tx: Tx) => {
+      if (!countFirst) await products.set(tx, sku, { stock: 1, buyer: "" });
+      await tx.call("count", { sku });
+      await products.set(tx, sku, { stock: 2, buyer: "" });
     };
-    await assert.rejects(inFunction(restock), readAgain);
-    assert.deepEqual(await stored(sku), { stock: 10, buyer: "" });
-  });
-}
-
-test("an equal assignment that undoes nothing commits, and a watched record is an ordinary object", async () => {
-  const [sku, other, asRead] = [await stocked(), await stocked(), { stock: 10, buyer: "" }];
-  let product = asRead;
-  await inFunction(async () => {
-    product = (await products.get(sku))!;
-    product.stock = 10;
-    await reserve(other, 1);
-    product.stock = 10;
-    await reserve(sku, 6);
-    for (const seen of [product, structuredClone(product), await step("look", product, () => ({ held: product })).then(({ held }) => held)]) assert.deepEqual(seen, asRead);
-    assert.deepEqual(Reflect.ownKeys(product), ["stock", "buyer"]);
-    Object.create(product).stock = 10;
-    Object.defineProperties({ stock: 0 }, Object.getOwnPropertyDescriptors(product)).stock = 7;
-    product.buyer = "";
-    (await products.get(sku))!.buyer = "ada";
-  });
-  assert.deepEqual(Object.getOwnPropertyDescriptors(product), Object.getOwnPropertyDescriptors(asRead));
-  assert.deepEqual(await stored(sku), { stock: 4, buyer: "ada" });
-});
-
-test("a record is still watched after it has been set", async () => {
-  const [sku, other] = [await stocked(), await stocked()];
-  const restock = async () => {
-    const product = (await products.get(sku))!;
-    await reserve(other, 1);
-    product.buyer = "ada";
-    await products.set(sku, product);
-    await reserve(sku, 6);
-    product.stock = 10;
-  };
-  await assert.rejects(inFunction(restock), readAgain);
-  assert.deepEqual(await stored(sku), { stock: 10, buyer: "" });
-});
-
-test("a watched record that is frozen takes no assignment", async () => {
-  const [sku, other] = [await stocked(), await stocked()];
-  await inFunction(async () => {
-    const product = (await products.get(sku))!;
-    await reserve(other, 1);
-    Object.freeze(product);
-    assert.throws(() => (product.buyer = "ada"), TypeError);
-  });
-  assert.deepEqual(await stored(sku), { stock: 10, buyer: "" });
-});
-
-for (const changed of [0, 1]) {
-  test(`an object that is in two records is watched for both: ${changed}`, async () => {
-    const skus = [await stocked(), await stocked()] as const;
-    const restock = async () => {
-      const product = (await products.get(skus[0]))!;
-      await products.set(skus[1], product);
-      await reserve(skus[changed]!, 6);
-      product.stock = 10;
-    };
-    await assert.rejects(inFunction(restock), readAgain);
+    await assert.rejects(inFunction(add(false)), /call it first/);
+    await inFunction(add(true));
+    assert.deepEqual(await stored(sku), { stock: 2, buyer: "" });
   });
 }

@@ -12,36 +12,35 @@ const emit = (event: object) => console.log(JSON.stringify(event));
 const mail = app.irreversible("mail", z.object({ text: z.string() }), ({ text }) => emit({ event: "mailed", value: text }), { dedupe: "key", resources: [], mayRefuse: true });
 const permits = new Map<number, () => void>();
 
-const verbs: Record<string, (...args: any[]) => unknown> = {
-  get: async (key) => (await orders.get(key))?.n,
-  set: (key, value) => orders.set(key, { n: 0, paid: false, ...value }),
-  delete: (key) => orders.delete(key),
-  find: async (where, more) => [...(await orders.find(where, more)).keys()],
-  change: async (key, field, value) => void Object.assign((await orders.get(key))!, { [field]: value }),
-  count: async (key) => {
-    const { n } = (await orders.get(key))!;
-    await orders.get(`${key}/pause`);
-    await orders.set(key, { by: "counter", n: n + 1, paid: false });
+const verbs: Record<string, (tx: Tx, ...args: any[]) => unknown> = {
+  get: async (tx, key) => (await orders.get(tx, key))?.n,
+  set: (tx, key, value) => orders.set(tx, key, { n: 0, paid: false, ...value }),
+  delete: (tx, key) => orders.delete(tx, key),
+  find: async (tx, where, more) => [...(await orders.find(tx, where, more)).keys()],
+  count: async (tx, key) => {
+    const { n } = (await orders.get(tx, key))!;
+    await orders.get(tx, `${key}/pause`);
+    await orders.update(tx, key, { n: n + 1 });
   },
-  toggle: async (by, key) => {
-    const found = [...(await orders.find({ by })).keys()];
-    await (found.length < 3 ? orders.set(key, Order.parse({ by })) : orders.delete(found[0]!));
+  toggle: async (tx, by, key) => {
+    const found = [...(await orders.find(tx, { by })).keys()];
+    await (found.length < 3 ? orders.set(tx, key, Order.parse({ by })) : orders.delete(tx, found[0]));
     return found;
   },
-  mail: async (text) => void (await mail({ text })),
-  try: (operations) => attempt(operations),
+  mail: async (tx, text) => void (await mail(tx, { text })),
+  try: attempt,
   throw: () => Promise.reject(new OwnError()),
 };
 
-const transact = app.transactional("transact", z.array(z.array(z.any())), async (operations) => {
+const transact = app.transactional("transact", z.array(z.array(z.any())), async (tx, operations) => {
   const answers = [];
-  for (const [verb, ...args] of operations) answers.push((await verbs[verb]!(...args)) ?? null);
+  for (const [verb, ...args] of operations) answers.push((await verbs[verb](tx, ...args)) ?? null);
   return answers;
 });
 
-async function attempt(operations: any[][]): Promise<unknown> {
+async function attempt(tx: Tx, operations: any[][]): Promise<unknown> {
   try {
-    return await transact(operations);
+    return await transact(tx, operations);
   } catch (error) {
     if (error instanceof OwnError || error instanceof TypeError || error instanceof CallError) return "thrown";
     throw error;
@@ -56,9 +55,9 @@ async function workflow(tx: Tx, job: number, script: any[]): Promise<unknown[]> 
     });
   const answers = [];
   for (const step of script) {
-    if (step.call) answers.push(await transact(step.call));
-    else if (step.try) answers.push(await attempt(step.try));
-    else if (step.together) await Promise.all(step.together.map(transact));
+    if (step.call) answers.push(await transact(tx, step.call));
+    else if (step.try) answers.push(await attempt(tx, step.try));
+    else if (step.together) await tx.all(...step.together.map((operations: any[][]) => (tx: Tx) => transact(tx, operations)));
     else await tx.step("think", answers, think, { pure: true });
   }
   return answers;

@@ -1,7 +1,8 @@
 // Plays the shared scenarios with the TypeScript SDK. sdk/scenarios/README.md has the protocol.
 import { EventEmitter, on, once } from "node:events";
 import { createInterface } from "node:readline";
-import { AbortedError, CallError, causeOf, CommitRefusedError, connect, FailedError, type Placeholder, RefusedError, type Server, type Tx, UnknownOutcomeError } from "../src/index.js";
+import { z } from "zod";
+import { AbortedError, App, CallError, causeOf, CommitRefusedError, connect, Fail, FailedError, ParkedError, type Placeholder, RefusedError, type Server, type Tx, UnknownOutcomeError } from "../src/index.js";
 
 interface Order {
   op: string;
@@ -18,11 +19,8 @@ interface Order {
   begin_first?: boolean;
   background?: boolean;
   pure?: boolean;
-  branch?: boolean;
-  changes_input?: boolean;
-  inner?: string;
+  final?: boolean;
   slots?: number;
-  submits?: string;
   delay_ms?: number;
   first_tried_ms?: number;
   calls: { tool: string; arguments: object; ref?: string; with?: string }[];
@@ -83,13 +81,12 @@ async function obey(tx: Tx, fn: number, input: unknown): Promise<unknown> {
   let lastError: unknown = new Error("the function's own error");
   for await (const [order] of on(inboxes, String(fn), { signal: tx.signal }) as AsyncIterable<[Order]>) {
     if (order.op === "return") return expand(order.value);
-    if (order.op === "throw") throw lastError;
+    if (order.op === "throw") throw order.final ? new Fail("the function's own error") : lastError;
     if (order.op === "change_input") {
       Object.assign(input as object, { changed: true });
       continue;
     }
-    const work = order.op === "calls" ? order.calls.map((c) => call(tx, c, lastValue)) : [perform(tx, order)];
-    const settled = Promise.allSettled(work);
+    const settled = order.op === "calls" ? callAll(tx, order.calls, lastValue) : Promise.allSettled([perform(tx, order)]);
     if (order.background) continue;
     const answers = (await settled).map((s) => (s.status === "fulfilled" ? { value: (lastValue = s.value) } : { error: describe((lastError = s.reason)) }));
     write({ event: "answered", fn, answers });
@@ -100,19 +97,22 @@ async function obey(tx: Tx, fn: number, input: unknown): Promise<unknown> {
 async function perform(tx: Tx, order: Order): Promise<unknown> {
   if (order.op === "pause") return tx.pause(order.value);
   if (order.op === "child") return tx.submit(order.name, order.input, { delayMs: order.delay_ms });
-  if (order.branch) await null; // after which this is no longer its caller's branch
-  return tx.step(order.name, expand(order.input), () => think(tx, order), { pure: order.pure });
+  if (order.pure) return tx.step(order.name, expand(order.input), (signal) => think(signal, order), { pure: true });
+  // The order stands for a global that the step reads. An app that never starts can declare a step at any time.
+  return new App().recorded(order.name, z.any(), (_, { signal }) => think(signal, order))(tx, expand(order.input));
 }
 
-async function think(tx: Tx, order: Order): Promise<unknown> {
+async function think(signal: AbortSignal, order: Order): Promise<unknown> {
   if (order.background) {
     write({ event: "thinking", fn: order.fn });
-    await once(tx.signal, "abort");
+    await once(signal, "abort");
   }
-  for (const c of order.calls ?? []) await call(tx, c);
-  if (order.changes_input) Object.assign(order.input as object, { changed: true });
-  if (order.inner) return tx.step(order.inner, null, () => order.value, { pure: true });
-  return order.submits ? tx.submit(order.submits, order.value) : order.value;
+  return order.value;
+}
+
+function callAll(tx: Tx, calls: Order["calls"], lastValue: unknown): Promise<PromiseSettledResult<unknown>[]> {
+  const each = calls.map((c) => (tx: Tx) => Promise.allSettled([call(tx, c, lastValue)]));
+  return each.length === 1 ? each[0](tx) : tx.all(...each).then((all) => all.flat());
 }
 
 async function call(tx: Tx, c: Order["calls"][0], lastValue?: unknown): Promise<unknown> {
@@ -129,6 +129,7 @@ function expand(value: unknown): unknown {
 function describe(error: unknown): object {
   if (error instanceof CommitRefusedError) return { type: "commit_refused", retryable: causeOf(error)?.retryable, reason: error.reason };
   if (error instanceof FailedError) return { type: "failed", code: error.cause.code, reason: error.message };
+  if (error instanceof ParkedError) return { type: "parked", reason: error.message };
   const types = { unknown: UnknownOutcomeError, aborted: AbortedError, refused: RefusedError, call: CallError };
   const type = Object.entries(types).find(([, type]) => error instanceof type)?.[0] ?? "own";
   return { type, code: causeOf(error)?.code, retryable: causeOf(error)?.retryable };

@@ -1,0 +1,81 @@
+// Workflows that can be submitted by name. docs/durable.md is the guide.
+import { SluiceError } from "../errors.js";
+import { handleOf } from "../handle/handle.js";
+import type { Schedule, Status, SubmitOptions } from "../link/submissions.js";
+import type { Tx } from "../run/tx.js";
+import { snapshot, throughJson } from "../values/json.js";
+import { parseWhole } from "../values/outline.js";
+import { parseInput, type Schema } from "../values/schema.js";
+import { checkInput, encodeResult, type Returned } from "../values/values.js";
+import type { Client } from "../worker/client.js";
+import { checkPersistence, type Offer } from "../worker/server.js";
+
+/** The optional settings of a workflow. */
+export type WorkflowOptions = Pick<Offer, "scope" | "timeoutMs" | "tries" | "branches">;
+
+/** A function that App.workflow has offered. */
+export interface SubmittableWorkflow<In, R> {
+  readonly name: string;
+  /** Submits the workflow on its own, and resolves once that is on a majority. It stands whatever becomes of the code that started it. */
+  start(input: In, options?: SubmitOptions): Promise<Handle<R>>;
+  /** Submits the workflow as a part of another: it takes effect only if that one commits. */
+  submit(tx: Tx, input: In, schedule?: Schedule): Promise<Handle<R>>;
+  /** Stands for a submission of this workflow that was made earlier, or by another process. */
+  handle(id: string): Handle<R>;
+}
+
+/** One submitted workflow. Keep its id to ask about it from another process. The methods are those of Client. */
+export interface Handle<R> {
+  readonly id: string;
+  result(signal?: AbortSignal): Promise<R>;
+  status(waitMs?: number): Promise<Status>;
+  cancel(reason?: string): Promise<boolean>;
+}
+
+/** Returns what a worker offers for a function, and what submits it. */
+export function defineWorkflow<In, Out, R>(
+  client: () => Promise<Client>,
+  name: string,
+  schema: Schema<In, Out>,
+  fn: (tx: Tx, input: Out) => R,
+  options?: WorkflowOptions,
+): { offer: Offer; workflow: SubmittableWorkflow<In, Returned<R>> } {
+  checkPersistence(options);
+  const path = `the input of ${name}`;
+  const handle = (id: string): Handle<Returned<R>> => ({
+    id,
+    result: async (signal) => (await client()).result<any>(id, signal),
+    status: async (waitMs) => (await client()).status(id, waitMs),
+    cancel: async (reason) => (await client()).cancel(id, reason),
+  });
+
+  /** Takes an input as it is now. A mistake in it is the caller's error, and not the workflow's failure. */
+  const checked = async (given: In): Promise<unknown> => {
+    const input = snapshot(given);
+    await parseWhole(schema, throughJson(input, path));
+    await checkInput(schema, input, path);
+    return input;
+  };
+
+  const start = async (given: In, how?: SubmitOptions) => {
+    const input = await checked(given);
+    return handle(await (await client()).submit(name, input, how));
+  };
+
+  const submit = (tx: Tx, given: In, schedule: SubmitOptions = {}) => {
+    const parent = handleOf(tx, `await ${name}.submit(tx, input), or outside a workflow await ${name}.start(input)`);
+    return parent.lend(`a submission of ${name}`, async () => {
+      if (schedule.id) throw new SluiceError("INVALID", "the id of a workflow that another submits cannot be chosen");
+      const child = handle(parent.addSubmission(name, await checked(given), schedule));
+      const tooSoon = () => Promise.reject(new SluiceError("INVALID", `${name} starts only after this workflow has committed, which cannot wait for it`));
+      return { ...child, result: (signal?: AbortSignal) => (parent.state.sealed ? child.result(signal) : tooSoon()) };
+    });
+  };
+
+  const run = async (tx: Tx, input: unknown) => {
+    const result = await fn(tx, await parseInput(schema, input));
+    encodeResult(result, `the result of ${name}`); // which throws unless a Handle would get it back as it is
+    return result;
+  };
+  return { offer: { ...options, name, schema, fn: run }, workflow: { name, start, submit, handle } };
+}

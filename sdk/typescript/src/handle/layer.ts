@@ -1,0 +1,165 @@
+// A function happens whole or not at all. Its record writes stay in a layer, which joins its caller's when it returns, and is dropped
+// if it throws. What has left the layer cannot be dropped: the mail would go out, and the order that it confirms would not be stored.
+// So an error after that ends the workflow.
+import { Turns } from "../context.js";
+import type { Answer } from "../run/answer.js";
+import { type Call, collectionTool, type Run } from "../run/run.js";
+import { isObject, sameJson } from "../values/json.js";
+import { Documents, type Search, type Write } from "./documents.js";
+
+/** Something that has left a layer: a call, or with none, a submission or a function for after the commit. */
+export interface Effect {
+  call?: Call;
+  /** To do it again doubles nothing, or is meant. */
+  repeat: boolean;
+}
+
+export class Layer {
+  /** By resource, each record as it was last read within this layer, with the writes since. */
+  readonly readings = new Map<string, unknown>();
+  /** By resource, its last write of each record, whether or not that has been sent. */
+  readonly written = new Map<string, Write>();
+  /** The workflow's layer, those between, and this one. */
+  readonly chain: readonly Layer[];
+  readonly #unsent = new Map<string, Write>();
+  readonly #effects: Effect[] = [];
+  readonly #documents: Documents;
+  readonly #mayRepeat: number; // as in Call
+  // The branches of tx.all share a layer. Two functions that each read a record and then wrote it would lose an update.
+  readonly #turns = new Turns((earlier) => this.run.waitFor(earlier));
+
+  /** The workflow's own layer has no parent, and keeps no write back. */
+  constructor(
+    readonly run: Run,
+    parent?: Layer,
+    repeat = false,
+  ) {
+    this.chain = parent ? [...parent.chain, this] : [this];
+    this.#documents = parent ? parent.#documents : new Documents(run);
+    this.#mayRepeat = repeat ? run.calls.length : parent ? parent.#mayRepeat : 0;
+  }
+
+  /** Lists its effects that stand, or still may. */
+  effects(): Effect[] {
+    return this.#effects.filter(({ call }) => !call || this.run.mayHaveChanged(call));
+  }
+
+  /** Reports whether an error of its function ends the workflow. */
+  isIrrevocable(): boolean {
+    return this.chain.length === 1 || this.effects().length > 0;
+  }
+
+  addEffect(effect: Effect): void {
+    for (const layer of this.chain.slice(1)) layer.#effects.push(effect);
+  }
+
+  /** Gives body a layer above this one. With repeat, its calls may be the same as earlier ones. */
+  whole<T>(body: (layer: Layer) => Promise<T>, repeat = false): Promise<T> {
+    return this.#turns.take(async () => {
+      const layer = new Layer(this.run, this, repeat);
+      try {
+        const value = await body(layer);
+        if (this.chain.length === 1) await layer.#send("*");
+        for (const [resource, write] of layer.#unsent) this.#unsent.set(resource, write);
+        for (const [resource, write] of layer.written) this.written.set(resource, write);
+        for (const [resource, document] of layer.readings) this.readings.set(resource, document);
+        return value;
+      } catch (error) {
+        if (layer.isIrrevocable()) this.run.decline(error);
+        throw error;
+      }
+    });
+  }
+
+  /** Calls a tool. The writes of any collection that it may use go ahead of it. */
+  async call(tool: string, argumentsJson: string, repeat: boolean): Promise<Answer> {
+    const collection = this.run.collectionOf(tool);
+    const isFree = !collection || (this.#turns.isFree && this.chain.every((layer) => layer.#unsent.size === 0));
+    if (isFree) return this.#callNow(tool, argumentsJson, repeat);
+    const { answer } = await this.#turns.take(async () => {
+      await this.#send(collection).catch((error) => this.run.decline(error)); // a write is lost that its function has taken for done
+      return { answer: this.#callNow(tool, argumentsJson, repeat) };
+    });
+    return answer;
+  }
+
+  async #callNow(tool: string, argumentsJson: string, repeat: boolean): Promise<Answer> {
+    const call = this.run.start({ tool, argumentsJson, mayRepeat: repeat ? Infinity : this.#mayRepeat });
+    const noteChange = (collection?: string) => collection && this.run.mayHaveChanged(call) && this.#documents.noteChange(collection, call);
+    this.addEffect({ call, repeat: repeat || collectionTool.test(tool) });
+    noteChange(this.run.collectionOf(tool));
+    const answer = await this.run.answer(call);
+    noteChange(call.answer?.collection); // the client's list may be out of date
+    return answer;
+  }
+
+  /** Sends the writes that it and its callers have kept back, of one collection or of "*". */
+  async #send(collection: string): Promise<void> {
+    const answers: Promise<void>[] = [];
+    for (const layer of this.chain) {
+      for (const [resource, write] of layer.#unsent) {
+        if (collection !== "*" && collection !== write.collection) continue;
+        const { call, stored } = this.#documents.store(write);
+        layer.#unsent.delete(resource);
+        layer.addEffect({ call, repeat: true });
+        answers.push(stored);
+      }
+    }
+    for (const answer of await Promise.allSettled(answers)) if (answer.status === "rejected") throw answer.reason;
+  }
+
+  write(write: Write): void {
+    for (const writes of [this.#unsent, this.written]) writes.set(`${write.collection}/${write.key}`, write);
+  }
+
+  /** Returns what a record was before a tool that may have changed it, or undefined if that is not how it stands. */
+  expectation(collection: string, key: string): unknown {
+    return this.chain.some((layer) => layer.#unsent.has(`${collection}/${key}`)) ? undefined : this.#documents.expectation(collection, key);
+  }
+
+  /** Sends a write at once, and resolves with false if the record was not as expected. */
+  async writeIf(expect: unknown, write: Write): Promise<boolean> {
+    const call = await this.#documents.storeIf(expect, write);
+    if (!call) return false;
+    this.addEffect({ call, repeat: true });
+    this.written.set(`${write.collection}/${write.key}`, write);
+    return true;
+  }
+
+  /** Returns undefined if the workflow has not read the record. */
+  lastReading(resource: string): unknown {
+    return this.chain.findLast((layer) => layer.readings.has(resource))?.readings.get(resource);
+  }
+
+  /** Resolves with a record's JSON as this layer has it, or with null. */
+  async current(collection: string, key: string): Promise<unknown> {
+    const resource = `${collection}/${key}`;
+    for (;;) {
+      const writer = this.chain.findLast((layer) => layer.#unsent.has(resource));
+      const document = writer ? writer.#unsent.get(resource)!.document : this.#documents.peek(collection, key);
+      if (document !== undefined) return document;
+      await this.#documents.load(collection, key);
+    }
+  }
+
+  /** Lays the writes that are kept back over what the gateway finds. */
+  async find(collection: string, search: Search): Promise<[key: string, document: unknown][]> {
+    const own = this.chain.flatMap((layer) => [...layer.#unsent.values()]).filter((write) => write.collection === collection);
+    const found = await this.#documents.find(collection, { ...search, limit: (search.limit ?? Infinity) + own.length }); // each write may hide a record
+    for (const { key, document } of own) {
+      if (matches(search, key, document)) found.set(key, document);
+      else found.delete(key);
+    }
+    return [...found].sort(([a], [b]) => compareKeys(a, b)).slice(0, search.limit);
+  }
+}
+
+/** Is the cluster's order, that of UTF-8. JavaScript's own compares UTF-16, which differs beyond U+FFFF. */
+function compareKeys(a: string, b: string): number {
+  return Buffer.compare(Buffer.from(a), Buffer.from(b));
+}
+
+function matches({ field, equals, prefix, after }: Search, key: string, document: unknown): boolean {
+  if (document === null || !key.startsWith(prefix) || compareKeys(key, after) <= 0) return false;
+  return field === undefined || (isObject(document) && sameJson(document[field], equals));
+}

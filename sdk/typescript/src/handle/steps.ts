@@ -1,0 +1,135 @@
+// Records steps, and finds them again in a later run. docs/durable.md has the rules.
+import { SluiceError } from "../errors.js";
+import { digest } from "../link/assignment.js";
+import type { Run } from "../run/run.js";
+import { decode, encode } from "../values/json.js";
+import { encodeResult } from "../values/values.js";
+
+/** What a step's function is given after its input. */
+export interface StepContext<Event = unknown> {
+  /** Streams an event, which must be JSON. A run that reuses the step is sent its events again. */
+  readonly emit: (event: Event) => void;
+  /** Fires when the attempt is over. */
+  readonly signal: AbortSignal;
+}
+
+/** One call of a step. */
+export interface Step {
+  name: string;
+  inputJson: string;
+  pure: boolean;
+  fn: (context: StepContext) => unknown;
+  emit?: (event: any) => void;
+}
+
+/**
+ * A sequence of a run's code, which is the workflow's own or a branch of tx.all, and the answers that it has had.
+ * It names steps and questions by their place in that sequence, so branches may overtake each other in the next run.
+ */
+export class Trail {
+  readonly #places = new Map<string, number>();
+  readonly #sources = new Map<string, number>();
+  readonly #unsummed: (Trail | [source: string, content: unknown])[] = []; // a run with only pure steps never hashes them
+  #sum = 0n; // a sum, since reads may be answered in any order
+
+  constructor(
+    private readonly path = "",
+    private readonly parent?: Trail,
+  ) {}
+
+  /** Notes an answer, whose content is JSON that nothing will change. */
+  hear(source: string, content: unknown): void {
+    this.#unsummed.push([source, content]);
+  }
+
+  /** Stands for all the answers so far. */
+  heard(): bigint {
+    return this.#ownSum() + (this.parent?.heard() ?? 0n);
+  }
+
+  #ownSum(): bigint {
+    for (const item of this.#unsummed.splice(0)) {
+      if (item instanceof Trail) this.#sum += item.#ownSum();
+      else this.#sum += BigInt(`0x${digest(this.path, item[0], String(increment(this.#sources, item[0])), encode(item[1], item[0]))}`);
+    }
+    return this.#sum;
+  }
+
+  /** Names the next occurrence of something. */
+  place(identity: string): string {
+    return `${this.path}${(this.#places.get(identity) ?? 0) + 1}${identity}`;
+  }
+
+  pass(identity: string): void {
+    increment(this.#places, identity);
+  }
+
+  fork(count: number): Trail[] {
+    const place = this.place("/");
+    this.pass("/");
+    return Array.from({ length: count }, (_, branch) => new Trail(`${place}${branch}/`, this));
+  }
+
+  join(branches: Trail[]): void {
+    for (const branch of branches) this.#unsummed.push(branch);
+  }
+}
+
+function increment(counts: Map<string, number>, key: string): number {
+  const count = (counts.get(key) ?? 0) + 1;
+  counts.set(key, count);
+  return count;
+}
+
+/**
+ * Resolves with a copy of a step's result, from its record or else from its function. A step may read a global that the run has
+ * set, so unless it is pure its key covers every answer so far. One that fails takes no place, so the next run finds its retry at once.
+ */
+export async function runStep(run: Run, trail: Trail, step: Step): Promise<any> {
+  const [{ owner }, { name, inputJson, pure }] = [run, step];
+  const [identity, afterCalls] = [JSON.stringify(name) + inputJson, run.calls.length];
+  const key = `step ${trail.place(identity)} ${pure ? "" : trail.heard()}`;
+  owner.stepped = true;
+  const found = owner.steps.get(key) ?? owner.job.assignment?.recorded.get(digest(key));
+  const { record, tookMs } = found === undefined ? await produce(run, key, step) : { record: found, tookMs: undefined };
+  const [events, result] = decode(record);
+  if (found !== undefined) for (const event of events) step.emit?.(event);
+  trail.pass(identity);
+  trail.hear(identity, record);
+  if (owner.details !== false) run.notedSteps.push({ name, inputJson, resultJson: encode(result, name), tookMs, afterCalls });
+  return result;
+}
+
+/** Calls a step's function, and records [events, result], or [events] if the result is undefined. */
+async function produce(run: Run, key: string, { name, fn, emit }: Step): Promise<{ record: string; tookMs: number }> {
+  const [{ owner }, start, events] = [run, performance.now(), [] as string[]];
+  let ended = false;
+  const context: StepContext = {
+    get signal() {
+      return owner.life.signal;
+    },
+    emit(event) {
+      if (ended) throw new SluiceError("INVALID", `step ${name} has ended, so it cannot emit: await its stream inside it`);
+      events.push(encodeResult(event ?? null, `an event of step ${name}`));
+      emit?.(decode(events.at(-1)!));
+    },
+  };
+  let result;
+  run.runningSteps++;
+  try {
+    result = await fn(context);
+  } finally {
+    ended = true;
+    run.runningSteps--;
+  }
+  if (owner.life.over) run.check(); // it may have been cut short by its signal
+  const record = `[[${events.join()}]${result === undefined ? "" : `,${encodeResult(result, `the result of step ${name}`)}`}]`;
+  const tookMs = performance.now() - start;
+  owner.slowestStepMs = Math.max(owner.slowestStepMs, tookMs);
+  owner.steps.set(key, record);
+  if (owner.job.assignment) {
+    owner.job.assignment.record(name, digest(key), record);
+    owner.advance();
+  }
+  return { record, tookMs };
+}

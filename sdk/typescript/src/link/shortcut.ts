@@ -1,0 +1,107 @@
+// Which calls of a first run the SDK may answer without asking: see Shortcut in api/sluice.proto.
+// Whatever it is unsure of is asked, so that a call that fails does so at the call. The commit checks
+// these answers like a transcript's, so a mistake here costs a repair and never makes a wrong commit.
+import * as pb from "../gen/sluice_pb.js";
+import { held, ok, type Signature } from "./transcript.js";
+
+const maxNameBytes = 128;
+const marker = /\{\{sluice:/gi;
+const placeholder = /^\{\{sluice:([\w-]+:)(\d{1,9})(?:\.[\w-]+)*\}\}/;
+const oddInAName = /[{\p{Cc}]/u;
+// JSON.parse would hide a fraction, an exponent or the sign of a zero, and accepts half of a surrogate pair.
+const oddlySpelled = /":(-0|-?\d+[.eE])|\\ud[89a-f]/;
+
+type Arguments = Record<string, unknown>;
+type Answered = Signature & { answer?: pb.Answer };
+
+/** What a gateway has said about its tools. */
+export class Shortcuts {
+  readonly #tools: Map<string, pb.Tool>;
+
+  constructor(private readonly welcome: pb.Welcome) {
+    this.#tools = new Map(welcome.tools.map((tool) => [tool.name, tool]));
+  }
+
+  /** Answers a call, if the gateway is sure to give that answer and has nothing to fetch for it. */
+  answer(call: Signature, earlier: Answered[], prefix: string): pb.Answer | undefined {
+    const [tool, shortcut] = this.#find(call);
+    if (!shortcut?.maxBytes || earlier.length >= this.welcome.maxCalls || earlier.some(({ answer }) => !answer)) return undefined;
+    const args = accepted(shortcut, call.argumentsJson);
+    const referable = (index: number) => tool.held && this.#referable(earlier[index]);
+    if (!args || !referencesOnly(call.argumentsJson, prefix, referable)) return undefined;
+    if (tool.held) return held(prefix, earlier.length, 0n);
+    if (shortcut.needsNoLoad) return ok(0n);
+    const last = this.#lastAnswerOn(recordOf(shortcut, args), earlier);
+    if (!last) return undefined; // the gateway may not have loaded the record, and the commit would wait for that
+    if (!shortcut.amount) return ok(0n);
+    const amount = args[shortcut.amount];
+    const room = last.headroom.find((room) => room.tool === call.tool);
+    return room && typeof amount === "number" && amount >= 1 && amount <= room.maxAmount ? ok(room.tag) : undefined;
+  }
+
+  #find({ tool: name }: Signature): [pb.Tool, pb.Shortcut | undefined] | [undefined, undefined] {
+    const tool = this.#tools.get(name);
+    return tool ? [tool, this.welcome.shortcuts[name]] : [undefined, undefined];
+  }
+
+  /** Leaves out bufferable calls, which on some services have no result of their own. */
+  #referable(call?: Answered): boolean {
+    return call?.answer?.kind === pb.Answer_Kind.HELD && this.#tools.get(call.tool)?.tier === "irreversible";
+  }
+
+  /** Returns what the last call on a record was told, unless it failed or it is unclear which call that was. */
+  #lastAnswerOn(record: string, calls: Answered[]): pb.Answer | undefined {
+    for (let i = calls.length - 1; i >= 0; i--) {
+      const { answer, argumentsJson } = calls[i];
+      const [tool, shortcut] = this.#find(calls[i]);
+      if (!shortcut || (tool.tier === "bufferable" && !shortcut.recordKey)) return undefined; // it may be a write to this record
+      if (shortcut.recordKey && recordOf(shortcut, JSON.parse(argumentsJson)) === record) {
+        return answer?.kind === pb.Answer_Kind.FAILED ? undefined : answer;
+      }
+    }
+    return undefined;
+  }
+}
+
+/** Returns the arguments if a gateway is sure to find them valid, apart from their placeholders. */
+function accepted(shortcut: pb.Shortcut, json: string): Arguments | undefined {
+  if (!json.startsWith("{") || Buffer.byteLength(json) > shortcut.maxBytes || oddlySpelled.test(json)) return undefined;
+  const args: Arguments = JSON.parse(json);
+  const valid =
+    Object.entries(args).every(([name, value]) => shortcut.arguments.some((rule) => rule.name === name && fits(rule, value))) &&
+    shortcut.arguments.every((rule) => !rule.required || Object.hasOwn(args, rule.name)) &&
+    shortcut.required.every((name) => Object.hasOwn(args, name)) &&
+    shortcut.paths.every((name) => isPath(args[name])) &&
+    shortcut.segments.every((name) => isPath(args[name]) && !String(args[name]).includes("/"));
+  return valid ? args : undefined;
+}
+
+function fits({ type, minimum, maximum, minLength, maxLength }: pb.ArgumentRule, value: unknown): boolean {
+  switch (typeof value) {
+    case "string":
+      // A code point is one or two of the units that length counts.
+      return (!type || type === "string") && minLength <= Math.ceil(value.length / 2) && value.length <= maxLength;
+    case "number":
+      return (!type || type === "integer" || type === "number") && Number.isSafeInteger(value) && minimum <= value && value <= maximum;
+    default:
+      return typeof value === "boolean" && (!type || type === "boolean");
+  }
+}
+
+function isPath(value: unknown): boolean {
+  if (typeof value !== "string") return typeof value === "number";
+  const proper = value.split("/").every((segment) => segment !== "" && segment !== "." && segment !== "..");
+  return proper && Buffer.byteLength(value) <= maxNameBytes && !oddInAName.test(value);
+}
+
+function referencesOnly(json: string, prefix: string, referable: (index: number) => boolean): boolean {
+  for (const { index } of json.matchAll(marker)) {
+    const found = placeholder.exec(json.slice(index));
+    if (found?.[1] !== prefix || !referable(Number(found[2]))) return false;
+  }
+  return true;
+}
+
+function recordOf({ recordPrefix, recordKey }: pb.Shortcut, args: Arguments | null): string {
+  return recordPrefix + JSON.stringify(args?.[recordKey] ?? null).replaceAll('"', ""); // 5 and "5" are one key
+}

@@ -1,0 +1,105 @@
+// The caller's side of a submitted workflow. Client describes these functions.
+import { randomUUID } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
+import { create } from "@bufbuild/protobuf";
+import { FailedError, fromWire, ParkedError, SluiceError } from "../errors.js";
+import * as pb from "../gen/sluice_pb.js";
+import { decode, decodeReturned, encode } from "../values/json.js";
+import type { Link } from "./link.js";
+
+const watchMs = 30_000; // how long one request waits
+const pollMs = 500; // how often a workflow that waits for a person is looked at
+
+/** When a workflow may start: no sooner than `at`, nor than `delayMs` from now. */
+export interface Schedule {
+  delayMs?: number;
+  at?: Date | number;
+}
+
+/** How to submit a workflow. */
+export interface SubmitOptions extends Schedule {
+  /** An id that is known is not submitted again. The default is a random one. */
+  id?: string;
+  /**
+   * A time before which nobody submitted the id. Give it if you may try again for longer than outcomes are kept.
+   * The submission is then refused as FORGOTTEN, and the workflow is not run a second time.
+   */
+  firstTried?: Date | number;
+  signal?: AbortSignal;
+}
+
+/** How a submitted workflow stands. */
+export interface Status {
+  id: string;
+  state: Exclude<keyof typeof pb.Submission_State, "STATE_UNSPECIFIED">;
+  /** Once it is COMMITTED. */
+  result: unknown;
+  /** While it is PAUSED. */
+  question: unknown;
+  /** Tells that question from the next. */
+  questionKey: string;
+  /** Why it is FAILED or PARKED, or why its last attempt did not finish it. */
+  reason: string;
+  /** How often a worker has been given it. Like steps, it is 0 once the workflow has ended. */
+  starts: number;
+  /** How many of its steps and answers are recorded. */
+  steps: number;
+}
+
+export function submitRequest(workflow: string, name: string, input: unknown, { delayMs, at }: Schedule = {}): pb.SubmitRequest {
+  const inputJson = input === undefined ? "" : encode(input, `the input of ${name}`);
+  return create(pb.SubmitRequestSchema, { workflow, name, inputJson, delayMs: milliseconds(delayMs), atMs: milliseconds(at) });
+}
+
+function milliseconds(time: Date | number = 0): bigint {
+  if (!(Math.abs(Number(time)) <= Number.MAX_SAFE_INTEGER)) throw new SluiceError("INVALID", `${String(time)} is not a time in milliseconds`);
+  return BigInt(Math.ceil(Number(time)));
+}
+
+export async function submit(link: Link, name: string, input: unknown, options: SubmitOptions = {}): Promise<string> {
+  const value = submitRequest(options.id || `${name}/${randomUUID()}`, name, input, options);
+  if (/\p{Surrogate}/u.test(value.workflow)) throw new SluiceError("INVALID", "the workflow's id has half of a surrogate pair");
+  value.firstTriedMs = milliseconds(options.firstTried);
+  await link.ask("Submit", () => ({ case: "submit", value }), options.signal);
+  return value.workflow;
+}
+
+export async function result<T>(link: Link, id: string, signal?: AbortSignal): Promise<T> {
+  for (; ; await sleep(pollMs, undefined, { signal })) {
+    const { state, outcome, reason } = await watch(link, id, watchMs, signal);
+    if (state === pb.Submission_State.COMMITTED) return decodeReturned(outcome?.resultJson);
+    if (state === pb.Submission_State.FAILED) throw new FailedError(id, fromWire(outcome?.error));
+    if (state === pb.Submission_State.PARKED) throw new ParkedError(id, reason);
+  }
+}
+
+export async function status(link: Link, id: string, waitMs: number, signal?: AbortSignal): Promise<Status> {
+  const { state, outcome, question, reason, starts, steps } = await watch(link, id, waitMs, signal);
+  return {
+    id,
+    state: pb.Submission_State[state] as Status["state"],
+    result: decodeReturned(outcome?.resultJson),
+    question: decode(question?.valueJson || "null"),
+    questionKey: Buffer.from(question?.key ?? []).toString("hex"),
+    reason: outcome?.error?.message ?? reason,
+    starts,
+    steps,
+  };
+}
+
+export async function answer(link: Link, { id, state, questionKey }: Status, answer: unknown): Promise<void> {
+  if (!state) throw new TypeError("an answer belongs to one question: pass the Status that has it, as from app.status(id)");
+  if (state !== "PAUSED") throw new SluiceError("INVALID", `workflow "${id}" is ${state}, and has no question`);
+  const value = { workflow: id, action: pb.SteerRequest_Action.ANSWER, key: Buffer.from(questionKey, "hex"), answerJson: encode(answer, "the answer") };
+  await link.ask("Steer", () => ({ case: "steer", value }));
+}
+
+export async function cancel(link: Link, workflow: string, reason: string): Promise<boolean> {
+  const value = { workflow, action: pb.SteerRequest_Action.CANCEL, reason };
+  return ((await link.ask("Steer", () => ({ case: "steer", value }))) as pb.Submission).state === pb.Submission_State.FAILED;
+}
+
+async function watch(link: Link, workflow: string, waitMs: number, signal?: AbortSignal): Promise<pb.Submission> {
+  const value = { workflow, waitMs: Math.ceil(Math.min(waitMs, 2 ** 32 - 1)) };
+  return (await link.ask("GetSubmission", () => ({ case: "submission", value }), signal)) as pb.Submission;
+}

@@ -1,0 +1,84 @@
+// Writes a schema's defaults into a reversible function's input, which is logged, so that the call and its undo get the same ones.
+import { isDeepStrictEqual } from "node:util";
+import { decode, encode, isObject, throughJson } from "./json.js";
+import { formsOf, memberOf } from "./outline.js";
+import { jsonSchemaOf, parse, type Schema } from "./schema.js";
+import { difference, parseNow } from "./values.js";
+
+/** Is the caller's way, which cannot wait for a schema. Its worker fills in what this leaves out. */
+export function withItsDefaults(schema: Schema<any, unknown>, input: unknown, path: string): unknown {
+  const sent = throughJson(input, path);
+  try {
+    const { value } = parseNow(schema, sent)!;
+    const complete = decode(encode(value, path));
+    const filled = sent === undefined ? complete : withDefaults(sent, complete);
+    return difference(value, parseNow(schema, filled)!.value, path) ? input : filled;
+  } catch {
+    return input; // it does not fit, or the schema's output is not its input. The worker that runs it says which
+  }
+}
+
+/**
+ * Is the worker's way. It takes each default that the JSON Schema now lists, which is in the form of an input,
+ * and then each that the parsed value shows. It keeps one only if that leaves the parsed value as it is.
+ */
+export async function withAllDefaults(schema: Schema<any, unknown>, given: unknown, path: string): Promise<unknown> {
+  const listed = JSON.parse(JSON.stringify(jsonSchemaOf(schema, path)));
+  const load = (input: unknown) => parse(schema, input).then((value) => ({ value }), () => undefined);
+  const value = await parse(schema, given);
+  const declared = withListedDefaults(given, listed, listed);
+  const [again, loaded] = [await parse(schema, given), await load(declared)];
+  const isRandom = !isDeepStrictEqual(value, again); // so any value of the default will do
+  const [start, wanted] = loaded && (isRandom || isDeepStrictEqual(value, loaded.value)) ? [declared, loaded.value] : [given, value];
+  const filled = withDefaults(start, jsonOf(wanted, path));
+  return isDeepStrictEqual((await load(filled))?.value, wanted) ? filled : start;
+}
+
+/** Names a member that a JSON Schema lists, that an input lacks or gives as null, and that its parsed form has. */
+export function defaultedMember(given: unknown, parsed: unknown, schema: any, path: string, root = schema): string | undefined {
+  if (given === null && parsed !== null && parsed !== undefined) return path;
+  const inner = (value: unknown, back: unknown, part: unknown, place: string) => defaultedMember(value, back, part, place, root);
+  for (const form of formsOf(given, schema, root)) {
+    let found;
+    if (Array.isArray(given) && Array.isArray(parsed) && given.length === parsed.length) {
+      found = given.map((item, i) => inner(item, parsed[i], form.prefixItems?.[i] ?? form.items, `${path}[${i}]`)).find(Boolean);
+    } else if (isObject(given) && isObject(parsed)) {
+      const lacks = (name: string) => !Object.hasOwn(given, name) && parsed[name] !== undefined;
+      const missing = Object.keys(form.properties ?? {}).find(lacks);
+      found = missing ? `${path}.${missing}` : Object.keys(given).map((name) => inner(given[name], parsed[name], memberOf(form, name), `${path}.${name}`)).find(Boolean);
+    }
+    if (found) return found;
+  }
+  return undefined;
+}
+
+/** Leaves out the members that JSON cannot hold. */
+function jsonOf(value: unknown, path: string): unknown {
+  if (Array.isArray(value)) return value.map((item) => jsonOf(item, path));
+  if (isObject(value)) return Object.fromEntries(Object.entries(value).map(([name, member]) => [name, jsonOf(member, path)]).filter(([, member]) => member !== undefined));
+  try {
+    return throughJson(value, path);
+  } catch {
+    return undefined;
+  }
+}
+
+/** Adds to some JSON the members, at any depth, that only its parsed form has. A null counts as left out. */
+function withDefaults(given: unknown, complete: unknown): unknown {
+  if (given === null) return complete ?? null;
+  if (Array.isArray(given) && Array.isArray(complete)) return given.map((item, i) => withDefaults(item, complete[i]));
+  if (!isObject(given) || !isObject(complete)) return given;
+  return { ...complete, ...Object.fromEntries(Object.entries(given).map(([name, member]) => [name, withDefaults(member, complete[name])])) };
+}
+
+/** Adds to some JSON the defaults that its JSON Schema lists. */
+function withListedDefaults(given: unknown, schema: any, root: any): unknown {
+  if (given === undefined) return schema?.default ?? formsOf(given, schema, root).find((form) => "default" in form)?.default;
+  return formsOf(given, schema, root).reduce((value, form) => {
+    if (Array.isArray(value)) return value.map((item, i) => withListedDefaults(item, form.prefixItems?.[i] ?? form.items, root));
+    if (!isObject(value)) return value;
+    const names = new Set([...Object.keys(value), ...Object.keys(form.properties ?? {})]);
+    const members = [...names].map((name) => [name, withListedDefaults(Object.hasOwn(value, name) ? value[name] : undefined, memberOf(form, name), root)]);
+    return Object.fromEntries(members.filter(([, member]) => member !== undefined));
+  }, given);
+}

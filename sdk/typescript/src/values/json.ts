@@ -1,0 +1,139 @@
+// JSON that keeps a value's meaning, or refuses the value. A workflow's input and a step's input are
+// recognised by their JSON. If two different values had the same JSON, as all Maps do, a repair
+// would reuse a step that was made from stale data, and an id would report another input's commit.
+import { randomUUID } from "node:crypto";
+import { isDeepStrictEqual } from "node:util";
+import { isUint8Array } from "node:util/types";
+
+/** A number with a fraction or an exponent that a JavaScript number would round. It is sent back as it came. */
+export class ExactNumber {
+  constructor(readonly text: string) {
+    if (!/^-?(0|[1-9]\d*)(\.\d+)?([eE][-+]?\d+)?$/.test(text)) throw new TypeError(`${text} is not a JSON number`);
+    Object.freeze(this);
+  }
+
+  toString(): string {
+    return this.text;
+  }
+
+  /** Refuses arithmetic, which would round. Give `text` to a decimal library, or to Number if rounding will do. */
+  valueOf(): never {
+    throw new TypeError(`a JavaScript number would round ${this.text}: use the text of this ExactNumber`);
+  }
+}
+
+/** Is JSON.stringify that throws where that would lose something, and that writes a bigint as a number and bytes as base64. */
+export function encode(value: unknown, path: string): string {
+  if (value === undefined || value === null) return "null";
+  if (typeof value === "bigint" || value instanceof ExactNumber) return value.toString();
+  if (typeof value === "string" || typeof value === "boolean" || Number.isFinite(value)) return JSON.stringify(value);
+  if (isUint8Array(value)) return `"${Buffer.from(value).toString("base64")}"`;
+  if (hasToJSON(value)) {
+    return encode(value.toJSON() ?? refuse(value, path), path); // an invalid Date gives null
+  }
+  if (Array.isArray(value)) return `[${Array.from(value, (item, i) => encode(item, `${path}[${i}]`)).join(",")}]`;
+  if (!isObject(value)) refuse(value, path);
+  const members = Object.entries(value).filter(([, member]) => member !== undefined);
+  return `{${members.map(([key, member]) => `${JSON.stringify(key)}:${encode(member, `${path}.${key}`)}`).join(",")}}`;
+}
+
+/** A result of undefined is null with a space after it, which every other language reads as null. The cluster keeps that space. */
+const undefinedResult = "null ";
+
+/** Is encode for the result of a function or of a workflow. */
+export function encodeReturned(value: unknown, path: string): string {
+  return value === undefined ? undefinedResult : encode(value, path);
+}
+
+/** Is decode for such a result. */
+export function decodeReturned(json = ""): any {
+  return json === undefinedResult ? undefined : decode(json || "null");
+}
+
+/** Returns a value as it would come back from JSON. */
+export function throughJson(value: unknown, path: string): any {
+  return value === undefined ? undefined : decode(encode(value, path));
+}
+
+/** Copies plain data, Dates and ExactNumbers. It refuses other classes, whose methods and getters a copy would lack. */
+export function copy<T>(value: T, path: string): T {
+  if (value instanceof ExactNumber || Object(value) !== value) return value;
+  if (value instanceof Date) return new Date(value) as T;
+  if (Array.isArray(value)) return value.map((item, i) => copy(item, `${path}[${i}]`)) as T;
+  if (!isObject(value)) refuse(value, path);
+  const result = Object.create(Object.getPrototypeOf(value));
+  for (const key of Reflect.ownKeys(value)) {
+    const member = copy(Reflect.get(value, key), `${path}.${String(key)}`);
+    const enumerable = Object.getOwnPropertyDescriptor(value, key)?.enumerable;
+    Object.defineProperty(result, key, { value: member, enumerable, writable: true, configurable: true });
+  }
+  return result;
+}
+
+/** Takes a value as it is now, for work that starts later. It copies plain data and Dates, and shares all else. */
+export function snapshot<T>(value: T): T {
+  if (value instanceof Date) return new Date(value) as T;
+  if (Array.isArray(value)) return value.map(snapshot) as T;
+  return isObject(value) ? (Object.fromEntries(Object.entries(value).map(([key, member]) => [key, snapshot(member)])) as T) : value;
+}
+
+const longNumber = /[\d.]{16}|\d[eE][-+]?\d{3}/; // matches every number that may be rounded, since one of 15 digits never is
+const stringOrNumber = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[-+.\deE]*/g;
+
+/** Is JSON.parse that rounds no number: a large integer becomes a bigint, and a long fraction an ExactNumber. */
+export function decode(json: string): any {
+  if (!longNumber.test(json)) return JSON.parse(json);
+  // Node 20 does not show a reviver the digits, so such numbers pass through JSON.parse as marked strings.
+  const mark = randomUUID();
+  const marked = json.replace(stringOrNumber, (token) => (token.startsWith('"') || fitsANumber(token) ? token : `"${mark}${token}"`));
+  return JSON.parse(marked, (_, value) => {
+    if (typeof value !== "string" || !value.startsWith(mark)) return value;
+    const text = value.slice(mark.length);
+    return isInteger(text) ? BigInt(text) : new ExactNumber(text);
+  });
+}
+
+function fitsANumber(text: string): boolean {
+  const rounded = Number(text);
+  return isInteger(text) ? Number.isSafeInteger(rounded) : significantDigits(text) === significantDigits(String(rounded));
+}
+
+function isInteger(text: string): boolean {
+  return /^-?\d+$/.test(text);
+}
+
+function significantDigits(text: string): string {
+  return text.replace(/[eE].*|[-.]/g, "").replace(/^0+|0+$/g, "");
+}
+
+function hasToJSON(value: unknown): value is { toJSON(): unknown } {
+  return typeof (value as { toJSON?: unknown }).toJSON === "function";
+}
+
+/** The prototype is not compared with Object.prototype, because a test runner's sandbox has its own. */
+export function isObject(value: unknown): value is Record<string, unknown> {
+  if (typeof value !== "object" || value === null) return false;
+  const prototype = Object.getPrototypeOf(value);
+  return prototype === null || Object.getPrototypeOf(prototype) === null;
+}
+
+function refuse(value: unknown, path: string): never {
+  const what = typeof value === "number" ? String(value) : `a ${(value as object).constructor?.name || typeof value}`;
+  throw new TypeError(`${path} is ${what}, which would lose its meaning: use plain objects, arrays, strings and numbers`);
+}
+
+/** Compares two JSON texts as a service would: 1 is 1.0, and the order of an object's members does not count. */
+export function sameValue(a: string, b: string): boolean {
+  return a === b || isDeepStrictEqual(comparable(a), comparable(b));
+}
+
+/** Is sameValue for decoded JSON. What is absent counts as null. */
+export function sameJson(a: unknown, b: unknown): boolean {
+  return a === b || sameValue(encode(a, "a value"), encode(b, "a value"));
+}
+
+/** Turns each number into a string of its magnitude and digits, and marks the real strings to keep the two apart. */
+function comparable(json: string): unknown {
+  const spell = (token: string) => (token.startsWith('"') ? `"'${token.slice(1)}` : `"${Number(token)} ${significantDigits(token)}"`);
+  return JSON.parse(json.replace(stringOrNumber, spell));
+}

@@ -1,0 +1,71 @@
+// Which members a schema knows, as its JSON Schema says.
+import { isDeepStrictEqual } from "node:util";
+import { isObject, snapshot } from "./json.js";
+import { outlineOf, parse, parseInput, type Schema } from "./schema.js";
+
+type Place = (string | number)[];
+
+/**
+ * Is parseInput that also refuses some JSON of which the schema would drop a member, at any depth.
+ * A newer release has added `hazardous` to a load, and this one would book the load without it.
+ */
+export async function parseWhole<T>(schema: Schema<any, T>, given: unknown): Promise<T> {
+  const [made, outline] = [await parseInput(schema, snapshot(given)), outlineOf(schema)];
+  const suspects = new Map(Array.from(unlisted(given, made, [outline], outline, []), (place) => [place.filter((name) => typeof name === "string").join(), place]));
+  for (const place of suspects.values()) {
+    if (await isIgnored(schema, given, place)) throw new TypeError(`${place.join(".")}: its schema does not know this member, and would drop it`);
+  }
+  return made;
+}
+
+/** Yields the place of each member that neither the parsed value nor the JSON Schema has. */
+function* unlisted(given: unknown, made: any, schemas: unknown[], root: unknown, place: Place): Generator<Place> {
+  if (!Array.isArray(given) && !isObject(given)) return;
+  const forms = schemas.flatMap((schema) => formsOf(given, schema, root, new Set(), mayBeListed));
+  for (const [name, member] of Array.isArray(given) ? given.entries() : Object.entries(given)) {
+    const parts = forms.map((form) => (typeof name === "number" ? (form.prefixItems?.[name] ?? form.items) : memberOf(form, name))).filter(Boolean);
+    if (parts.length > 0 || typeof name === "number" || Object.hasOwn(Object(made), name)) yield* unlisted(member, made?.[name], parts, root, [...place, name]);
+    else if (forms.some((form) => form.type === "object")) yield [...place, name];
+  }
+}
+
+/** A schema may read a member that it does not list, as one does that takes a field's old name. */
+async function isIgnored(schema: Schema<any, unknown>, given: unknown, place: Place): Promise<boolean> {
+  const without = snapshot(given);
+  delete place.slice(0, -1).reduce((part: any, name) => part[name], without)[place.at(-1)!];
+  const [whole, again, rest] = await Promise.allSettled([snapshot(given), snapshot(given), without].map((input) => parse(schema, input)));
+  return rest.status === "fulfilled" && (isDeepStrictEqual(whole, rest) || !isDeepStrictEqual(whole, again));
+}
+
+/** Reports whether any form of a schema that an object fits has a member of this name. A schema that will not say may have. */
+export function mayKnow(schema: Schema<any, unknown>, value: unknown, name: string): boolean {
+  const outline = outlineOf(schema);
+  if (!outline || !["type", "$ref", "anyOf", "oneOf", "allOf"].some((keyword) => keyword in outline)) return true;
+  return formsOf(value, outline, outline, new Set(), mayBeListed).some((form) => memberOf(form, name));
+}
+
+function mayBeConstant(member: unknown, schema: any): boolean {
+  return schema.const === undefined || schema.const === member;
+}
+
+/** Also knows a tag with several values. A schema with a default may put that in the place of any value, as catch does. */
+function mayBeListed(member: unknown, schema: any): boolean {
+  if (!mayBeConstant(member, schema)) return false;
+  return schema.default !== undefined || ((schema.enum?.includes(member) ?? true) && (schema.anyOf?.some((choice: any) => mayBeListed(member, choice)) ?? true));
+}
+
+export function memberOf(form: any, name: string): unknown {
+  return form.properties && Object.hasOwn(form.properties, name) ? form.properties[name] : form.additionalProperties;
+}
+
+/** Lists a schema, what it refers to, and those of its choices that a value may be. */
+export function formsOf(value: unknown, schema: any, root: any, seen = new Set<unknown>(), mayBe = mayBeConstant): any[] {
+  if (!isObject(schema) || seen.has(schema)) return [];
+  seen.add(schema);
+  const { $ref, anyOf = [], oneOf = [], allOf = [] } = schema as any;
+  const target = $ref?.split("/").slice(1).reduce((part: any, name: string) => part?.[name], root);
+  const fits = ({ required = [], properties = {} }: any) =>
+    !isObject(value) || (required.every((name: string) => name in value) && Object.entries<any>(properties).every(([name, part]) => !(name in value) || mayBe(value[name], part)));
+  const choices = [...anyOf, ...oneOf].map((choice) => formsOf(value, choice, root, seen, mayBe)).filter((forms) => forms.every(fits));
+  return [schema, ...[target, ...allOf].flatMap((part) => formsOf(value, part, root, seen, mayBe)), ...choices.flat()];
+}

@@ -1,0 +1,106 @@
+// A model repeats a call that has changed something: see "A repeated call" in docs/contract.md.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { MockLanguageModelV3 } from "ai/test";
+import { z } from "zod";
+import { recorded, type RecordedOptions, tools } from "../src/ai.js";
+import { Refused, type Tx } from "../src/index.js";
+import { counts, generate, Order, scripted, settings, styles, type Turn, withTx } from "./scripted.js";
+import { erasable, held, makeApp, repaired, unique, until } from "./shop.js";
+
+const app = makeApp();
+const notice = "Not made again. You made this very call earlier, and this is what it returned then.";
+const made: string[] = [];
+const Named = z.object({ order: z.string(), n: z.number() });
+const note = ({ order }: { order: string }) => (made.push(order), "done");
+const count = async (tx: Tx, { order }: { order: string }) => counts.set(tx, order, ((await counts.get(tx, order)) ?? 0) + 1);
+const hold = app.reversible("hold", Named, note, { ...erasable, undo: () => {} });
+const all = tools(
+  hold,
+  app.reversible("hold_again", Named, note, { ...erasable, undo: () => {}, repeat: true }),
+  app.irreversible("mail", Named, note, held),
+  app.irreversible("mail_again", Named, note, { ...held, repeat: true }),
+  app.transactional("count", Named, count),
+  app.transactional("count_again", Named, count, { repeat: true }),
+  app.transactional("sell", Named, hold),
+  app.transactional("sell_again", Named, hold, { repeat: true }),
+  app.transactional("set", Named, (tx, { order, n }) => counts.set(tx, order, n)),
+  app.transactional("take", Named, async (tx, { order }) => ((await counts.has(tx, order)) ? counts.delete(tx, order) : Promise.reject(new Refused("none")))),
+);
+const stored = async (order: string) => (await app.run((tx) => counts.get(tx, order))).value;
+const play = (model: MockLanguageModelV3, options?: RecordedOptions, more = {}) => app.run((tx) => generate(recorded(tx, settings(model, { tools: { ...all, ...more } }), options)));
+
+function resultsShownTo(model: MockLanguageModelV3): string[] {
+  const { prompt } = [...model.doGenerateCalls, ...model.doStreamCalls].at(-1)!;
+  return prompt.flatMap((message) => (message.role === "tool" ? message.content.map((part: any) => part.output.value) : []));
+}
+
+/** Makes one call twice in a turn, and once more in the next, in another spelling. */
+function thrice(tool: string, order: string): MockLanguageModelV3 {
+  return scripted([[tool, { order, n: 1 }], [tool, { order, n: 1 }]], [[tool, `{"n": 1.0, "order": "${order}"}`]], "Done.");
+}
+
+for (const [style, ask] of Object.entries(styles)) {
+  for (const tool of ["hold", "mail", "count", "sell"].flatMap((name) => [name, `${name}_again`])) {
+    const times = tool.endsWith("again") ? 3 : 1;
+    test(`${style}: ${tool} takes effect ${times} of 3 times, and a repair asks no model`, async () => {
+      const order = unique();
+      const model = thrice(tool, order);
+      await repaired(app, (tx) => ask(recorded(tx, settings(model, { tools: all }))));
+      const effects = async () => (await stored(order)) ?? made.filter((each) => each === order).length;
+      await until(async () => (await effects()) >= times);
+      const notices = resultsShownTo(model).filter((text) => text.includes(notice));
+      assert.deepEqual([await effects(), notices.length, model.doGenerateCalls.length + model.doStreamCalls.length], [times, 3 - times, 3]);
+    });
+  }
+}
+
+test("a configured tool is not called again, and the model is given the first result or placeholder", async () => {
+  for (const tool of ["charge", "book"]) {
+    const order = new Order();
+    const model = thrice(tool, order.id);
+    await play(model);
+    await order.settlesAs(`${tool}()`);
+    const [first, ...repeats] = resultsShownTo(model);
+    const told = { repeat: notice, result: tool === "book" ? first : JSON.parse(first) };
+    assert.deepEqual(repeats.map((text) => JSON.parse(text)), [told, told]);
+  }
+});
+
+test("a tool of the program's own is not run again, unless the agent declares that", async () => {
+  for (const repeat of [[], ["pay"]]) {
+    const order = new Order();
+    await play(scripted([["pay", {}]], [["pay", {}]], "Done."), { repeat }, { pay: withTx((tx) => tx.call("charge", { order: order.id })) });
+    await order.settlesAs("charge()", ...repeat.map(() => "charge()"));
+  }
+});
+
+test("a configured tool may declare repeat", async () => {
+  const order = new Order();
+  await play(thrice("charge", order.id), {}, tools(app.configured("charge", Named, z.any(), { repeat: true })));
+  await order.settlesAs("charge()", "charge()", "charge()");
+});
+
+test("open, close, open ends open, while charge, mail, charge charges once", async () => {
+  const order = new Order();
+  const set = (n: number): Turn => [["set", { order: order.id, n }]];
+  await play(scripted(set(1), order.charge(), set(0), [["mail", { order: order.id, n: 0 }]], set(1), order.charge(), order.charge("other"), "Done."));
+  assert.equal(await stored(order.id), 1);
+  await order.settlesAs("charge()", "charge(other)");
+});
+
+test("a read and a refused call are run again", async () => {
+  const order = new Order();
+  const take: Turn = [["take", { order: order.id, n: 1 }]];
+  const model = scripted(order.get, take, [["set", { order: order.id, n: 1 }], ["put", { key: order.id, value: 3 }]], take, order.get, "Done.");
+  await play(model);
+  assert.deepEqual([resultsShownTo(model).slice(-2), await stored(order.id)], [["null", "3"], undefined]);
+});
+
+test("a model's repeat of what code has done aborts", () => {
+  const order = new Order();
+  return order.undoes(/called twice/, async (tx) => {
+    await tx.call("charge", { order: order.id, text: "" });
+    await generate(recorded(tx, settings(scripted(order.charge(), "Done."))));
+  });
+});
