@@ -8287,6 +8287,7 @@ func (x *ApprovalDecision) GetWallMs() int64 {
 
 type JudgeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Late          bool                   `protobuf:"varint,1000,opt,name=late,proto3" json:"late,omitempty"` // the request had expired. The yes is kept for one more `approval`, for an attempt of the id with the same effects
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8319,6 +8320,13 @@ func (x *JudgeResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use JudgeResponse.ProtoReflect.Descriptor instead.
 func (*JudgeResponse) Descriptor() ([]byte, []int) {
 	return file_api_sluice_proto_rawDescGZIP(), []int{92}
+}
+
+func (x *JudgeResponse) GetLate() bool {
+	if x != nil {
+		return x.Late
+	}
+	return false
 }
 
 type ListHistoryRequest struct {
@@ -9853,8 +9861,9 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aAPPROVE\x10\x01\x12\b\n" +
-	"\x04DENY\x10\x02\"\x0f\n" +
-	"\rJudgeResponse\"\xa7\x02\n" +
+	"\x04DENY\x10\x02\"$\n" +
+	"\rJudgeResponse\x12\x13\n" +
+	"\x04late\x18\xe8\a \x01(\bR\x04late\"\xa7\x02\n" +
 	"\x12ListHistoryRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x129\n" +
 	"\x05state\x18\x02 \x01(\x0e2#.sluice.v1.ListHistoryRequest.StateR\x05state\x12\x12\n" +

@@ -82,7 +82,7 @@ Entries keep the words of their time. [words](words.md) translates them.
 | [hosted-tools](hosted-tools.md) | a worker's own functions as tools: the worker is a driver |
 | [own-functions-audit](own-functions-audit.md) | what an auditor and a new user found in functions, records and submitted workflows |
 | [declines](declines.md), [failed-reads](failed-reads.md), [undo-traces](undo-traces.md) | three rules in place of asking opaque services again |
-| [approval](approval.md) | waiting for a person |
+| [approval](approval.md), [attended-approvals](attended-approvals.md) | waiting for a person |
 | [durable-workflows](durable-workflows.md) | workflows that are submitted by name, and outlive their workers |
 | [submitted-work](submitted-work.md), [delays-and-memory](delays-and-memory.md) | tries, parking, inputs that do not fit, and branches; delays by the log's clock, and a bound on workflows that grow |
 | [giving-up](giving-up.md) | what an operator's `give-up` lets go: a mail, a second charge; a check that failed open |

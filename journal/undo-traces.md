@@ -42,6 +42,15 @@ So a trace stays in memory while its id is being tried, and then goes to the ord
 A service may answer a duplicate with "done" and the cancelled order. The log catches that if the new call's undo would be the one that was sent. To compare only the values from `{@result}` would fail
 two lines of one cart, so the arguments that the undo names count too. A hosted function's undo is opaque, so it is not caught there.
 
+## Outages
+
+A submission that charged and then met an outage was charged and refunded on each pass, about 70 times in the first day ([charged-on-each-pass](bugs/charged-on-each-pass.md)). Each of those undos may leave a trace.
+0.2.0 kept the attempt and its charge over the outage. That needed provisional reads and about 200 lines, and still failed with a refusal or a read beneath the charge, a scope, or a fresh request id.
+
+Now the submission remembers its **obstacle**, which is the read that failed or the bound that was full, and looks at that before it charges. Nothing stands meanwhile, so none of those cases is special.
+The design heeded an obstacle at once. But the read may name the undone charge, and so fail for ever, and one brief outage would then cost an hour. So it is heeded from the second undone attempt on, as the old rule was.
+`TestASubmissionChargesOnceAnHourWhileItsLaterReadFails` counts 2 charges in the first hour, and 1 in the next. An attempt that runs out of time behind another workflow has no obstacle, and only the growing pause.
+
 ## The simulator
 
 The seeds from 5·10^12 have a board whose scans show a workflow its own undone swap. No serial order gives that answer, so the existing check of every commit and decline judges the rule.
@@ -50,3 +59,5 @@ The seeds from 5·10^12 have a board whose scans show a workflow its own undone 
 
 - `TestNoRunCommitsOnTheTraceOfACallThatARepairHasUndone` uses a tool that is silent, as it did before every tool in the tests stated the key.
 - `TestADeclaredTraceIsForgottenWithItsOutcome` now makes a read, since a run with none would pass in any case, and waits three minutes longer.
+- `TestAnAttemptThatMeetsAnOutageKeepsItsCallsFromTheThirdTime`, `TestAnAttemptWithAScopeIsNotKeptOverAnOutage` and the script `submission_keeps_its_calls_over_an_outage` run unchanged at level 3.
+  The test above and the script `submission_waits_for_its_bound` take their place at level 4.

@@ -58,7 +58,7 @@ type opaqueRead struct {
 	*wire.OpaqueRead
 	result            *wire.Result
 	confirmed, signed bool
-	provisional       bool   // see provisional.go
+	provisional       bool   // see level3_outage.go
 	askedAt           int    // as in Attempt.askedAt
 	run               uint32 // the last that has used it, or 0 if none has yet
 }

@@ -50,6 +50,13 @@ func (t *Attempt) approval() *wire.Ask {
 	}
 	shown := encode(&api.Approval{Workflow: t.id.Workflow, Attempt: t.id.Attempt, Preview: normal})
 	ask := &wire.Ask{Preview: preview, Digest: fmt.Sprintf("%x", sha256.Sum256(shown)), WaitUs: wait.Microseconds(), StopsClock: t.patient}
+	if !t.gateway.refusesLateYeses() {
+		for _, effect := range normal.Effects { // placeholders differ from one attempt to the next
+			effect.ArgumentsJson = strings.ReplaceAll(effect.ArgumentsJson, t.placeholderPrefix(), "\x00")
+			effect.ReferencedAs = strings.ReplaceAll(effect.ReferencedAs, t.placeholderPrefix(), "\x00")
+		}
+		ask.Effects = fmt.Sprintf("%x", sha256.Sum256(encode(normal)))
+	}
 	if t.gateway.HasTokens {
 		ask.Owner = wire.OwnerOf(t.id.Workflow)
 	}
@@ -115,20 +122,26 @@ func (t *Attempt) resumeApprovalRequest(ctx context.Context) error {
 	return err
 }
 
-// submit logs a seal. If the log stops the attempt's clock for a person, so does this gateway.
-func (t *Attempt) submit(ctx context.Context, seal *wire.Seal) (*wire.Reply, error) {
+// submit logs a seal. The log may stop the clock of an attempt that needs approval, so the gateway leaves its deadline to the log meanwhile.
+func (t *Attempt) submit(ctx context.Context, seal *wire.Seal) (reply *wire.Reply, err error) {
 	if ask := seal.Ask; ask != nil {
 		if size := ask.Preview.SizeVT(); size > maxPreviewBytes {
 			return nil, api.Errorf(api.Error_TOO_LARGE, "the effects to approve take %d bytes, and the limit is %d", size, maxPreviewBytes)
 		}
-		if t.asked.Store(true); ask.StopsClock {
-			sinceUs := t.gateway.clockUs.Load()
-			t.graceUs.Add(ask.WaitUs)
-			defer func() { t.graceUs.Add(t.gateway.clockUs.Load() - sinceUs - ask.WaitUs) }()
-		}
+		t.asked.Store(true)
+		sinceUs, graceUs := t.gateway.clockUs.Load(), t.graceUs.Swap(endlessUs)
+		defer func() {
+			if ask.StopsClock {
+				graceUs += t.gateway.clockUs.Load() - sinceUs
+			}
+			t.graceUs.Store(max(graceUs, reply.GetStale().GetDeadlineUs()-t.id.DeadlineUs))
+		}()
 	}
 	return t.log(ctx, &wire.Command{Body: &wire.Command_Seal{Seal: seal}})
 }
+
+// endlessUs is longer than any wait, and still fits a time.Duration.
+const endlessUs = 1 << 50
 
 // Asked reports whether the attempt has sealed a run that needs approval.
 func (t *Attempt) Asked() bool { return t.asked.Load() }

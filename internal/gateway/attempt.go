@@ -42,6 +42,7 @@ type Attempt struct {
 	misfits         misfits
 	buriedReads     map[callName]*wire.BuriedRead // from before it was adopted, until the run makes them
 	refusedBefore   map[callName]bool             // the calls whose refusals were dropped when it was adopted
+	failedRead      *wire.Payload                 // that stopped an earlier attempt, until it is answered: see obstacle.go
 	listings        map[listingName]*listing
 	pendingCalls    pendingCalls
 	approvalRequest string // the digest of the approval request that was open when the attempt came here, until its first commit
@@ -126,7 +127,7 @@ func (g *Gateway) Begin(ctx context.Context, r *api.BeginRequest, permits func(t
 		return nil, nil, err
 	}
 	t.pendingCalls.add(reply.PendingCalls...)
-	t.approvalRequest = reply.ApprovalRequest
+	t.approvalRequest, t.failedRead = reply.ApprovalRequest, reply.FailedRead
 	t.takeWhatWasKept(reply)
 	t.takeName(reply.WorkflowName)
 	return t, nil, nil
@@ -251,7 +252,7 @@ func (t *Attempt) Abort(ctx context.Context, r *api.AbortRequest) (*api.Outcome,
 // AbortFor is Abort for a reason of the gateway's own.
 func (t *Attempt) AbortFor(ctx context.Context, reason *api.Error) (*api.Outcome, error) {
 	t.mu.Lock()
-	abort := &wire.Abort{Reason: reason, Tools: t.tools()}
+	abort := &wire.Abort{Reason: reason, Tools: t.tools(), FailedRead: t.readInOutage()}
 	t.mu.Unlock()
 	return t.gateway.abort(ctx, t.id, abort)
 }

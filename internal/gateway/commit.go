@@ -69,7 +69,7 @@ func (t *Attempt) giveUp(ctx context.Context, cause error) (err error) {
 		return cause
 	}
 	var outcome *api.Outcome
-	abort := &wire.Abort{Reason: reason, Tools: t.tools()}
+	abort := &wire.Abort{Reason: reason, Tools: t.tools(), FailedRead: t.readInOutage()}
 	_, abort.MayRecur = errors.AsType[recurring](cause)
 	t.unlocked(func() { outcome, err = t.gateway.abort(ctx, t.id, abort) })
 	if err != nil {

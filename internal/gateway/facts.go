@@ -231,6 +231,9 @@ func (t *Attempt) logCall(ctx context.Context, c *Call) error {
 	} else if reason != nil {
 		return reason
 	}
+	if err := t.retryFailedRead(ctx); err != nil {
+		return err
+	}
 	if t.hasProvisionalRead() {
 		return cmp.Or(t.giveUp(ctx, api.Errorf(api.Error_SERVICE_FAILED, startsAfresh)), errDecided)
 	}

@@ -45,7 +45,7 @@ type rechecks struct {
 	asked    map[uint64]int     // when each call that was not accepted went to its service, by its effect
 	loaded   map[string]int     // when the service was last asked for each balance
 	moves    int                // how often a balance that was asked for again had changed
-	standing *wire.Standing     // see disturbance.go
+	standing *wire.Standing     // see level3_disturbance.go
 	undid    bool               // a pass on this gateway has undone a call that stood
 }
 

@@ -6,10 +6,10 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"sluice/api"
 	"sluice/internal/gateway/driver"
-	"sluice/internal/lab/knownbug"
 )
 
 const hotelTools = `
@@ -70,7 +70,7 @@ func (a *agent) ask(question any, meanwhile func()) error {
 }
 
 // However a service words its refusals, and however many answers were wasted, a workflow commits on
-// the number of rooms that are free without its own booking.
+// the number of rooms that are free without its own booking. Only a change during its last question may be missed, if that is attended.
 func TestNoRefusalIsKeptOverAPause(t *testing.T) {
 	const pauses = 4
 	for _, refusal := range []string{"full", "full (request ID)", "only FREE left", "LEFT_FREE:ID", `{"left":FREE,"id":"2027-ID"}`} {
@@ -88,6 +88,9 @@ func TestNoRefusalIsKeptOverAPause(t *testing.T) {
 							r.must(a.ask(pause, func() {
 								if pause == when {
 									r.hotel.free += added
+								}
+								if pause == pauses-1 && when == pause { // a prompt answer to that one would be attended
+									r.pass(r.config.Runtime.Idle)
 								}
 							}))
 							a = r.take()
@@ -107,7 +110,7 @@ func TestNoRefusalIsKeptOverAPause(t *testing.T) {
 	}
 }
 
-// Bob commits while Ann waits for her second yes. She then declines, and the check of that has her calls made once more.
+// Bob commits while Ann waits for her second yes. She then declines.
 func TestARefusalFromBeforeAnotherWorkflowsCommitDoesNotComeBack(t *testing.T) {
 	onRig(t, hotelTools, func(r *rig) {
 		r.hotel = &hotel{free: 8, refusal: "only FREE left", guests: map[string]bool{}}
@@ -118,6 +121,7 @@ func TestARefusalFromBeforeAnotherWorkflowsCommitDoesNotComeBack(t *testing.T) {
 			a.call("ship", booking, 1)
 			commit := a.startCommit()
 			if yes == 1 {
+				r.pass(r.config.Runtime.Idle)
 				r.committed("b", "book", "bob", 4)
 			}
 			r.approve()
@@ -169,7 +173,7 @@ func TestAfterAYesARefusalInOtherWordsGoesBackToTheWorkflow(t *testing.T) {
 }
 
 // shipBooking plays a workflow whose shipment quotes its booking, and says yes to each request. It returns the last run's outcome.
-func (r *rig) shipBooking(submitted bool, book func(*agent) string) (outcome *api.Outcome, yeses int) {
+func (r *rig) shipBooking(submitted bool, ponder time.Duration, book func(*agent) string) (outcome *api.Outcome, yeses int) {
 	var a *agent
 	if !submitted {
 		a = r.begin("a")
@@ -178,11 +182,16 @@ func (r *rig) shipBooking(submitted bool, book func(*agent) string) (outcome *ap
 		if submitted {
 			a = r.take()
 		}
-		a.call("ship", book(a), 1)
+		booking := book(a)
+		a.call("ship", booking, 1)
 		commit := a.startCommit()
 		if len(r.approvalRequests()) > 0 {
 			yeses++
+			r.pass(ponder)
 			r.approve()
+		}
+		if r.count("ship "+booking+" 1") > 0 { // a yes may commit it with no worker
+			return &api.Outcome{State: api.Outcome_COMMITTED}, yeses
 		}
 		if end := commit.result(); end != "REPAIR" && end != "ABORTED SUSPENDED" {
 			break
@@ -198,14 +207,11 @@ func bookAfterARefusal(a *agent) string {
 
 // The shipment quotes the booking that took the refused call's place, so it keeps its yes only if that booking stands.
 func TestAnApprovedEffectMayQuoteTheBookingThatTookARefusedCallsPlace(t *testing.T) {
-	if knownbug.Open(t, "asked-again-after-a-refusal") {
-		return
-	}
 	for _, submitted := range []bool{false, true} {
 		onRig(t, hotelTools, func(r *rig) {
 			r.hotel = &hotel{free: 5, refusal: "full"}
-			outcome, _ := r.shipBooking(submitted, bookAfterARefusal)
-			r.want("the end", describe(outcome, nil), "COMMITTED")
+			outcome, yeses := r.shipBooking(submitted, time.Second, bookAfterARefusal)
+			r.want("the end, the yeses and the free rooms", []any{describe(outcome, nil), yeses, r.hotel.free}, []any{"COMMITTED", 2, 2})
 		})
 	}
 }
@@ -214,14 +220,14 @@ func TestAnEffectThatQuotesTheBookingAfterARefusalEndsWithAnErrorWhoseAdviceWork
 	for _, submitted := range []bool{false, true} {
 		onRig(t, hotelTools, func(r *rig) {
 			r.hotel = &hotel{free: 5, refusal: "full"}
-			outcome, yeses := r.shipBooking(submitted, bookAfterARefusal)
+			outcome, yeses := r.shipBooking(submitted, r.config.Runtime.Idle, bookAfterARefusal)
 			synctest.Wait()
 			r.want("the end, the yeses and the free rooms", []any{describe(outcome, nil), yeses, r.hotel.free}, []any{"ABORTED SERVICE_FAILED", 4, 5})
 			r.want("it says to read", strings.Contains(outcome.Error.Message, "ask with a read"), true)
 		})
 		onRig(t, hotelTools, func(r *rig) {
 			r.hotel = &hotel{free: 5}
-			outcome, yeses := r.shipBooking(submitted, func(a *agent) string {
+			outcome, yeses := r.shipBooking(submitted, r.config.Runtime.Idle, func(a *agent) string {
 				r.want("the vacancies", a.call("vacancies", "", 0), 5)
 				return a.call("book", "ann", 3)
 			})
@@ -237,7 +243,7 @@ func TestARefusedCallThatIsMadeAgainSeesAnotherWorkflowsCommit(t *testing.T) {
 		for answer := range 2 {
 			a := r.take()
 			a.bookTenOrThree()
-			r.must(a.ask(answer, func() {}))
+			r.must(a.ask(answer, func() { r.pass(r.config.Runtime.Idle) }))
 		}
 		a, b := r.take(), r.begin("b")
 		b.call("book", "", -2)

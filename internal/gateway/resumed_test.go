@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"sluice/api"
-	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 )
 
@@ -190,6 +189,7 @@ func TestASubmissionWhoseEffectsChangeAfterEveryYesIsParked(t *testing.T) {
 				continue
 			}
 			yeses++
+			r.pass(r.config.Runtime.Idle) // the person is never prompt
 			sale := r.begin(fmt.Sprint("sale", yeses))
 			sale.call("put", "stock", yeses)
 			r.want("a sale", sale.commit(), "COMMITTED")
@@ -259,9 +259,6 @@ func TestEveryMixOfCallsAndQuestionsCommitsIfNothingChanges(t *testing.T) {
 
 // Each mail quotes a record that is sold from while the person reads. A person says yes to all, so one should go out.
 func TestAWorkflowThatIsApprovedEveryTimeCommitsOnABusyRecord(t *testing.T) {
-	if knownbug.Open(t, "approved-on-a-busy-record") {
-		return
-	}
 	onRig(t, "", func(r *rig) {
 		a := r.begin("a")
 		for sales := 0; ; sales++ {

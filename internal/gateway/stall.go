@@ -3,7 +3,6 @@ package gateway
 import (
 	"time"
 
-	"sluice/api"
 	"sluice/internal/transport/wire"
 )
 
@@ -76,34 +75,4 @@ func (t *Attempt) outOfTime() bool { return t.outcome != nil || t.Overdue() }
 
 func (t *Attempt) excuse() {
 	t.gateway.LeaderClient.Send(&wire.Command{Body: &wire.Command_Excuse{Excuse: &wire.Excuse{Workflow: t.id.Workflow, Grant: t.id.Grant}}})
-}
-
-// abortInOutage returns the abort of a submitted workflow's run that has met an outage, or nil for any other run.
-// The log may keep its attempt for the next worker, with its buried reads: see txn/outage.go.
-func (t *Attempt) abortInOutage(r *api.AbortRequest) *wire.Abort {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	outage := t.outage()
-	if outage == nil {
-		return nil
-	}
-	return &wire.Abort{Reason: requested(r), Tools: t.tools(), Outage: outage, Reads: t.readsToKeepOverOutage()}
-}
-
-// outage returns the passing failure of a call that has left nothing at its service, or that of a stall.
-func (t *Attempt) outage() *api.Error {
-	switch {
-	case t.id.Grant == 0:
-		return nil
-	case t.stalls > 0:
-		return api.Errorf(api.Error_DEADLINE, "it ran out of time, while it waited for a service or another workflow")
-	case t.Overdue():
-		return nil // it may have caught the failure, and then hung
-	}
-	for _, c := range t.calls {
-		if c != nil && c.invalid == nil && c.failure.GetRetryable() && (c.reversible == nil || t.pendingCall(c) == nil) {
-			return c.failure
-		}
-	}
-	return nil
 }

@@ -369,3 +369,24 @@ func TestTheConsoleAsksWhatBecomesOfFollowers(t *testing.T) {
 		c.delivered("mail SEND")
 	}
 }
+
+func TestTheConsoleShowsARepeatedRequestAtOnce(t *testing.T) {
+	t.Parallel()
+	c := startApproving(t)
+	b, w, rival := c.browse(), c.begin("w"), c.begin("rival")
+	w.call("get", "{'key':'a'}")
+	w.call("mail", "{'key':'first','text':'hello'}")
+	_, decision := w.ask()
+	rival.call("put", "{'key':'a','n':7}")
+	rival.commit().has("outcome.state", "COMMITTED")
+	b.sees("#approvals", "first")
+	b.click("#approvals [data-kind=APPROVE]")
+	b.enter("#judge [name=by]", "ann")
+	<-decision
+	w.call("get", "{'key':'a'}")
+	w.call("mail", "{'key':'second','text':'hello'}")
+	_, decision = w.ask()
+	b.sees("#judge[open]", "its effects have changed", "second")
+	b.enter("#judge [name=by]", "ann")
+	(<-decision).has("outcome.state", "COMMITTED")
+}

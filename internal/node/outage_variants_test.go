@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"sluice/client"
-	"sluice/internal/lab/knownbug"
 )
 
 func TestASubmissionOutlivesAReadFunctionsOutageHoweverItsErrorTravels(t *testing.T) {
@@ -46,18 +45,14 @@ func TestASubmissionOutlivesAReadFunctionsOutageHoweverItsErrorTravels(t *testin
 	}
 }
 
-// Each run charges a card, and then cannot track its parcel. The third charge stands until the outage is over.
+// Each run charges a card, and then cannot track its parcel. The third charge is made only once the outage is over.
 func TestASubmissionDoesNotChargeOnEachPassOfAnOutage(t *testing.T) {
 	t.Parallel()
 	for name, first := range map[string]string{
 		"it only charges": "", "it has read the card beneath its charge": "read", "it was refused beneath its charge": "refusal",
 	} {
 		t.Run(name, func(t *testing.T) {
-			if first != "refusal" {
-				t.Parallel()
-			} else if knownbug.Open(t, "charged-on-each-pass") {
-				return
-			}
+			t.Parallel()
 			c, app := start(t), new(client.App)
 			var charges, refunds atomic.Int32
 			charge := client.Reversible(app, client.Tool{Name: "bill", UndoLeavesTrace: new(false), Keyed: true, Resources: []string{"card/{key}"}},
@@ -98,7 +93,7 @@ func TestASubmissionDoesNotChargeOnEachPassOfAnOutage(t *testing.T) {
 	}
 }
 
-// Another program pays the bill during the third run, which is the first whose attempt is kept. The run's own fee stands on that read.
+// Another program pays the bill during the third run. The run's own fee stands on that read.
 func TestNoReadIsKeptOverAnOutage(t *testing.T) {
 	t.Parallel()
 	c, app := start(t), new(client.App)

@@ -14,7 +14,6 @@ import (
 	"sluice/api"
 	"sluice/client"
 	"sluice/client/clienttest"
-	"sluice/internal/lab/knownbug"
 )
 
 const hotelConfig = `
@@ -127,7 +126,7 @@ func TestAPausedWorkflowGetsTheRoomsThatWereAddedBeneathItsBooking(t *testing.T)
 		rooms     string
 	}{
 		"its own booking would hide new rooms":   {1, true, map[int]int{0: 2}, 1, "5"},
-		"rooms are added after a wasted answer":  {1, true, map[int]int{1: 5}, 2, "5"},
+		"but not during an attended question":    {1, true, map[int]int{1: 5}, 2, "3"},
 		"no answer is wasted, so nothing hides":  {12, false, map[int]int{10: 2}, 11, "5"},
 		"no answer is wasted, and none is added": {12, false, nil, 12, "3"},
 	} {
@@ -179,21 +178,11 @@ func TestAPersonMayMendOneRefusalAfterAnother(t *testing.T) {
 
 // The question quotes only the booking, which need not change.
 func TestAQuestionMayQuoteTheBookingThatTookARefusedCallsPlace(t *testing.T) {
-	if knownbug.Open(t, "asked-again-after-a-refusal") {
-		return
-	}
+	t.Parallel()
 	for _, numbersNoes := range []bool{false, true} {
 		status, answers := startHotel(t, numbersNoes, questions(1, true)).answerAll(func(int) {})
 		if status.Outcome.GetResultJson() != "3" {
 			t.Fatalf("after %d answers it is %v", answers, status)
 		}
-	}
-}
-
-func TestAWorkflowThatQuotesTheBookingAfterARefusalIsParkedAndToldWhatToChange(t *testing.T) {
-	t.Parallel()
-	status, answers := startHotel(t, false, questions(1, true)).answerAll(func(int) {})
-	if status.State != api.Submission_PARKED || answers != 8 || !strings.Contains(status.Reason, "follows a refused one") {
-		t.Fatalf("after %d answers it is %v", answers, status)
 	}
 }

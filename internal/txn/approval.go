@@ -12,8 +12,13 @@ import (
 	"sluice/internal/txn/claims"
 )
 
-// requestApproval opens a valid seal's approval request. It returns nil if the attempt has aborted instead.
+// requestApproval opens a valid seal's approval request. It returns nil if the attempt has aborted instead,
+// or has been given a late yes, after which it must be validated again.
 func (m *Machine) requestApproval(t *attempts.Attempt, seal *wire.Seal) *claims.Blocker {
+	if m.approvals.UseLateYes(t, seal.Ask) {
+		m.endWaitForPerson(t)
+		return nil
+	}
 	if reason := m.approvals.Outrun(t); reason != nil {
 		row := m.submissions.Holds(t.Id.Workflow, t.Id.Grant)
 		if m.abortLeaving(t, reason, turnOf(t)); row != nil {
@@ -22,14 +27,12 @@ func (m *Machine) requestApproval(t *attempts.Attempt, seal *wire.Seal) *claims.
 		return nil
 	}
 	limit := m.log.Settings.MaxApprovals
-	if !m.approvals.WithinShare(seal.Ask) && !m.waitingLists.Admits(wire.ApprovalBound, t.Id.Workflow, uint64(m.approvals.Len()), uint64(limit)) {
+	hasPlace := m.approvals.Called(t) || m.approvals.WithinShare(seal.Ask)
+	if !hasPlace && !m.waitingLists.Admits(wire.ApprovalBound, t.Id.Workflow, uint64(m.approvals.Len()), uint64(limit)) {
 		m.abort(t, api.Errorf(api.Error_OVERLOADED, "%d workflows are waiting for approval already", limit))
 		return nil
 	}
-	if reason := m.approvals.Open(t, seal); reason != nil {
-		m.abort(t, reason)
-		return nil
-	}
+	m.approvals.Open(t, seal)
 	return m.suspendForApproval(t)
 }
 
@@ -43,22 +46,47 @@ func turnOf(t *attempts.Attempt) *wire.RetryState {
 }
 
 // suspendForApproval drops all of an attempt's claims while a person decides (P7). Its scope is not claimed again.
-// Its pending calls stand until another attempt waits for one of them: see yield.
+// Its pending calls stand until another attempt waits for one of them: see yield. An attended attempt claims what it read instead.
 func (m *Machine) suspendForApproval(t *attempts.Attempt) *claims.Blocker {
+	if m.approvals.Attended(t) {
+		m.claimReads(t, t.Seal())
+	}
 	m.dropClaims(t)
 	m.detachForApproval(t)
 	return &claims.Blocker{Resource: approvals.Person}
 }
 
+// dropClaims spares the claims of an attended attempt's repair (P15).
 func (m *Machine) dropClaims(t *attempts.Attempt) {
-	m.claims.Release(t)
+	if untilUs := m.approvals.AttendedUntil(t); untilUs != 0 {
+		m.claims.KeepUntil(t, untilUs)
+	} else {
+		m.claims.Release(t)
+	}
 	m.claims.ReleaseScope(t)
 	m.claims.ReleaseAdvisory(t, nil)
 	m.claims.WakeWaitersFor(t)
 }
 
+// awaitsPerson reports whether an attempt is in a wait that may take hours, and so must be in nobody's way.
 func (m *Machine) awaitsPerson(t *attempts.Attempt) bool {
-	return m.approvals.AwaitsPerson(t) || detachedWithoutSeal(t)
+	return (m.approvals.AwaitsPerson(t) || detachedWithoutSeal(t)) && !m.approvals.Attended(t)
+}
+
+// tendTurns is part of each sweep.
+func (m *Machine) tendTurns(elapsedUs int64) {
+	for _, t := range m.approvals.TendTurns(elapsedUs, m.claims.Awaited) {
+		m.resumeSeal(t)
+	}
+}
+
+// resumeSeal has a seal decided again, now that it has its yes or its turn.
+func (m *Machine) resumeSeal(t *attempts.Attempt) {
+	m.endWaitForPerson(t)
+	m.claims.Wake(t)
+	if row := m.awaitsApproval(t); row != nil {
+		m.submissions.Approve(row)
+	}
 }
 
 // maxYields bounds the attempts that yield to waiting commands in one entry, so that they cannot hold up the log.
@@ -129,11 +157,7 @@ func (m *Machine) decideApproval(command uint64, v *api.ApprovalDecision) *wire.
 	approved, denial, reply := m.approvals.Decide(command, v)
 	switch {
 	case approved != nil:
-		m.endWaitForPerson(approved)
-		m.claims.Wake(approved)
-		if row := m.awaitsApproval(approved); row != nil {
-			m.submissions.Approve(row)
-		}
+		m.resumeSeal(approved)
 	case denial != nil:
 		for _, t := range slices.Clone(m.attempts.Branches(v.Workflow)) {
 			m.abort(t, denial)

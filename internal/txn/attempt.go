@@ -14,6 +14,7 @@ import (
 
 // serve executes a command on behalf of an attempt.
 func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
+	m.noteFailedRead(command)
 	t, ended := m.find(command.Attempt)
 	if t == nil && ended == nil {
 		ended = m.dispatch.CheckLookup(command.Lookup, m.log.OutcomeHorizon)
@@ -86,7 +87,7 @@ func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
 func (m *Machine) begin(t *attempts.Attempt, begin *wire.Begin) *wire.Reply {
 	m.claims.ClaimScope(t, begin.Scope)
 	return m.withWhatWasKept(t, &wire.Reply{
-		PendingCalls: briefPendingCalls(t), Undoing: t.Undoing > 0, WorkflowName: m.submittedName(t.Id),
+		PendingCalls: briefPendingCalls(t), Undoing: t.Undoing > 0, WorkflowName: m.submittedName(t.Id), FailedRead: m.submissions.Obstacle(t.Id).GetRead(),
 		ApprovalRequest: m.approvals.Request(t).GetAsk().GetDigest(), ClockUs: m.log.ClockUs, Standing: t.Standing,
 	})
 }
@@ -278,6 +279,7 @@ func (m *Machine) remember(t *attempts.Attempt, decision *api.Outcome, tools wir
 	m.dispatch.Remember(t.Id.Workflow, &row)
 	if outcome.Final(decision) {
 		m.submissions.End(t.Id.Workflow, decision)
+		m.approvals.ForgetExpired(t.Id.Workflow)
 	}
 }
 
@@ -317,6 +319,7 @@ func (m *Machine) expire(t *attempts.Attempt) {
 	var retryState *wire.RetryState
 	if request := m.approvals.Request(t); request != nil {
 		retryState = afterExpiry(t, request)
+		m.approvals.NoteExpiry(t)
 	}
 	m.abortLeaving(t, m.tooLate(t), retryState)
 }

@@ -90,7 +90,9 @@ func (m *Machine) adopt(t *attempts.Attempt, id *wire.Attempt) {
 //
 // A call that is refused later, but was sent before now, is left to validation: see approvals.Stale.
 func (m *Machine) forgetRefusals(t *attempts.Attempt) {
-	refused := func(c *attempts.Call) bool { return c.Result != nil && c.Result.Kind != wire.Result_DONE }
+	refused := func(c *attempts.Call) bool {
+		return c.Result != nil && c.Result.Kind != wire.Result_DONE && !m.approvals.KeepsRefusal(t, c)
+	}
 	t.RefusedBefore = nil
 	for _, c := range t.PendingCalls {
 		if refused(c) {
@@ -111,6 +113,9 @@ func (m *Machine) withWhatWasKept(t *attempts.Attempt, reply *wire.Reply) *wire.
 // detachForApproval frees the worker of a submission whose attempt has asked for approval. The seal stays, so a yes
 // commits it with no worker if it is still valid.
 func (m *Machine) detachForApproval(t *attempts.Attempt) {
+	if row := m.submissions.Get(t.Id.Workflow); row.GetState() == api.Submission_APPROVED && row.Attempt == t.Id.Attempt {
+		m.submissions.AwaitApproval(row, t.Id.Attempt) // its turn has come, and it needed no worker to ask
+	}
 	row := m.submissions.Holds(t.Id.Workflow, t.Id.Grant)
 	if row == nil {
 		return
@@ -143,6 +148,9 @@ func (m *Machine) pause(row *submissions.Row, t *attempts.Attempt, question *api
 	case t == nil:
 		m.submissions.Pause(row, question, row.Attempt)
 	case t.Seal() == nil: // a run that is sealed has no question
+		if row.WastedAnswers > 0 {
+			m.approvals.AskQuestionAgain(t)
+		}
 		m.detachWithoutSeal(t)
 		m.submissions.Pause(row, question, t.Id.Attempt)
 		m.submissions.KeepBuriedReads(row, buried)

@@ -21,7 +21,12 @@ const (
 	deadlockBound = "deadlock"
 )
 
-func (m *Machine) noteRefusal(bound, workflow string) { m.submissions.NoteRefusal(bound, workflow) }
+func (m *Machine) noteRefusal(bound, workflow string) {
+	m.submissions.NoteRefusal(bound, workflow)
+	if !m.keepsCallsOverOutages() {
+		m.submissions.NoteObstacle(workflow, &wire.Obstacle{Bound: bound})
+	}
+}
 
 // hasEased reports whether a workflow that a bound has refused has reason to come back.
 //

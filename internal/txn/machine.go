@@ -230,7 +230,9 @@ func (m *Machine) passTime() {
 		}
 		if m.log.SweptUs/traces.SweepEveryUs != m.log.ClockUs/traces.SweepEveryUs {
 			m.sweepTraces()
+			m.approvals.SweepExpired()
 		}
+		m.tendTurns(m.log.ClockUs - m.log.SweptUs)
 		m.log.SweptUs = m.log.ClockUs
 		m.handOverCallsOf(m.outbox.Expiring(m.log.ClockUs))
 		m.log.OutcomeHorizon = max(m.log.OutcomeHorizon, m.dispatch.PassTime())

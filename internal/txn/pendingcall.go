@@ -46,6 +46,9 @@ func (m *Machine) logCall(t *attempts.Attempt, gateway, command uint64, logCall 
 		}
 		return cluster.Failure(api.Error_OVERLOADED, "workflow %q has just had a reversible call turned down", t.Id.Workflow), nil
 	}
+	if m.stopsAtBound(t) {
+		return nil, nil
+	}
 	refusal, o := m.admitCall(t, logCall, waited)
 	if refusal != nil && (gateway != t.RefusedGateway || command > t.RefusedCommand) {
 		t.RefusedGateway, t.RefusedCommand = gateway, command
@@ -54,6 +57,7 @@ func (m *Machine) logCall(t *attempts.Attempt, gateway, command uint64, logCall 
 		return refusal, o
 	}
 	c := m.attempts.AddCall(t, p, m.log.Next())
+	m.submissions.PassObstacle(t.Id)
 	m.noteAnswersBeneath(t, logCall.Beneath)
 	if c.FreshForMs != 0 {
 		c.MadeWallMs = m.log.WallMs

@@ -75,7 +75,7 @@ func (m *Machine) peek(id *wire.Attempt) *wire.Reply {
 		return &wire.Reply{Error: m.tooMany()}
 	}
 	r := m.blank()
-	r.WorkflowName = m.submittedName(id)
+	r.WorkflowName, r.FailedRead = m.submittedName(id), m.submissions.Obstacle(id).GetRead()
 	r.HasCalls = t != nil && (len(t.PendingCalls) > 0 || t.Undoing > 0 || t.Standing != nil)
 	return r
 }

@@ -62,7 +62,7 @@ func (m *Machine) summary() *api.Status {
 		Epoch: m.log.Position, ClockUs: m.log.ClockUs, Commands: m.log.Commands, Level: m.log.Level(),
 		Committed: m.log.Committed, Aborted: m.log.Aborted, Repairs: m.log.Repairs,
 		Open: uint64(m.attempts.Len()), Parked: uint64(m.outbox.CountListed()),
-		Workers: uint32(m.leases.Len()), Gateways: uint32(m.outbox.Relays()), Approvals: uint64(m.approvals.Len()),
+		Workers: uint32(m.leases.Len()), Gateways: uint32(m.outbox.Relays()), Approvals: uint64(m.approvals.Shown()),
 	}
 	s.Submissions, s.ParkedSubmissions = uint64(m.submissions.Len()), uint64(m.submissions.CountParked())
 	s.UnfitSubmissions = uint64(m.submissions.CountUnfit())

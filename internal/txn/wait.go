@@ -187,6 +187,7 @@ func (m *Machine) abortIdlers() {
 	for work := 0; work < maxIdleWork; m.settle() {
 		idlers, looked := m.claims.Idlers()
 		idlers = slices.DeleteFunc(idlers, m.awaitsPerson) // those yield
+		idlers = slices.DeleteFunc(idlers, m.approvals.Attended)
 		work += looked
 		if len(idlers) == 0 {
 			return

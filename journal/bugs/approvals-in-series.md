@@ -1,5 +1,7 @@
 # Approvals that keep expiring make a queue of workflows late
 
+**Narrowed** by [late yeses](../attended-approvals.md#late-yeses). It stays open for workflows whose effects differ from one attempt to the next, as those of the simulator do.
+
 ## How it showed
 
 **Open.** Seed 988493584132 of the simulator did not settle in two minutes. With other dice, its plan is still late in about half of all runs. Nothing is lost or answered wrongly.

@@ -1,5 +1,7 @@
 # A workflow that quotes a busy record is approved, and does not commit
 
+**Closed** by [attended requests](../attended-approvals.md), if the person answers the repeated request promptly. What follows is from before that.
+
 ## How it showed
 
 **Open.** A mail quotes a record that is written during every wait. Each yes is for a value that has gone. Since [approval-starves](approval-starves.md) was fixed, the workflow ends with an error that names a way out, but it does not commit.

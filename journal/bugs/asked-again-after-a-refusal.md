@@ -1,5 +1,7 @@
 # After a refusal and a pause, a person was asked for ever
 
+**Closed** by [attended requests](../attended-approvals.md), if the person answers the repeated request promptly. What follows is from before that.
+
 ## How it showed
 
 **Open.** The fix of [refusal-kept-over-pause](refusal-kept-over-pause.md) caused it. Five rooms were refused, so a workflow booked three, and asked "keep booking 1?". After each answer it asked about a new booking.

@@ -1,5 +1,7 @@
 # A submitted workflow charged and refunded on each pass of an outage
 
+**Closed** by [obstacles](../undo-traces.md#outages), which replace the fix below.
+
 ## How it showed
 
 A submitted workflow charged a card, and then found another service down. Each attempt was refunded, and the next charged again: about 70 times in the first day. It is what remained of [compensated-for-ever](compensated-for-ever.md).

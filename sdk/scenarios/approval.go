@@ -46,9 +46,10 @@ func (r *Rig) Asked(t testing.TB, workflow string) (digest string) {
 }
 
 // Judge has ann approve or deny a preview.
+// It does not wait for the outcome, which may need the test to play a repair.
 func (r *Rig) Judge(t testing.TB, verb, workflow, digest string) {
 	t.Helper()
-	if out, err := r.Operate(t, verb, workflow, digest, "--by", "ann", "--reason", "as agreed"); err != nil {
+	if out, err := r.Operate(t, verb, workflow, digest, "--by", "ann", "--reason", "as agreed", "--json"); err != nil {
 		t.Fatalf("%s: %v: %s", verb, err, out)
 	}
 }

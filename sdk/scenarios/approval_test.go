@@ -46,7 +46,7 @@ func approvalThroughKillsAndARepair(s stage) {
 	s.operatorSees("is not waiting with that preview", "approve", s.name, ten, "--by", "bob")
 	s.operatorSees(`"text":"7"`, "approvals")
 	equal(s.t, "effects before the second yes", s.shop.Effects(s.name), []string{"charge(fee)"})
-	s.rig.Judge(s.t, "approve", s.name, seven)
+	s.operatorSees("It has committed", "approve", s.name, seven, "--by", "ann", "--timeout", "1m")
 	done := j.committed()
 	equal(s.t, "attempts and repairs", []int{done.Attempts, done.Repairs}, []int{1, 1})
 	s.operatorSees("approved by :ann", "outcome", s.name)

@@ -28,5 +28,5 @@ func (a admin) Judge(ctx context.Context, v *api.ApprovalDecision) (*api.JudgeRe
 	if err == nil {
 		slog.Info("answered a request for approval", "workflow", v.Workflow, "digest", v.Digest, "decision", v.Kind, "by", v.By)
 	}
-	return typed(&api.JudgeResponse{}, err)
+	return typed(&api.JudgeResponse{Late: reply.GetLate()}, err)
 }

@@ -255,7 +255,7 @@ var mutants = []mutant{
 		{"return version < k.Version &&", "return false &&"},
 	}},
 	{name: "refusal-outlasts-a-yes", file: "internal/txn/approvals/approvals.go", edits: []edit{
-		{"if effect <= max(row.GetApprovedAt(), t.ResumedAt) {", "if false {"},
+		{"if effect <= max(row.GetApprovedAt(), t.ResumedAt) &&", "if false &&"},
 	}},
 	{name: "opaque-read-outlasts-a-yes", file: "internal/txn/approvals/approvals.go", edits: []edit{
 		{"if seal.RereadAfter != nil", "if false && seal.RereadAfter != nil"},
@@ -484,6 +484,29 @@ var mutants = []mutant{
 		{"if m.mustDebitFirst(t, seal) {", "if false {"},
 	}},
 
+	// A repeated request is attended, but not for long. A late yes counts once. An outage costs few charges.
+	{name: "request-is-never-attended", file: "internal/txn/approvals/approvals.go", edits: []edit{
+		{"if row.Yes != nil && !ap.neverAttends() {", "if false {"},
+	}},
+	{name: "attended-requests-leave-no-rest", file: "internal/txn/approvals/turns.go", edits: []edit{
+		{"restFactor = 10", "restFactor = 1"},
+	}},
+	{name: "queued-request-loses-its-time", file: "internal/txn/approvals/approvals.go", edits: []edit{
+		{"StopsClock || ap.queued(t) {", "StopsClock {"},
+	}},
+	{name: "late-yes-covers-other-effects", file: "internal/txn/approvals/late.go", edits: []edit{
+		{" && r.Effects == ask.GetEffects()", ""},
+	}},
+	{name: "late-yes-counts-twice", file: "internal/txn/approvals/late.go", edits: []edit{
+		{"return r == request", "return false"},
+	}},
+	{name: "obstacle-is-ignored", file: "internal/txn/submissions/obstacle.go", edits: []edit{
+		{"return row.Obstacle", "return nil"},
+	}},
+	{name: "obstacle-lasts-for-ever", file: "internal/txn/submissions/obstacle.go", edits: []edit{
+		{"maxObstacleUs = 3600 *", "maxObstacleUs = 3600_000 *"},
+	}},
+
 	// No run ends on a trace, a failed read or a balance from another time.
 	{name: "trace-is-ignored", file: "internal/txn/traces/traces.go", edits: []edit{
 		{"if touches(row, told) && !knows(row, told) {", "if false && touches(row, told) {"},
@@ -496,6 +519,9 @@ var mutants = []mutant{
 	}},
 	{name: "stale-answer-becomes-known", file: "internal/txn/trace.go", edits: []edit{
 		{"if !m.changedSince(t, told.Resources, told.Since) {", "if true {"},
+	}},
+	{name: "undone-call-is-kept", file: "internal/txn/traces/traces.go", edits: []edit{
+		{"slices.Contains(row.GetUndos(), undo) {", "false {"},
 	}},
 	{name: "failed-read-is-caught", file: "internal/gateway/facts.go", edits: []edit{
 		{"return readFailure{failure}", "return failure"},

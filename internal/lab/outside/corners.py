@@ -190,6 +190,15 @@ def declines(c, _):
                 break
         seen.append(declined := reply.get("outcome", {}).get("declined"))
         if declined:
+            # Only an opaque tool may be unchecked, or a balance that has sent the run back.
+            unchecked = set(reply["outcome"].get("unchecked", ()))
+            opaque = {tool for tool, _ in calls} & {"tally", "bump"}
+            c.judge(
+                "a decline saw one moment",
+                opaque <= unchecked <= opaque | ({"balance", "debit"} if run else set()),
+                [id, calls, "unchecked", sorted(unchecked), "after repairs", run],
+            )
+            told = {read: value for read, value in told.items() if read[0] not in unchecked}
             counts = {
                 i: told[read] - 5000 if read[0] == "balance" else told[read]["n"]
                 for i, read in enumerate(reads)
@@ -199,11 +208,6 @@ def declines(c, _):
                 all(n == (step + len(reads) - 1 - i) // len(reads) for i, n in counts.items())
                 for step in range(first, steps[0] + 1)
             )
-            # Only an opaque tool may be unchecked, or a balance that has sent the run back.
-            unchecked = set(reply["outcome"].get("unchecked", ()))
-            opaque = {tool for tool, _ in calls} & {"tally", "bump"}
-            c.judge("a decline saw one moment", opaque <= unchecked <= opaque | ({"balance", "debit"} if run else set()), [id, calls, "unchecked", sorted(unchecked), "after repairs", run])
-            told = {read: value for read, value in told.items() if read[0] not in unchecked}
             c.judge("a decline saw one moment", held, [id, calls, counts, "between the writes", first, steps[0]])
 
     def caller(number):

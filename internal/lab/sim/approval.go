@@ -10,6 +10,7 @@ import (
 	"sluice/api"
 	"sluice/internal/catalog"
 	"sluice/internal/transport/wire"
+	"sluice/internal/txn/approvals"
 )
 
 // clockLag is how far the log's clock may have been behind when an approval request was put.
@@ -49,6 +50,22 @@ type consent struct {
 	yeses    map[string]time.Duration // when one was first sent, by digest
 }
 
+// yes is one that the person has sent to a workflow.
+type yes struct {
+	shown  []string
+	inTime bool // the log has said so. Any other may have been late
+}
+
+// hasLateYes reports whether a workflow may have been given a late yes for some effects, or for any if those are nil.
+func (flow *workflow) hasLateYes(effects []string) bool {
+	for _, y := range flow.yeses {
+		if !y.inTime && (effects == nil || slices.Equal(y.shown, effects)) {
+			return true
+		}
+	}
+	return false
+}
+
 // review has a person look at what waits, through any gateway, and answer when it may be out of date.
 func (w *world) review() {
 	f := pick(w.dice, w.fronts...)
@@ -74,8 +91,9 @@ func (w *world) answer(f *front, a *api.Approval) {
 		}
 		c.yeses[a.Digest] = cmp.Or(c.yeses[a.Digest], w.now)
 		reply, err := f.Do(context.Background(), &wire.Command{Body: &wire.Command_ApprovalDecision{ApprovalDecision: v}})
-		if must(err); reply.Error == nil {
+		if must(err); reply.Error == nil && !reply.Late && v.Kind == api.ApprovalDecision_APPROVE {
 			c.since = max(c.since, c.yeses[a.Digest])
+			w.attempts[a.Attempt-1].flow.yeses[a.Digest].inTime = true
 		}
 		w.count("person: " + v.Kind.String() + ", answered with " + reply.Error.GetCode().String())
 	}
@@ -100,21 +118,52 @@ func (w *world) judge(a *api.Approval) *api.ApprovalDecision {
 			}
 		}
 		v.Kind, t.consent.approved = api.ApprovalDecision_APPROVE, append(t.consent.approved, shown)
+		if t.flow.yeses == nil {
+			t.flow.yeses = map[string]*yes{}
+		}
+		t.flow.yeses[a.Digest] = cmp.Or(t.flow.yeses[a.Digest], &yes{shown: shown})
 	}
 	return v
 }
 
-// checkApprovalRequests sees that an attempt which waits for a person claims nothing.
+// checkApprovalRequests sees that an attempt which waits for a person claims nothing, unless it has asked again after a yes, less than `idle` ago.
 func (a *audit) checkApprovalRequests() {
+	var attended, hidden bool
+	defer func() { a.turns.note(a.world.now, attended, hidden) }()
 	for _, open := range a.open() {
 		if open.Approval == nil {
+			hidden = hidden || slices.ContainsFunc(open.Waits, func(w *api.Wait) bool { return w.Resource == approvals.Person })
 			continue
 		}
-		if a.world.attempts[open.Attempt-1].consent.asked = true; open.Sealed && len(open.Claims) > 0 {
+		c := &a.world.attempts[open.Attempt-1].consent
+		hadYes := len(c.approved) > 0 || a.world.attempts[open.Attempt-1].flow.hasLateYes(nil)
+		repeated := hadYes && open.Approval.AgeMs < a.world.plan.Idle.Milliseconds()
+		attended = attended || repeated
+		switch c.asked = true; {
+		case !open.Sealed || len(open.Claims) == 0:
+		case repeated:
+			a.world.count("log: a repeated request was attended")
+		default:
 			a.world.fail("%s.%d claims %v while it waits for a person", open.Workflow, open.Attempt, open.Claims)
 		}
 	}
 }
+
+// turnTimes is for how long some repeated request has been attended, and for how long one has waited for its turn.
+type turnTimes struct{ attended, hidden, notedAt time.Duration }
+
+func (t *turnTimes) note(now time.Duration, attended, hidden bool) {
+	if attended {
+		t.attended += now - t.notedAt
+	}
+	if hidden {
+		t.hidden += now - t.notedAt
+	}
+	t.notedAt = now
+}
+
+// owed is the time by which P15 itself has put off the end of a run: a request must wait for up to ten times as long as others were attended.
+func (t *turnTimes) owed() time.Duration { return min(t.hidden, 10*t.attended) }
 
 // checkLapse takes a request that expired, which only the person may be to blame for.
 // Otherwise the next attempt would hide one that expires early, or a yes that is lost.
@@ -151,6 +200,8 @@ func (p *promises) checkConsent(r *run) {
 	case !guarded:
 	case slices.ContainsFunc(r.attempt.consent.approved, func(shown []string) bool { return slices.Equal(shown, effects) }):
 		p.world.count("workflow: committed with a yes")
+	case r.attempt.flow.hasLateYes(effects):
+		p.world.count("workflow: committed with a late yes")
 	default:
 		p.world.fail("%v commits %q, and the person said yes to %q", r, effects, r.attempt.consent.approved)
 	}

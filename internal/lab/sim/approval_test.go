@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"sluice/internal/lab/knownbug"
 )
@@ -19,4 +20,11 @@ func TestApprovalsInSeriesSettleThoughRequestsExpire(t *testing.T) {
 			t.Fatalf("with the dice of seed %d: %s", dice, r.Failure)
 		}
 	}
+}
+
+func TestSeedsWithAttendedRequestsAndLateYeses(t *testing.T) {
+	t.Parallel()
+	play(t, seedsFrom(FirstSeedWithSearches, 30), func(p *plan) {
+		p.Approval = approvalPlan{Guarded: []string{"notes.put", "notes.delete"}, Wait: time.Second, Ponder: 1500 * ms, MaxApprovals: 1000}
+	}).mustReach(t, "log: a repeated request was attended", "workflow: committed with a late yes")
 }

@@ -35,7 +35,8 @@ type workflow struct {
 	judged, unwanted, ghost bool // a person has seen it, and says no, or leaves it waiting
 	denied                  bool // a worker has been told of that no
 
-	traces    []string // the resources on which its scans show an undone swap
+	traces    []string        // the resources on which its scans show an undone swap
+	yeses     map[string]*yes // by digest
 	attempts  int
 	committed *run
 	done      bool

@@ -191,7 +191,7 @@ func (w *world) progress() {
 	switch {
 	case !w.stormStarted && w.workers[0].confirmed && w.homesInUse() >= w.homesDue():
 		w.startStorm()
-	case w.now > w.stormEnd+settleWithin:
+	case w.now > w.stormEnd+w.audit.turns.owed()+settleWithin:
 		w.fail("%v after the storm, it has not settled:\n%s", settleWithin, w.describe())
 	case w.stormy() || w.broken+w.awaited+w.unfinished+w.inFlight > 0 || !w.idle():
 		w.quiet = false

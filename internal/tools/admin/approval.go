@@ -27,13 +27,45 @@ func (o *Operator) Judge(ctx context.Context, v *api.ApprovalDecision) error {
 	if err != nil {
 		return err
 	}
-	return o.show(resp, func(p *page) {
-		if v.Kind == api.ApprovalDecision_APPROVE {
-			p.line("%s is approved. It commits if what it read is still true, and asks again if its effects change.", v.Workflow)
-		} else {
-			p.line("%s is denied, and what it did is being undone.", v.Workflow)
+	if v.Kind != api.ApprovalDecision_APPROVE {
+		return o.show(resp, func(p *page) { p.line("%s is denied, and what it did is being undone.", v.Workflow) })
+	}
+	if resp.GetLate() {
+		return o.show(resp, func(p *page) {
+			p.line("That request had expired. Your yes is kept for a retry of %s with the same effects.", v.Workflow)
+		})
+	}
+	if err := o.show(resp, func(p *page) { p.line("%s is approved.", v.Workflow) }); err != nil || o.asJSON {
+		return err
+	}
+	return o.show(resp, func(p *page) { o.followYes(ctx, p, v.Workflow) })
+}
+
+// followEvery is how often followYes looks.
+const followEvery = 50 * time.Millisecond
+
+// followYes waits for what becomes of a yes, since a request that follows a spoiled one is attended only for a short time.
+// The yes has counted, so it is no error if the outcome cannot be had.
+func (o *Operator) followYes(ctx context.Context, p *page, workflow string) {
+	for ; ctx.Err() == nil; time.Sleep(followEvery) {
+		list, _ := o.admin.ListWorkflows(ctx, &api.ListWorkflowsRequest{Workflow: workflow})
+		for _, w := range list.GetWorkflows() {
+			if w.Approval != nil {
+				p.line("It asks again, with other effects. Answer at once, while what they follow from is kept still.")
+				p.approval(w.Approval)
+				return
+			}
 		}
-	})
+		switch outcome, _ := o.sluice.GetOutcome(ctx, &api.GetOutcomeRequest{Workflow: workflow}); outcome.GetState() {
+		case api.Outcome_COMMITTED:
+			p.line("It has committed.")
+			return
+		case api.Outcome_ABORTED:
+			p.line("Its attempt has aborted: %s", visible(outcome.Error.GetMessage()))
+			return
+		}
+	}
+	p.line("It has not ended yet. It commits if what it read is still true, and asks again if its effects change.")
 }
 
 func (p *page) approvals(pending []*api.Approval) {

@@ -235,3 +235,18 @@ func TestFinishingAnUpgradeThroughAnOldGatewayFailsAndNamesIt(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestApproveSaysWhatHasBecomeOfTheYes(t *testing.T) {
+	for want, responses := range map[string]map[string]string{
+		"It has committed":     {"GetOutcome": "state:COMMITTED"},
+		"aborted: no stock":    {"GetOutcome": `state:ABORTED error{message:"no stock"}`},
+		"Its digest is second": {"ListWorkflows": `workflows{approval{digest:"second"}}`},
+		"Your yes is kept":     {"Judge": "late:true"},
+	} {
+		var out strings.Builder
+		err := admin.New(&gateway{responses: responses}, &out, false).Judge(t.Context(), &api.ApprovalDecision{Workflow: "w", Kind: api.ApprovalDecision_APPROVE})
+		if err != nil || !strings.Contains(out.String(), want) {
+			t.Errorf("%q lacks %q: %v", &out, want, err)
+		}
+	}
+}

@@ -1626,6 +1626,8 @@ type Reply struct {
 	Stale                *Stale                       `protobuf:"bytes,9,opt,name=stale,proto3" json:"stale,omitempty"`
 	ApprovalRequest      string                       `protobuf:"bytes,60,opt,name=approval_request,json=approvalRequest,proto3" json:"approval_request,omitempty"` // to a Begin, the digest of the attempt's open approval request
 	WorkflowName         string                       `protobuf:"bytes,700,opt,name=workflow_name,json=workflowName,proto3" json:"workflow_name,omitempty"`         // to a Begin or a peek of a submitted workflow
+	Late                 bool                         `protobuf:"varint,1001,opt,name=late,proto3" json:"late,omitempty"`                                           // as in JudgeResponse
+	FailedRead           *Payload                     `protobuf:"bytes,1000,opt,name=failed_read,json=failedRead,proto3" json:"failed_read,omitempty"`              // for a peek or a Begin: the obstacle of a submission
 	BuriedReads          []*BuriedRead                `protobuf:"bytes,410,rep,name=buried_reads,json=buriedReads,proto3" json:"buried_reads,omitempty"`            // to a Begin under a grant, as are the next two
 	RefusedBefore        [][]byte                     `protobuf:"bytes,411,rep,name=refused_before,json=refusedBefore,proto3" json:"refused_before,omitempty"`      // as in AttemptRow
 	Standing             *Standing                    `protobuf:"bytes,2911,opt,name=standing,proto3" json:"standing,omitempty"`                                    // likewise
@@ -1787,6 +1789,20 @@ func (x *Reply) GetWorkflowName() string {
 		return x.WorkflowName
 	}
 	return ""
+}
+
+func (x *Reply) GetLate() bool {
+	if x != nil {
+		return x.Late
+	}
+	return false
+}
+
+func (x *Reply) GetFailedRead() *Payload {
+	if x != nil {
+		return x.FailedRead
+	}
+	return nil
 }
 
 func (x *Reply) GetBuriedReads() []*BuriedRead {
@@ -3970,6 +3986,7 @@ type Ask struct {
 	Preview       *api.Preview           `protobuf:"bytes,1,opt,name=preview,proto3" json:"preview,omitempty"`
 	Digest        string                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`                            // as in Approval
 	WaitUs        int64                  `protobuf:"varint,3,opt,name=wait_us,json=waitUs,proto3" json:"wait_us,omitempty"`             // how long they may take
+	Effects       string                 `protobuf:"bytes,1000,opt,name=effects,proto3" json:"effects,omitempty"`                       // from level 4: a digest of the preview that is the same in every attempt of the id
 	StopsClock    bool                   `protobuf:"varint,4,opt,name=stops_clock,json=stopsClock,proto3" json:"stops_clock,omitempty"` // that time does not count towards the attempt's deadline
 	Owner         string                 `protobuf:"bytes,870,opt,name=owner,proto3" json:"owner,omitempty"`                            // as in Grant
 	unknownFields protoimpl.UnknownFields
@@ -4025,6 +4042,13 @@ func (x *Ask) GetWaitUs() int64 {
 		return x.WaitUs
 	}
 	return 0
+}
+
+func (x *Ask) GetEffects() string {
+	if x != nil {
+		return x.Effects
+	}
+	return ""
 }
 
 func (x *Ask) GetStopsClock() bool {
@@ -4475,6 +4499,7 @@ type Stale struct {
 	OnlyBalancesLeft bool                   `protobuf:"varint,2900,opt,name=only_balances_left,json=onlyBalancesLeft,proto3" json:"only_balances_left,omitempty"` // for a seal with before_balances: all its other answers still hold
 	ValidAt          uint64                 `protobuf:"varint,2901,opt,name=valid_at,json=validAt,proto3" json:"valid_at,omitempty"`                              // with only_balances_left, for the second seal
 	Checked          bool                   `protobuf:"varint,2910,opt,name=checked,proto3" json:"checked,omitempty"`                                             // for a seal that only checks: it was valid
+	DeadlineUs       int64                  `protobuf:"varint,1000,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"`                     // of an attempt that has waited for a person, or for its turn to ask one
 	BalancesMoved    bool                   `protobuf:"varint,2902,opt,name=balances_moved,json=balancesMoved,proto3" json:"balances_moved,omitempty"`            // for the second seal: another program has made an entry since valid_at
 	OpaqueReads      []uint32               `protobuf:"varint,1,rep,packed,name=opaque_reads,json=opaqueReads,proto3" json:"opaque_reads,omitempty"`              // which must be repeated
 	Searches         []uint32               `protobuf:"varint,600,rep,packed,name=searches,proto3" json:"searches,omitempty"`                                     // likewise
@@ -4543,6 +4568,13 @@ func (x *Stale) GetChecked() bool {
 		return x.Checked
 	}
 	return false
+}
+
+func (x *Stale) GetDeadlineUs() int64 {
+	if x != nil {
+		return x.DeadlineUs
+	}
+	return 0
 }
 
 func (x *Stale) GetBalancesMoved() bool {
@@ -4708,11 +4740,12 @@ func (x *KeepAlive) GetStalled() bool {
 }
 
 type Abort struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Reason   *api.Error             `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
-	Tools    []byte                 `protobuf:"bytes,2,opt,name=tools,proto3" json:"tools,omitempty"`                          // as in Seal
-	MayRecur bool                   `protobuf:"varint,810,opt,name=may_recur,json=mayRecur,proto3" json:"may_recur,omitempty"` // every attempt may end in this way, so a submission counts it as lost
-	// Under a grant, the outage that the run has met, if any. The attempt may then be kept: see txn/outage.go.
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Reason     *api.Error             `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	Tools      []byte                 `protobuf:"bytes,2,opt,name=tools,proto3" json:"tools,omitempty"`                                // as in Seal
+	MayRecur   bool                   `protobuf:"varint,810,opt,name=may_recur,json=mayRecur,proto3" json:"may_recur,omitempty"`       // every attempt may end in this way, so a submission counts it as lost
+	FailedRead *Payload               `protobuf:"bytes,1000,opt,name=failed_read,json=failedRead,proto3" json:"failed_read,omitempty"` // under a grant, the read with which the run has met an outage
+	// At level 3, under a grant, the outage that the run has met, if any. The attempt may then be kept: see txn/level3_outage.go.
 	Outage        *api.Error    `protobuf:"bytes,430,opt,name=outage,proto3" json:"outage,omitempty"`
 	Reads         []*BuriedRead `protobuf:"bytes,870,rep,name=reads,proto3" json:"reads,omitempty"` // with an outage, and all provisional
 	unknownFields protoimpl.UnknownFields
@@ -4768,6 +4801,13 @@ func (x *Abort) GetMayRecur() bool {
 		return x.MayRecur
 	}
 	return false
+}
+
+func (x *Abort) GetFailedRead() *Payload {
+	if x != nil {
+		return x.FailedRead
+	}
+	return nil
 }
 
 func (x *Abort) GetOutage() *api.Error {
@@ -9470,7 +9510,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"offered_by\x18\x84\x02 \x01(\tH\x00R\tofferedBy\x125\n" +
 	"\vhas_reached\x18\xb6\x02 \x01(\v2\x11.sluice.wire.MarkH\x00R\n" +
 	"hasReachedB\x06\n" +
-	"\x04body\"\xdf\x10\n" +
+	"\x04body\"\xac\x11\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awall_ms\x18\xc8\x06 \x01(\x03R\x06wallMs\x12&\n" +
@@ -9484,7 +9524,10 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04jobs\x18\b \x03(\v2\x10.sluice.wire.JobR\x04jobs\x12(\n" +
 	"\x05stale\x18\t \x01(\v2\x12.sluice.wire.StaleR\x05stale\x12)\n" +
 	"\x10approval_request\x18< \x01(\tR\x0fapprovalRequest\x12$\n" +
-	"\rworkflow_name\x18\xbc\x05 \x01(\tR\fworkflowName\x12;\n" +
+	"\rworkflow_name\x18\xbc\x05 \x01(\tR\fworkflowName\x12\x13\n" +
+	"\x04late\x18\xe9\a \x01(\bR\x04late\x126\n" +
+	"\vfailed_read\x18\xe8\a \x01(\v2\x14.sluice.wire.PayloadR\n" +
+	"failedRead\x12;\n" +
 	"\fburied_reads\x18\x9a\x03 \x03(\v2\x17.sluice.wire.BuriedReadR\vburiedReads\x12&\n" +
 	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\x122\n" +
 	"\bstanding\x18\xdf\x16 \x01(\v2\x15.sluice.wire.StandingR\bstanding\x12 \n" +
@@ -9714,11 +9757,12 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04pass\x18\x02 \x01(\rR\x04pass\x12\x12\n" +
 	"\x04tool\x18\x03 \x01(\tR\x04tool\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\fR\x06digest\x12\x1c\n" +
-	"\tresources\x18\x05 \x03(\tR\tresources\"\x9c\x01\n" +
+	"\tresources\x18\x05 \x03(\tR\tresources\"\xb7\x01\n" +
 	"\x03Ask\x12,\n" +
 	"\apreview\x18\x01 \x01(\v2\x12.sluice.v1.PreviewR\apreview\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\x12\x17\n" +
-	"\await_us\x18\x03 \x01(\x03R\x06waitUs\x12\x1f\n" +
+	"\await_us\x18\x03 \x01(\x03R\x06waitUs\x12\x19\n" +
+	"\aeffects\x18\xe8\a \x01(\tR\aeffects\x12\x1f\n" +
 	"\vstops_clock\x18\x04 \x01(\bR\n" +
 	"stopsClock\x12\x15\n" +
 	"\x05owner\x18\xe6\x06 \x01(\tR\x05owner\"\xfc\x01\n" +
@@ -9774,13 +9818,15 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\adecided\x18\t \x01(\bR\adecided\x12\x1d\n" +
 	"\trefusable\x18\x82\x01 \x01(\bR\trefusable\x12#\n" +
 	"\firreversible\x18\x83\x01 \x01(\bR\firreversible\x12\x12\n" +
-	"\x04hold\x18[ \x01(\x04R\x04hold\"\x89\x03\n" +
+	"\x04hold\x18[ \x01(\x04R\x04hold\"\xab\x03\n" +
 	"\x05Stale\x12\x1e\n" +
 	"\n" +
 	"had_claims\x18\xf0\x01 \x01(\bR\thadClaims\x12-\n" +
 	"\x12only_balances_left\x18\xd4\x16 \x01(\bR\x10onlyBalancesLeft\x12\x1a\n" +
 	"\bvalid_at\x18\xd5\x16 \x01(\x04R\avalidAt\x12\x19\n" +
-	"\achecked\x18\xde\x16 \x01(\bR\achecked\x12&\n" +
+	"\achecked\x18\xde\x16 \x01(\bR\achecked\x12 \n" +
+	"\vdeadline_us\x18\xe8\a \x01(\x03R\n" +
+	"deadlineUs\x12&\n" +
 	"\x0ebalances_moved\x18\xd6\x16 \x01(\bR\rbalancesMoved\x12!\n" +
 	"\fopaque_reads\x18\x01 \x03(\rR\vopaqueReads\x12\x1b\n" +
 	"\bsearches\x18\xd8\x04 \x03(\rR\bsearches\x12\x12\n" +
@@ -9794,11 +9840,13 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\bworkflow\x18\x02 \x01(\tR\bworkflow\">\n" +
 	"\tKeepAlive\x12\x16\n" +
 	"\x06absent\x18\x01 \x01(\bR\x06absent\x12\x19\n" +
-	"\astalled\x18\xaa\x06 \x01(\bR\astalled\"\xc0\x01\n" +
+	"\astalled\x18\xaa\x06 \x01(\bR\astalled\"\xf8\x01\n" +
 	"\x05Abort\x12(\n" +
 	"\x06reason\x18\x01 \x01(\v2\x10.sluice.v1.ErrorR\x06reason\x12\x14\n" +
 	"\x05tools\x18\x02 \x01(\fR\x05tools\x12\x1c\n" +
-	"\tmay_recur\x18\xaa\x06 \x01(\bR\bmayRecur\x12)\n" +
+	"\tmay_recur\x18\xaa\x06 \x01(\bR\bmayRecur\x126\n" +
+	"\vfailed_read\x18\xe8\a \x01(\v2\x14.sluice.wire.PayloadR\n" +
+	"failedRead\x12)\n" +
 	"\x06outage\x18\xae\x03 \x01(\v2\x10.sluice.v1.ErrorR\x06outage\x12.\n" +
 	"\x05reads\x18\xe6\x06 \x03(\v2\x17.sluice.wire.BuriedReadR\x05reads\"\x83\x01\n" +
 	"\x06Submit\x122\n" +
@@ -10470,129 +10518,131 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	29,  // 62: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
 	85,  // 63: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
 	40,  // 64: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	47,  // 65: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
-	34,  // 66: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
-	69,  // 67: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	63,  // 68: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	115, // 69: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	116, // 70: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	117, // 71: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	118, // 72: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	81,  // 73: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	52,  // 74: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	119, // 75: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	119, // 76: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	120, // 77: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	121, // 78: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	122, // 79: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
-	13,  // 80: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
-	17,  // 81: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
-	21,  // 82: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
-	18,  // 83: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	93,  // 84: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
-	16,  // 85: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
-	14,  // 86: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
-	19,  // 87: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
-	18,  // 88: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
-	18,  // 89: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
-	0,   // 90: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	24,  // 91: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	24,  // 92: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	24,  // 93: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	22,  // 94: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
-	29,  // 95: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	32,  // 96: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
-	91,  // 97: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
-	36,  // 98: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	27,  // 99: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
-	37,  // 100: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
-	39,  // 101: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	44,  // 102: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	113, // 103: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	35,  // 104: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	49,  // 105: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	47,  // 106: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
-	34,  // 107: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
-	32,  // 108: sluice.wire.Seal.told:type_name -> sluice.wire.Told
-	32,  // 109: sluice.wire.Answers.told:type_name -> sluice.wire.Told
-	96,  // 110: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	123, // 111: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	24,  // 112: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	38,  // 113: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	1,   // 114: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	56,  // 115: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	113, // 116: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	113, // 117: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
-	47,  // 118: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	124, // 119: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	100, // 120: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	47,  // 121: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	27,  // 122: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	91,  // 123: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	125, // 124: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	2,   // 125: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	51,  // 126: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	56,  // 127: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	55,  // 128: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	38,  // 129: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	91,  // 130: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	3,   // 131: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	57,  // 132: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	70,  // 133: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	69,  // 134: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	126, // 135: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	70,  // 136: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	60,  // 137: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	67,  // 138: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	65,  // 139: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	61,  // 140: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	72,  // 141: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	127, // 142: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	66,  // 143: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	67,  // 144: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	65,  // 145: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	60,  // 146: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	62,  // 147: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	128, // 148: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	128, // 149: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	70,  // 150: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	65,  // 151: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	73,  // 152: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	72,  // 153: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	71,  // 154: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	75,  // 155: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	93,  // 156: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	76,  // 157: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	129, // 158: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	130, // 159: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	88,  // 160: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	87,  // 161: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	4,   // 162: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	83,  // 163: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	84,  // 164: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	91,  // 165: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	90,  // 166: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	82,  // 167: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	38,  // 168: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	29,  // 169: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	5,   // 170: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	81,  // 171: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	50,  // 172: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	77,  // 173: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	91,  // 174: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	89,  // 175: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	90,  // 176: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	91,  // 177: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	6,   // 178: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	56,  // 179: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	24,  // 180: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	27,  // 181: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	91,  // 182: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	183, // [183:183] is the sub-list for method output_type
-	183, // [183:183] is the sub-list for method input_type
-	183, // [183:183] is the sub-list for extension type_name
-	183, // [183:183] is the sub-list for extension extendee
-	0,   // [0:183] is the sub-list for field type_name
+	80,  // 65: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
+	47,  // 66: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
+	34,  // 67: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
+	69,  // 68: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	63,  // 69: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	115, // 70: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	116, // 71: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	117, // 72: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	118, // 73: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	81,  // 74: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	52,  // 75: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
+	119, // 76: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	119, // 77: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	120, // 78: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	121, // 79: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	122, // 80: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	13,  // 81: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
+	17,  // 82: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
+	21,  // 83: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
+	18,  // 84: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
+	93,  // 85: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	16,  // 86: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
+	14,  // 87: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
+	19,  // 88: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
+	18,  // 89: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
+	18,  // 90: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
+	0,   // 91: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
+	24,  // 92: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	24,  // 93: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	24,  // 94: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	22,  // 95: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
+	29,  // 96: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
+	32,  // 97: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
+	91,  // 98: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	36,  // 99: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	27,  // 100: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
+	37,  // 101: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
+	39,  // 102: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	44,  // 103: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	113, // 104: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	35,  // 105: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	49,  // 106: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	47,  // 107: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	34,  // 108: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
+	32,  // 109: sluice.wire.Seal.told:type_name -> sluice.wire.Told
+	32,  // 110: sluice.wire.Answers.told:type_name -> sluice.wire.Told
+	96,  // 111: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	123, // 112: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	24,  // 113: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	38,  // 114: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	1,   // 115: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	56,  // 116: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	113, // 117: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	80,  // 118: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
+	113, // 119: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	47,  // 120: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
+	124, // 121: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	100, // 122: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	47,  // 123: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	27,  // 124: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	91,  // 125: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	125, // 126: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	2,   // 127: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	51,  // 128: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	56,  // 129: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	55,  // 130: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	38,  // 131: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	91,  // 132: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	3,   // 133: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	57,  // 134: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	70,  // 135: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	69,  // 136: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	126, // 137: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	70,  // 138: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	60,  // 139: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	67,  // 140: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	65,  // 141: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	61,  // 142: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	72,  // 143: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	127, // 144: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	66,  // 145: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	67,  // 146: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	65,  // 147: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	60,  // 148: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	62,  // 149: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	128, // 150: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	128, // 151: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	70,  // 152: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	65,  // 153: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	73,  // 154: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	72,  // 155: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	71,  // 156: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	75,  // 157: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	93,  // 158: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	76,  // 159: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	129, // 160: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	130, // 161: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	88,  // 162: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	87,  // 163: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	4,   // 164: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	83,  // 165: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	84,  // 166: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	91,  // 167: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	90,  // 168: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	82,  // 169: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	38,  // 170: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	29,  // 171: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	5,   // 172: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	81,  // 173: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	50,  // 174: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	77,  // 175: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	91,  // 176: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	89,  // 177: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	90,  // 178: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	91,  // 179: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	6,   // 180: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	56,  // 181: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	24,  // 182: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	27,  // 183: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	91,  // 184: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	185, // [185:185] is the sub-list for method output_type
+	185, // [185:185] is the sub-list for method input_type
+	185, // [185:185] is the sub-list for extension type_name
+	185, // [185:185] is the sub-list for extension extendee
+	0,   // [0:185] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }

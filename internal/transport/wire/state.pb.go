@@ -25,6 +25,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Turn_Phase int32
+
+const (
+	Turn_NONE     Turn_Phase = 0
+	Turn_QUEUED   Turn_Phase = 1 // its request is hidden
+	Turn_CALLED   Turn_Phase = 2 // it is being validated or repaired, and its next request will be attended
+	Turn_ATTENDED Turn_Phase = 3
+)
+
+// Enum value maps for Turn_Phase.
+var (
+	Turn_Phase_name = map[int32]string{
+		0: "NONE",
+		1: "QUEUED",
+		2: "CALLED",
+		3: "ATTENDED",
+	}
+	Turn_Phase_value = map[string]int32{
+		"NONE":     0,
+		"QUEUED":   1,
+		"CALLED":   2,
+		"ATTENDED": 3,
+	}
+)
+
+func (x Turn_Phase) Enum() *Turn_Phase {
+	p := new(Turn_Phase)
+	*p = x
+	return p
+}
+
+func (x Turn_Phase) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Turn_Phase) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_transport_wire_state_proto_enumTypes[0].Descriptor()
+}
+
+func (Turn_Phase) Type() protoreflect.EnumType {
+	return &file_internal_transport_wire_state_proto_enumTypes[0]
+}
+
+func (x Turn_Phase) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Turn_Phase.Descriptor instead.
+func (Turn_Phase) EnumDescriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{16, 0}
+}
+
 type ClusterRow struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	Identity              *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
@@ -708,9 +760,10 @@ type SubmissionRow struct {
 	WastedAnswers     uint32                 `protobuf:"varint,416,opt,name=wasted_answers,json=wastedAnswers,proto3" json:"wasted_answers,omitempty"`          // the answers since then after which it made refused calls again, and got no further
 	Compensated       uint32                 `protobuf:"varint,810,opt,name=compensated,proto3" json:"compensated,omitempty"`                                   // its attempts whose reversible calls had to be undone at their end
 	RefusedBy         string                 `protobuf:"bytes,870,opt,name=refused_by,json=refusedBy,proto3" json:"refused_by,omitempty"`                       // the bound that turned its last attempt away, if it may be slowed for that
-	Stalled           bool                   `protobuf:"varint,811,opt,name=stalled,proto3" json:"stalled,omitempty"`                                           // as in the last KeepAlive under its present grant
-	TimedOut          uint64                 `protobuf:"varint,430,opt,name=timed_out,json=timedOut,proto3" json:"timed_out,omitempty"`                         // the grant of its last lost attempt, if that ran out of time and may yet be excused
-	Excused           bool                   `protobuf:"varint,431,opt,name=excused,proto3" json:"excused,omitempty"`                                           // its present grant's attempt has been
+	Obstacle          *Obstacle              `protobuf:"bytes,1000,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	Stalled           bool                   `protobuf:"varint,811,opt,name=stalled,proto3" json:"stalled,omitempty"`                   // as in the last KeepAlive under its present grant
+	TimedOut          uint64                 `protobuf:"varint,430,opt,name=timed_out,json=timedOut,proto3" json:"timed_out,omitempty"` // the grant of its last lost attempt, if that ran out of time and may yet be excused
+	Excused           bool                   `protobuf:"varint,431,opt,name=excused,proto3" json:"excused,omitempty"`                   // its present grant's attempt has been
 	Starts            uint32                 `protobuf:"varint,11,opt,name=starts,proto3" json:"starts,omitempty"`
 	Lost              uint32                 `protobuf:"varint,12,opt,name=lost,proto3" json:"lost,omitempty"`
 	Retries           uint32                 `protobuf:"varint,13,opt,name=retries,proto3" json:"retries,omitempty"` // in a row
@@ -920,6 +973,13 @@ func (x *SubmissionRow) GetRefusedBy() string {
 		return x.RefusedBy
 	}
 	return ""
+}
+
+func (x *SubmissionRow) GetObstacle() *Obstacle {
+	if x != nil {
+		return x.Obstacle
+	}
+	return nil
 }
 
 func (x *SubmissionRow) GetStalled() bool {
@@ -1618,6 +1678,7 @@ type ApprovalRow struct {
 	YesesBeforeRepeats uint32                 `protobuf:"varint,7,opt,name=yeses_before_repeats,json=yesesBeforeRepeats,proto3" json:"yeses_before_repeats,omitempty"` // how many yeses it has had. Before level 3, only those that had calls made again
 	Unchanged          []*Unchanged           `protobuf:"bytes,8,rep,name=unchanged,proto3" json:"unchanged,omitempty"`                                                // for the opaque reads of the seal that put its latest request, or of its pause
 	UnchangedUs        int64                  `protobuf:"varint,9,opt,name=unchanged_us,json=unchangedUs,proto3" json:"unchanged_us,omitempty"`                        // when those were last renewed
+	Turn               *Turn                  `protobuf:"bytes,1000,opt,name=turn,proto3" json:"turn,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1715,18 +1776,338 @@ func (x *ApprovalRow) GetUnchangedUs() int64 {
 	return 0
 }
 
+func (x *ApprovalRow) GetTurn() *Turn {
+	if x != nil {
+		return x.Turn
+	}
+	return nil
+}
+
+// Turn is the place of a request that follows a spoiled yes: see txn/approvals/turns.go.
+type Turn struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Phase         Turn_Phase             `protobuf:"varint,1,opt,name=phase,proto3,enum=sluice.wire.Turn_Phase" json:"phase,omitempty"`
+	Resources     []string               `protobuf:"bytes,2,rep,name=resources,proto3" json:"resources,omitempty"`
+	UntilUs       int64                  `protobuf:"varint,3,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"` // unless it is queued
+	After         uint64                 `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"`                    // if it is attended, the position at which the wait before ended
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Turn) Reset() {
+	*x = Turn{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Turn) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Turn) ProtoMessage() {}
+
+func (x *Turn) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Turn.ProtoReflect.Descriptor instead.
+func (*Turn) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Turn) GetPhase() Turn_Phase {
+	if x != nil {
+		return x.Phase
+	}
+	return Turn_NONE
+}
+
+func (x *Turn) GetResources() []string {
+	if x != nil {
+		return x.Resources
+	}
+	return nil
+}
+
+func (x *Turn) GetUntilUs() int64 {
+	if x != nil {
+		return x.UntilUs
+	}
+	return 0
+}
+
+func (x *Turn) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+// RestRow is a resource on which no request may be attended yet.
+type RestRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Resource      string                 `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
+	UntilUs       int64                  `protobuf:"varint,2,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestRow) Reset() {
+	*x = RestRow{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestRow) ProtoMessage() {}
+
+func (x *RestRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestRow.ProtoReflect.Descriptor instead.
+func (*RestRow) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RestRow) GetResource() string {
+	if x != nil {
+		return x.Resource
+	}
+	return ""
+}
+
+func (x *RestRow) GetUntilUs() int64 {
+	if x != nil {
+		return x.UntilUs
+	}
+	return 0
+}
+
+// ExpiredRow has the latest requests of a workflow id that nobody answered in time: see txn/approvals/late.go.
+type ExpiredRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Workflow      string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	Requests      []*ExpiredRequest      `protobuf:"bytes,2,rep,name=requests,proto3" json:"requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpiredRow) Reset() {
+	*x = ExpiredRow{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpiredRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpiredRow) ProtoMessage() {}
+
+func (x *ExpiredRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpiredRow.ProtoReflect.Descriptor instead.
+func (*ExpiredRow) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ExpiredRow) GetWorkflow() string {
+	if x != nil {
+		return x.Workflow
+	}
+	return ""
+}
+
+func (x *ExpiredRow) GetRequests() []*ExpiredRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+type ExpiredRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Digest        string                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"` // these three are as in its Ask
+	Effects       string                 `protobuf:"bytes,2,opt,name=effects,proto3" json:"effects,omitempty"`
+	WaitUs        int64                  `protobuf:"varint,3,opt,name=wait_us,json=waitUs,proto3" json:"wait_us,omitempty"`
+	UntilUs       int64                  `protobuf:"varint,4,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"` // when it is forgotten
+	Yes           *api.ApprovalDecision  `protobuf:"bytes,5,opt,name=yes,proto3" json:"yes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpiredRequest) Reset() {
+	*x = ExpiredRequest{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpiredRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpiredRequest) ProtoMessage() {}
+
+func (x *ExpiredRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpiredRequest.ProtoReflect.Descriptor instead.
+func (*ExpiredRequest) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ExpiredRequest) GetDigest() string {
+	if x != nil {
+		return x.Digest
+	}
+	return ""
+}
+
+func (x *ExpiredRequest) GetEffects() string {
+	if x != nil {
+		return x.Effects
+	}
+	return ""
+}
+
+func (x *ExpiredRequest) GetWaitUs() int64 {
+	if x != nil {
+		return x.WaitUs
+	}
+	return 0
+}
+
+func (x *ExpiredRequest) GetUntilUs() int64 {
+	if x != nil {
+		return x.UntilUs
+	}
+	return 0
+}
+
+func (x *ExpiredRequest) GetYes() *api.ApprovalDecision {
+	if x != nil {
+		return x.Yes
+	}
+	return nil
+}
+
+// Obstacle is the read or the bound that has stopped a submission: see txn/submissions/obstacle.go.
+type Obstacle struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Read          *Payload               `protobuf:"bytes,1,opt,name=read,proto3" json:"read,omitempty"`
+	Bound         string                 `protobuf:"bytes,2,opt,name=bound,proto3" json:"bound,omitempty"`
+	SinceUs       int64                  `protobuf:"varint,3,opt,name=since_us,json=sinceUs,proto3" json:"since_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Obstacle) Reset() {
+	*x = Obstacle{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Obstacle) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Obstacle) ProtoMessage() {}
+
+func (x *Obstacle) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Obstacle.ProtoReflect.Descriptor instead.
+func (*Obstacle) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Obstacle) GetRead() *Payload {
+	if x != nil {
+		return x.Read
+	}
+	return nil
+}
+
+func (x *Obstacle) GetBound() string {
+	if x != nil {
+		return x.Bound
+	}
+	return ""
+}
+
+func (x *Obstacle) GetSinceUs() int64 {
+	if x != nil {
+		return x.SinceUs
+	}
+	return 0
+}
+
 // DecisionsRow is the latest answers to approval requests, oldest first.
 type DecisionsRow struct {
 	state         protoimpl.MessageState  `protogen:"open.v1"`
 	Decisions     []*api.ApprovalDecision `protobuf:"bytes,1,rep,name=decisions,proto3" json:"decisions,omitempty"`
-	Commands      []uint64                `protobuf:"fixed64,2,rep,packed,name=commands,proto3" json:"commands,omitempty"` // the gateway plus the id of the command that brought each
+	Commands      []uint64                `protobuf:"fixed64,2,rep,packed,name=commands,proto3" json:"commands,omitempty"`                                // the gateway plus the id of the command that brought each
+	LateCommands  []uint64                `protobuf:"fixed64,1000,rep,packed,name=late_commands,json=lateCommands,proto3" json:"late_commands,omitempty"` // those that were late yeses
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DecisionsRow) Reset() {
 	*x = DecisionsRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[16]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +2119,7 @@ func (x *DecisionsRow) String() string {
 func (*DecisionsRow) ProtoMessage() {}
 
 func (x *DecisionsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[16]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +2132,7 @@ func (x *DecisionsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionsRow.ProtoReflect.Descriptor instead.
 func (*DecisionsRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DecisionsRow) GetDecisions() []*api.ApprovalDecision {
@@ -1768,6 +2149,13 @@ func (x *DecisionsRow) GetCommands() []uint64 {
 	return nil
 }
 
+func (x *DecisionsRow) GetLateCommands() []uint64 {
+	if x != nil {
+		return x.LateCommands
+	}
+	return nil
+}
+
 // BalanceUseRow is about an attempt that has read a balance.
 type BalanceUseRow struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1780,7 +2168,7 @@ type BalanceUseRow struct {
 
 func (x *BalanceUseRow) Reset() {
 	*x = BalanceUseRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[17]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +2180,7 @@ func (x *BalanceUseRow) String() string {
 func (*BalanceUseRow) ProtoMessage() {}
 
 func (x *BalanceUseRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[17]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +2193,7 @@ func (x *BalanceUseRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceUseRow.ProtoReflect.Descriptor instead.
 func (*BalanceUseRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BalanceUseRow) GetReadings() []*Reading {
@@ -1840,7 +2228,7 @@ type ContradictionsRow struct {
 
 func (x *ContradictionsRow) Reset() {
 	*x = ContradictionsRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[18]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +2240,7 @@ func (x *ContradictionsRow) String() string {
 func (*ContradictionsRow) ProtoMessage() {}
 
 func (x *ContradictionsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[18]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +2253,7 @@ func (x *ContradictionsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContradictionsRow.ProtoReflect.Descriptor instead.
 func (*ContradictionsRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ContradictionsRow) GetOtherWriters() []string {
@@ -1898,7 +2286,7 @@ type PendingIntent struct {
 
 func (x *PendingIntent) Reset() {
 	*x = PendingIntent{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[19]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1910,7 +2298,7 @@ func (x *PendingIntent) String() string {
 func (*PendingIntent) ProtoMessage() {}
 
 func (x *PendingIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[19]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1923,7 +2311,7 @@ func (x *PendingIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingIntent.ProtoReflect.Descriptor instead.
 func (*PendingIntent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PendingIntent) GetAttempt() uint64 {
@@ -1996,7 +2384,7 @@ type LaneRow struct {
 
 func (x *LaneRow) Reset() {
 	*x = LaneRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[20]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2008,7 +2396,7 @@ func (x *LaneRow) String() string {
 func (*LaneRow) ProtoMessage() {}
 
 func (x *LaneRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[20]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2021,7 +2409,7 @@ func (x *LaneRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneRow.ProtoReflect.Descriptor instead.
 func (*LaneRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LaneRow) GetService() string {
@@ -2123,7 +2511,7 @@ type RetryState struct {
 
 func (x *RetryState) Reset() {
 	*x = RetryState{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[21]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2523,7 @@ func (x *RetryState) String() string {
 func (*RetryState) ProtoMessage() {}
 
 func (x *RetryState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[21]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2536,7 @@ func (x *RetryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryState.ProtoReflect.Descriptor instead.
 func (*RetryState) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RetryState) GetSince() uint64 {
@@ -2192,7 +2580,7 @@ type ApprovalRequest struct {
 
 func (x *ApprovalRequest) Reset() {
 	*x = ApprovalRequest{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[22]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2592,7 @@ func (x *ApprovalRequest) String() string {
 func (*ApprovalRequest) ProtoMessage() {}
 
 func (x *ApprovalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[22]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +2605,7 @@ func (x *ApprovalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalRequest.ProtoReflect.Descriptor instead.
 func (*ApprovalRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ApprovalRequest) GetAsk() *Ask {
@@ -2259,7 +2647,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[23]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2659,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[23]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2672,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Claim) GetResource() string {
@@ -2332,7 +2720,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[24]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2732,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[24]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2745,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Wait) GetGateway() uint64 {
@@ -2490,7 +2878,7 @@ type ResourceRow struct {
 
 func (x *ResourceRow) Reset() {
 	*x = ResourceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[25]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2502,7 +2890,7 @@ func (x *ResourceRow) String() string {
 func (*ResourceRow) ProtoMessage() {}
 
 func (x *ResourceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[25]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2515,7 +2903,7 @@ func (x *ResourceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceRow.ProtoReflect.Descriptor instead.
 func (*ResourceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ResourceRow) GetName() string {
@@ -2650,7 +3038,7 @@ type ResourcesRow struct {
 
 func (x *ResourcesRow) Reset() {
 	*x = ResourcesRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2662,7 +3050,7 @@ func (x *ResourcesRow) String() string {
 func (*ResourcesRow) ProtoMessage() {}
 
 func (x *ResourcesRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2675,7 +3063,7 @@ func (x *ResourcesRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourcesRow.ProtoReflect.Descriptor instead.
 func (*ResourcesRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ResourcesRow) GetHorizon() uint64 {
@@ -2716,7 +3104,7 @@ type NarrowedRow struct {
 
 func (x *NarrowedRow) Reset() {
 	*x = NarrowedRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2728,7 +3116,7 @@ func (x *NarrowedRow) String() string {
 func (*NarrowedRow) ProtoMessage() {}
 
 func (x *NarrowedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2741,7 +3129,7 @@ func (x *NarrowedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NarrowedRow.ProtoReflect.Descriptor instead.
 func (*NarrowedRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *NarrowedRow) GetResources() []string {
@@ -2764,7 +3152,7 @@ type IndexRow struct {
 
 func (x *IndexRow) Reset() {
 	*x = IndexRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2776,7 +3164,7 @@ func (x *IndexRow) String() string {
 func (*IndexRow) ProtoMessage() {}
 
 func (x *IndexRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2789,7 +3177,7 @@ func (x *IndexRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRow.ProtoReflect.Descriptor instead.
 func (*IndexRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *IndexRow) GetCollection() string {
@@ -2833,7 +3221,7 @@ type OrderingKeyRow struct {
 
 func (x *OrderingKeyRow) Reset() {
 	*x = OrderingKeyRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2845,7 +3233,7 @@ func (x *OrderingKeyRow) String() string {
 func (*OrderingKeyRow) ProtoMessage() {}
 
 func (x *OrderingKeyRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2858,7 +3246,7 @@ func (x *OrderingKeyRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderingKeyRow.ProtoReflect.Descriptor instead.
 func (*OrderingKeyRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *OrderingKeyRow) GetKey() string {
@@ -2921,7 +3309,7 @@ type BalanceTracker struct {
 
 func (x *BalanceTracker) Reset() {
 	*x = BalanceTracker{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2933,7 +3321,7 @@ func (x *BalanceTracker) String() string {
 func (*BalanceTracker) ProtoMessage() {}
 
 func (x *BalanceTracker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2946,7 +3334,7 @@ func (x *BalanceTracker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceTracker.ProtoReflect.Descriptor instead.
 func (*BalanceTracker) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{30}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *BalanceTracker) GetUncommitted() int64 {
@@ -3117,7 +3505,7 @@ type Reconciliation struct {
 
 func (x *Reconciliation) Reset() {
 	*x = Reconciliation{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3129,7 +3517,7 @@ func (x *Reconciliation) String() string {
 func (*Reconciliation) ProtoMessage() {}
 
 func (x *Reconciliation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3142,7 +3530,7 @@ func (x *Reconciliation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconciliation.ProtoReflect.Descriptor instead.
 func (*Reconciliation) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{31}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Reconciliation) GetStartedAt() uint64 {
@@ -3192,7 +3580,7 @@ type Unchanged struct {
 
 func (x *Unchanged) Reset() {
 	*x = Unchanged{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3204,7 +3592,7 @@ func (x *Unchanged) String() string {
 func (*Unchanged) ProtoMessage() {}
 
 func (x *Unchanged) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3217,7 +3605,7 @@ func (x *Unchanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unchanged.ProtoReflect.Descriptor instead.
 func (*Unchanged) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{32}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Unchanged) GetResource() string {
@@ -3252,7 +3640,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3264,7 +3652,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3277,7 +3665,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{33}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Reading) GetAccount() string {
@@ -3314,7 +3702,7 @@ type OutcomeRow struct {
 
 func (x *OutcomeRow) Reset() {
 	*x = OutcomeRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3326,7 +3714,7 @@ func (x *OutcomeRow) String() string {
 func (*OutcomeRow) ProtoMessage() {}
 
 func (x *OutcomeRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3339,7 +3727,7 @@ func (x *OutcomeRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRow.ProtoReflect.Descriptor instead.
 func (*OutcomeRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{34}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *OutcomeRow) GetOutcome() *api.Outcome {
@@ -3430,7 +3818,7 @@ type Pointer struct {
 
 func (x *Pointer) Reset() {
 	*x = Pointer{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3442,7 +3830,7 @@ func (x *Pointer) String() string {
 func (*Pointer) ProtoMessage() {}
 
 func (x *Pointer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3455,7 +3843,7 @@ func (x *Pointer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pointer.ProtoReflect.Descriptor instead.
 func (*Pointer) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{35}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Pointer) GetEffect() uint64 {
@@ -3491,7 +3879,7 @@ type ServiceRow struct {
 
 func (x *ServiceRow) Reset() {
 	*x = ServiceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3503,7 +3891,7 @@ func (x *ServiceRow) String() string {
 func (*ServiceRow) ProtoMessage() {}
 
 func (x *ServiceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3516,7 +3904,7 @@ func (x *ServiceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRow.ProtoReflect.Descriptor instead.
 func (*ServiceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{36}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ServiceRow) GetWithholding() bool {
@@ -3610,7 +3998,7 @@ type JobRow struct {
 
 func (x *JobRow) Reset() {
 	*x = JobRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3622,7 +4010,7 @@ func (x *JobRow) String() string {
 func (*JobRow) ProtoMessage() {}
 
 func (x *JobRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3635,7 +4023,7 @@ func (x *JobRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRow.ProtoReflect.Descriptor instead.
 func (*JobRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{37}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *JobRow) GetEffect() uint64 {
@@ -3691,7 +4079,7 @@ type PostponedRow struct {
 
 func (x *PostponedRow) Reset() {
 	*x = PostponedRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3703,7 +4091,7 @@ func (x *PostponedRow) String() string {
 func (*PostponedRow) ProtoMessage() {}
 
 func (x *PostponedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3716,7 +4104,7 @@ func (x *PostponedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostponedRow.ProtoReflect.Descriptor instead.
 func (*PostponedRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{38}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PostponedRow) GetEffect() uint64 {
@@ -3751,7 +4139,7 @@ type LingeringRow struct {
 
 func (x *LingeringRow) Reset() {
 	*x = LingeringRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3763,7 +4151,7 @@ func (x *LingeringRow) String() string {
 func (*LingeringRow) ProtoMessage() {}
 
 func (x *LingeringRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3776,7 +4164,7 @@ func (x *LingeringRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LingeringRow.ProtoReflect.Descriptor instead.
 func (*LingeringRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{39}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *LingeringRow) GetPurchase() *Effect {
@@ -3805,7 +4193,7 @@ type SpanRow struct {
 
 func (x *SpanRow) Reset() {
 	*x = SpanRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3817,7 +4205,7 @@ func (x *SpanRow) String() string {
 func (*SpanRow) ProtoMessage() {}
 
 func (x *SpanRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3830,7 +4218,7 @@ func (x *SpanRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanRow.ProtoReflect.Descriptor instead.
 func (*SpanRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{40}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SpanRow) GetSpan() uint64 {
@@ -3867,7 +4255,7 @@ type RelayRow struct {
 
 func (x *RelayRow) Reset() {
 	*x = RelayRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3879,7 +4267,7 @@ func (x *RelayRow) String() string {
 func (*RelayRow) ProtoMessage() {}
 
 func (x *RelayRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3892,7 +4280,7 @@ func (x *RelayRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRow.ProtoReflect.Descriptor instead.
 func (*RelayRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{41}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RelayRow) GetGateway() uint64 {
@@ -3941,7 +4329,7 @@ type Detour struct {
 
 func (x *Detour) Reset() {
 	*x = Detour{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3953,7 +4341,7 @@ func (x *Detour) String() string {
 func (*Detour) ProtoMessage() {}
 
 func (x *Detour) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3966,7 +4354,7 @@ func (x *Detour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detour.ProtoReflect.Descriptor instead.
 func (*Detour) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{42}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Detour) GetService() string {
@@ -3995,7 +4383,7 @@ type GivenUpRow struct {
 
 func (x *GivenUpRow) Reset() {
 	*x = GivenUpRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4007,7 +4395,7 @@ func (x *GivenUpRow) String() string {
 func (*GivenUpRow) ProtoMessage() {}
 
 func (x *GivenUpRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4020,7 +4408,7 @@ func (x *GivenUpRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GivenUpRow.ProtoReflect.Descriptor instead.
 func (*GivenUpRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{43}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GivenUpRow) GetWorkflow() string {
@@ -4121,7 +4509,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\x122\n" +
 	"\bstanding\x18\xdf\x16 \x01(\v2\x15.sluice.wire.StandingR\bstanding\x12\x19\n" +
 	"\ayielded\x18\xae\x03 \x01(\tR\ayielded\x120\n" +
-	"\x14stands_back_until_us\x18\xaf\x03 \x01(\x03R\x11standsBackUntilUs\"\xb2\n" +
+	"\x14stands_back_until_us\x18\xaf\x03 \x01(\x03R\x11standsBackUntilUs\"\xe6\n" +
 	"\n" +
 	"\rSubmissionRow\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12#\n" +
@@ -4150,7 +4538,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x0ewasted_answers\x18\xa0\x03 \x01(\rR\rwastedAnswers\x12!\n" +
 	"\vcompensated\x18\xaa\x06 \x01(\rR\vcompensated\x12\x1e\n" +
 	"\n" +
-	"refused_by\x18\xe6\x06 \x01(\tR\trefusedBy\x12\x19\n" +
+	"refused_by\x18\xe6\x06 \x01(\tR\trefusedBy\x122\n" +
+	"\bobstacle\x18\xe8\a \x01(\v2\x15.sluice.wire.ObstacleR\bobstacle\x12\x19\n" +
 	"\astalled\x18\xab\x06 \x01(\bR\astalled\x12\x1c\n" +
 	"\ttimed_out\x18\xae\x03 \x01(\x04R\btimedOut\x12\x19\n" +
 	"\aexcused\x18\xaf\x03 \x01(\bR\aexcused\x12\x16\n" +
@@ -4216,7 +4605,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\vhorizons_us\x18\x8f\a \x01(\x03R\n" +
 	"horizonsUs\"(\n" +
 	"\fReadQueueRow\x12\x18\n" +
-	"\areaders\x18\x01 \x01(\rR\areaders\"\x82\x03\n" +
+	"\areaders\x18\x01 \x01(\rR\areaders\"\xaa\x03\n" +
 	"\vApprovalRow\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x126\n" +
 	"\arequest\x18\x02 \x01(\v2\x1c.sluice.wire.ApprovalRequestR\arequest\x12-\n" +
@@ -4227,10 +4616,41 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\fread_digests\x18\x06 \x03(\fR\vreadDigests\x120\n" +
 	"\x14yeses_before_repeats\x18\a \x01(\rR\x12yesesBeforeRepeats\x124\n" +
 	"\tunchanged\x18\b \x03(\v2\x16.sluice.wire.UnchangedR\tunchanged\x12!\n" +
-	"\funchanged_us\x18\t \x01(\x03R\vunchangedUs\"e\n" +
+	"\funchanged_us\x18\t \x01(\x03R\vunchangedUs\x12&\n" +
+	"\x04turn\x18\xe8\a \x01(\v2\x11.sluice.wire.TurnR\x04turn\"\xbd\x01\n" +
+	"\x04Turn\x12-\n" +
+	"\x05phase\x18\x01 \x01(\x0e2\x17.sluice.wire.Turn.PhaseR\x05phase\x12\x1c\n" +
+	"\tresources\x18\x02 \x03(\tR\tresources\x12\x19\n" +
+	"\buntil_us\x18\x03 \x01(\x03R\auntilUs\x12\x14\n" +
+	"\x05after\x18\x04 \x01(\x04R\x05after\"7\n" +
+	"\x05Phase\x12\b\n" +
+	"\x04NONE\x10\x00\x12\n" +
+	"\n" +
+	"\x06QUEUED\x10\x01\x12\n" +
+	"\n" +
+	"\x06CALLED\x10\x02\x12\f\n" +
+	"\bATTENDED\x10\x03\"@\n" +
+	"\aRestRow\x12\x1a\n" +
+	"\bresource\x18\x01 \x01(\tR\bresource\x12\x19\n" +
+	"\buntil_us\x18\x02 \x01(\x03R\auntilUs\"a\n" +
+	"\n" +
+	"ExpiredRow\x12\x1a\n" +
+	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x127\n" +
+	"\brequests\x18\x02 \x03(\v2\x1b.sluice.wire.ExpiredRequestR\brequests\"\xa5\x01\n" +
+	"\x0eExpiredRequest\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\tR\x06digest\x12\x18\n" +
+	"\aeffects\x18\x02 \x01(\tR\aeffects\x12\x17\n" +
+	"\await_us\x18\x03 \x01(\x03R\x06waitUs\x12\x19\n" +
+	"\buntil_us\x18\x04 \x01(\x03R\auntilUs\x12-\n" +
+	"\x03yes\x18\x05 \x01(\v2\x1b.sluice.v1.ApprovalDecisionR\x03yes\"e\n" +
+	"\bObstacle\x12(\n" +
+	"\x04read\x18\x01 \x01(\v2\x14.sluice.wire.PayloadR\x04read\x12\x14\n" +
+	"\x05bound\x18\x02 \x01(\tR\x05bound\x12\x19\n" +
+	"\bsince_us\x18\x03 \x01(\x03R\asinceUs\"\x8b\x01\n" +
 	"\fDecisionsRow\x129\n" +
 	"\tdecisions\x18\x01 \x03(\v2\x1b.sluice.v1.ApprovalDecisionR\tdecisions\x12\x1a\n" +
-	"\bcommands\x18\x02 \x03(\x06R\bcommands\"\xa4\x01\n" +
+	"\bcommands\x18\x02 \x03(\x06R\bcommands\x12$\n" +
+	"\rlate_commands\x18\xe8\a \x03(\x06R\flateCommands\"\xa4\x01\n" +
 	"\rBalanceUseRow\x120\n" +
 	"\breadings\x18\x01 \x03(\v2\x14.sluice.wire.ReadingR\breadings\x124\n" +
 	"\flast_balance\x18\x02 \x01(\v2\x11.sluice.wire.BaseR\vlastBalance\x12+\n" +
@@ -4469,120 +4889,134 @@ func file_internal_transport_wire_state_proto_rawDescGZIP() []byte {
 	return file_internal_transport_wire_state_proto_rawDescData
 }
 
-var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_internal_transport_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_internal_transport_wire_state_proto_goTypes = []any{
-	(*ClusterRow)(nil),           // 0: sluice.wire.ClusterRow
-	(*WaitingListsRow)(nil),      // 1: sluice.wire.WaitingListsRow
-	(*WaitingList)(nil),          // 2: sluice.wire.WaitingList
-	(*Place)(nil),                // 3: sluice.wire.Place
-	(*LeaseRow)(nil),             // 4: sluice.wire.LeaseRow
-	(*AttemptRow)(nil),           // 5: sluice.wire.AttemptRow
-	(*SubmissionRow)(nil),        // 6: sluice.wire.SubmissionRow
-	(*Waiter)(nil),               // 7: sluice.wire.Waiter
-	(*TakerRow)(nil),             // 8: sluice.wire.TakerRow
-	(*WorkflowNameRow)(nil),      // 9: sluice.wire.WorkflowNameRow
-	(*TraceRow)(nil),             // 10: sluice.wire.TraceRow
-	(*UndoCountRow)(nil),         // 11: sluice.wire.UndoCountRow
-	(*BlobRow)(nil),              // 12: sluice.wire.BlobRow
-	(*ClaimsRow)(nil),            // 13: sluice.wire.ClaimsRow
-	(*ReadQueueRow)(nil),         // 14: sluice.wire.ReadQueueRow
-	(*ApprovalRow)(nil),          // 15: sluice.wire.ApprovalRow
-	(*DecisionsRow)(nil),         // 16: sluice.wire.DecisionsRow
-	(*BalanceUseRow)(nil),        // 17: sluice.wire.BalanceUseRow
-	(*ContradictionsRow)(nil),    // 18: sluice.wire.ContradictionsRow
-	(*PendingIntent)(nil),        // 19: sluice.wire.PendingIntent
-	(*LaneRow)(nil),              // 20: sluice.wire.LaneRow
-	(*RetryState)(nil),           // 21: sluice.wire.RetryState
-	(*ApprovalRequest)(nil),      // 22: sluice.wire.ApprovalRequest
-	(*Claim)(nil),                // 23: sluice.wire.Claim
-	(*Wait)(nil),                 // 24: sluice.wire.Wait
-	(*ResourceRow)(nil),          // 25: sluice.wire.ResourceRow
-	(*ResourcesRow)(nil),         // 26: sluice.wire.ResourcesRow
-	(*NarrowedRow)(nil),          // 27: sluice.wire.NarrowedRow
-	(*IndexRow)(nil),             // 28: sluice.wire.IndexRow
-	(*OrderingKeyRow)(nil),       // 29: sluice.wire.OrderingKeyRow
-	(*BalanceTracker)(nil),       // 30: sluice.wire.BalanceTracker
-	(*Reconciliation)(nil),       // 31: sluice.wire.Reconciliation
-	(*Unchanged)(nil),            // 32: sluice.wire.Unchanged
-	(*Reading)(nil),              // 33: sluice.wire.Reading
-	(*OutcomeRow)(nil),           // 34: sluice.wire.OutcomeRow
-	(*Pointer)(nil),              // 35: sluice.wire.Pointer
-	(*ServiceRow)(nil),           // 36: sluice.wire.ServiceRow
-	(*JobRow)(nil),               // 37: sluice.wire.JobRow
-	(*PostponedRow)(nil),         // 38: sluice.wire.PostponedRow
-	(*LingeringRow)(nil),         // 39: sluice.wire.LingeringRow
-	(*SpanRow)(nil),              // 40: sluice.wire.SpanRow
-	(*RelayRow)(nil),             // 41: sluice.wire.RelayRow
-	(*Detour)(nil),               // 42: sluice.wire.Detour
-	(*GivenUpRow)(nil),           // 43: sluice.wire.GivenUpRow
-	(*Identity)(nil),             // 44: sluice.wire.Identity
-	(*Settings)(nil),             // 45: sluice.wire.Settings
-	(*Mark)(nil),                 // 46: sluice.wire.Mark
-	(*api.Resolution)(nil),       // 47: sluice.v1.Resolution
-	(*Digest)(nil),               // 48: sluice.wire.Digest
-	(*Attempt)(nil),              // 49: sluice.wire.Attempt
-	(*Standing)(nil),             // 50: sluice.wire.Standing
-	(api.Submission_State)(0),    // 51: sluice.v1.Submission.State
-	(*api.Question)(nil),         // 52: sluice.v1.Question
-	(*api.Offer)(nil),            // 53: sluice.v1.Offer
-	(*Told)(nil),                 // 54: sluice.wire.Told
-	(*BuriedRead)(nil),           // 55: sluice.wire.BuriedRead
-	(*api.ApprovalDecision)(nil), // 56: sluice.v1.ApprovalDecision
-	(*Base)(nil),                 // 57: sluice.wire.Base
-	(*api.Error)(nil),            // 58: sluice.v1.Error
-	(*Ask)(nil),                  // 59: sluice.wire.Ask
-	(*Op)(nil),                   // 60: sluice.wire.Op
-	(*Command)(nil),              // 61: sluice.wire.Command
-	(*api.Outcome)(nil),          // 62: sluice.v1.Outcome
-	(*Effect)(nil),               // 63: sluice.wire.Effect
-	(Result_Kind)(0),             // 64: sluice.wire.Result.Kind
-	(*Offers)(nil),               // 65: sluice.wire.Offers
+	(Turn_Phase)(0),              // 0: sluice.wire.Turn.Phase
+	(*ClusterRow)(nil),           // 1: sluice.wire.ClusterRow
+	(*WaitingListsRow)(nil),      // 2: sluice.wire.WaitingListsRow
+	(*WaitingList)(nil),          // 3: sluice.wire.WaitingList
+	(*Place)(nil),                // 4: sluice.wire.Place
+	(*LeaseRow)(nil),             // 5: sluice.wire.LeaseRow
+	(*AttemptRow)(nil),           // 6: sluice.wire.AttemptRow
+	(*SubmissionRow)(nil),        // 7: sluice.wire.SubmissionRow
+	(*Waiter)(nil),               // 8: sluice.wire.Waiter
+	(*TakerRow)(nil),             // 9: sluice.wire.TakerRow
+	(*WorkflowNameRow)(nil),      // 10: sluice.wire.WorkflowNameRow
+	(*TraceRow)(nil),             // 11: sluice.wire.TraceRow
+	(*UndoCountRow)(nil),         // 12: sluice.wire.UndoCountRow
+	(*BlobRow)(nil),              // 13: sluice.wire.BlobRow
+	(*ClaimsRow)(nil),            // 14: sluice.wire.ClaimsRow
+	(*ReadQueueRow)(nil),         // 15: sluice.wire.ReadQueueRow
+	(*ApprovalRow)(nil),          // 16: sluice.wire.ApprovalRow
+	(*Turn)(nil),                 // 17: sluice.wire.Turn
+	(*RestRow)(nil),              // 18: sluice.wire.RestRow
+	(*ExpiredRow)(nil),           // 19: sluice.wire.ExpiredRow
+	(*ExpiredRequest)(nil),       // 20: sluice.wire.ExpiredRequest
+	(*Obstacle)(nil),             // 21: sluice.wire.Obstacle
+	(*DecisionsRow)(nil),         // 22: sluice.wire.DecisionsRow
+	(*BalanceUseRow)(nil),        // 23: sluice.wire.BalanceUseRow
+	(*ContradictionsRow)(nil),    // 24: sluice.wire.ContradictionsRow
+	(*PendingIntent)(nil),        // 25: sluice.wire.PendingIntent
+	(*LaneRow)(nil),              // 26: sluice.wire.LaneRow
+	(*RetryState)(nil),           // 27: sluice.wire.RetryState
+	(*ApprovalRequest)(nil),      // 28: sluice.wire.ApprovalRequest
+	(*Claim)(nil),                // 29: sluice.wire.Claim
+	(*Wait)(nil),                 // 30: sluice.wire.Wait
+	(*ResourceRow)(nil),          // 31: sluice.wire.ResourceRow
+	(*ResourcesRow)(nil),         // 32: sluice.wire.ResourcesRow
+	(*NarrowedRow)(nil),          // 33: sluice.wire.NarrowedRow
+	(*IndexRow)(nil),             // 34: sluice.wire.IndexRow
+	(*OrderingKeyRow)(nil),       // 35: sluice.wire.OrderingKeyRow
+	(*BalanceTracker)(nil),       // 36: sluice.wire.BalanceTracker
+	(*Reconciliation)(nil),       // 37: sluice.wire.Reconciliation
+	(*Unchanged)(nil),            // 38: sluice.wire.Unchanged
+	(*Reading)(nil),              // 39: sluice.wire.Reading
+	(*OutcomeRow)(nil),           // 40: sluice.wire.OutcomeRow
+	(*Pointer)(nil),              // 41: sluice.wire.Pointer
+	(*ServiceRow)(nil),           // 42: sluice.wire.ServiceRow
+	(*JobRow)(nil),               // 43: sluice.wire.JobRow
+	(*PostponedRow)(nil),         // 44: sluice.wire.PostponedRow
+	(*LingeringRow)(nil),         // 45: sluice.wire.LingeringRow
+	(*SpanRow)(nil),              // 46: sluice.wire.SpanRow
+	(*RelayRow)(nil),             // 47: sluice.wire.RelayRow
+	(*Detour)(nil),               // 48: sluice.wire.Detour
+	(*GivenUpRow)(nil),           // 49: sluice.wire.GivenUpRow
+	(*Identity)(nil),             // 50: sluice.wire.Identity
+	(*Settings)(nil),             // 51: sluice.wire.Settings
+	(*Mark)(nil),                 // 52: sluice.wire.Mark
+	(*api.Resolution)(nil),       // 53: sluice.v1.Resolution
+	(*Digest)(nil),               // 54: sluice.wire.Digest
+	(*Attempt)(nil),              // 55: sluice.wire.Attempt
+	(*Standing)(nil),             // 56: sluice.wire.Standing
+	(api.Submission_State)(0),    // 57: sluice.v1.Submission.State
+	(*api.Question)(nil),         // 58: sluice.v1.Question
+	(*api.Offer)(nil),            // 59: sluice.v1.Offer
+	(*Told)(nil),                 // 60: sluice.wire.Told
+	(*BuriedRead)(nil),           // 61: sluice.wire.BuriedRead
+	(*api.ApprovalDecision)(nil), // 62: sluice.v1.ApprovalDecision
+	(*Payload)(nil),              // 63: sluice.wire.Payload
+	(*Base)(nil),                 // 64: sluice.wire.Base
+	(*api.Error)(nil),            // 65: sluice.v1.Error
+	(*Ask)(nil),                  // 66: sluice.wire.Ask
+	(*Op)(nil),                   // 67: sluice.wire.Op
+	(*Command)(nil),              // 68: sluice.wire.Command
+	(*api.Outcome)(nil),          // 69: sluice.v1.Outcome
+	(*Effect)(nil),               // 70: sluice.wire.Effect
+	(Result_Kind)(0),             // 71: sluice.wire.Result.Kind
+	(*Offers)(nil),               // 72: sluice.wire.Offers
 }
 var file_internal_transport_wire_state_proto_depIdxs = []int32{
-	44, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
-	45, // 1: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
-	46, // 2: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
-	47, // 3: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
-	48, // 4: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
-	2,  // 5: sluice.wire.WaitingListsRow.lists:type_name -> sluice.wire.WaitingList
-	3,  // 6: sluice.wire.WaitingList.places:type_name -> sluice.wire.Place
-	49, // 7: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
-	24, // 8: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
-	50, // 9: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
-	51, // 10: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
-	52, // 11: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
-	7,  // 12: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
-	7,  // 13: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
-	53, // 14: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
-	54, // 15: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
-	55, // 16: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
-	23, // 17: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
-	23, // 18: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
-	32, // 19: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
-	22, // 20: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
-	56, // 21: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
-	32, // 22: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
-	56, // 23: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
-	33, // 24: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
-	57, // 25: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
-	58, // 26: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
-	24, // 27: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
-	59, // 28: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
-	60, // 29: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	61, // 30: sluice.wire.Wait.command:type_name -> sluice.wire.Command
-	31, // 31: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
-	62, // 32: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
-	21, // 33: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
-	10, // 34: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
-	63, // 35: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
-	64, // 36: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
-	65, // 37: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
-	42, // 38: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	50, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
+	51, // 1: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
+	52, // 2: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
+	53, // 3: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
+	54, // 4: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
+	3,  // 5: sluice.wire.WaitingListsRow.lists:type_name -> sluice.wire.WaitingList
+	4,  // 6: sluice.wire.WaitingList.places:type_name -> sluice.wire.Place
+	55, // 7: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
+	30, // 8: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
+	56, // 9: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
+	57, // 10: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
+	21, // 11: sluice.wire.SubmissionRow.obstacle:type_name -> sluice.wire.Obstacle
+	58, // 12: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
+	8,  // 13: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
+	8,  // 14: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
+	59, // 15: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
+	60, // 16: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
+	61, // 17: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
+	29, // 18: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
+	29, // 19: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
+	38, // 20: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
+	28, // 21: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
+	62, // 22: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
+	38, // 23: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
+	17, // 24: sluice.wire.ApprovalRow.turn:type_name -> sluice.wire.Turn
+	0,  // 25: sluice.wire.Turn.phase:type_name -> sluice.wire.Turn.Phase
+	20, // 26: sluice.wire.ExpiredRow.requests:type_name -> sluice.wire.ExpiredRequest
+	62, // 27: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
+	63, // 28: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
+	62, // 29: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
+	39, // 30: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
+	64, // 31: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
+	65, // 32: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
+	30, // 33: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
+	66, // 34: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
+	67, // 35: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	68, // 36: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	37, // 37: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
+	69, // 38: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	27, // 39: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
+	11, // 40: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
+	70, // 41: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
+	71, // 42: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
+	72, // 43: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	48, // 44: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_state_proto_init() }
@@ -4591,20 +5025,21 @@ func file_internal_transport_wire_state_proto_init() {
 		return
 	}
 	file_internal_transport_wire_log_proto_init()
-	file_internal_transport_wire_state_proto_msgTypes[24].OneofWrappers = []any{}
-	file_internal_transport_wire_state_proto_msgTypes[30].OneofWrappers = []any{}
+	file_internal_transport_wire_state_proto_msgTypes[29].OneofWrappers = []any{}
+	file_internal_transport_wire_state_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_state_proto_rawDesc), len(file_internal_transport_wire_state_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   44,
+			NumEnums:      1,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_transport_wire_state_proto_goTypes,
 		DependencyIndexes: file_internal_transport_wire_state_proto_depIdxs,
+		EnumInfos:         file_internal_transport_wire_state_proto_enumTypes,
 		MessageInfos:      file_internal_transport_wire_state_proto_msgTypes,
 	}.Build()
 	File_internal_transport_wire_state_proto = out.File

@@ -29,11 +29,13 @@ type Table struct {
 	resources *resources.Table
 	rows      *table.Table[uint64, wire.ApprovalRow, *wire.ApprovalRow] // by the attempt's birth
 	answers   table.Single[wire.DecisionsRow, *wire.DecisionsRow]
-	open      int         // how many of the rows have a request
-	shares    wire.Shares // and whose they are
+	open      int                                                     // how many of the rows have a request
+	shares    wire.Shares                                             // and whose they are
+	expired   *table.Table[string, wire.ExpiredRow, *wire.ExpiredRow] // by workflow
+	turns
 }
 
-// Load opens the tables, whose prefixes are 'v' and 'y'.
+// Load opens the tables, whose prefixes are 'v', 'y', '1' and '2'.
 func Load(set *table.Set, log *cluster.State, open *attempts.Table, resources *resources.Table) *Table {
 	ap := &Table{
 		log: log, attempts: open, resources: resources, shares: wire.Shares{},
@@ -44,6 +46,8 @@ func Load(set *table.Set, log *cluster.State, open *attempts.Table, resources *r
 			ap.count(row.Request, +1)
 		}
 	}
+	ap.loadTurns(set)
+	ap.loadExpired(set)
 	return ap
 }
 
@@ -98,26 +102,31 @@ func (ap *Table) Outrun(t *attempts.Attempt) *api.Error {
 		return nil
 	}
 	return api.Errorf(api.Error_SERVICE_FAILED, "the effects of workflow %q changed after each of %d approvals: they follow from something "+
-		"that changes while a person decides. Keep a busy record's value, the time and request ids out of its effects, "+
+		"that changes while a person decides. Answer a repeated request at once. Or keep a busy record's value, the time and request ids out of its effects, "+
 		"or commit the value to a record of its own first, and quote that. A call that follows a refused one gets a new id after each yes: "+
 		"leave that id out too, or ask with a read in place of the call that is refused", t.Id.Workflow, yeses)
 }
 
-// Open records the request of a seal that has just been validated, or says why its attempt must abort instead.
-// It keeps parts of the seal.
-func (ap *Table) Open(t *attempts.Attempt, seal *wire.Seal) *api.Error {
+// Open records the request of a seal that has just been validated. It keeps parts of the seal.
+func (ap *Table) Open(t *attempts.Attempt, seal *wire.Seal) {
 	row, ask := ap.edit(t), seal.Ask
+	if row.Yes != nil && !ap.neverAttends() {
+		ap.askAgain(t, seal)
+	}
 	ap.startUnchanged(row, seal)
-	row.ReadDigests, row.Yes = seal.ReadDigests, nil
 	row.Request = &wire.ApprovalRequest{Ask: ask, Position: ap.log.Next(), SinceUs: ap.log.ClockUs, DeadlineUs: t.Id.DeadlineUs}
 	ap.count(row.Request, +1)
+	if ap.queued(t) { // it keeps its yes, in case its effects change back
+		ap.attempts.SetDeadline(t, ap.log.ClockUs+maxQueuedUs)
+		return
+	}
+	row.ReadDigests, row.Yes = seal.ReadDigests, nil
 	// A worker cannot win more time by changing its request.
 	expiresUs := ap.log.ClockUs + ask.WaitUs - row.UnansweredUs
 	if !ask.StopsClock {
 		expiresUs = min(expiresUs, t.Id.DeadlineUs)
 	}
 	ap.attempts.SetDeadline(t, expiresUs)
-	return nil
 }
 
 // edit returns an attempt's row, and starts it if need be.
@@ -133,7 +142,7 @@ func (ap *Table) edit(t *attempts.Attempt) *wire.ApprovalRow {
 func (ap *Table) close(t *attempts.Attempt) *wire.ApprovalRow {
 	row := ap.rows.Edit(t.Born)
 	deadlineUs := row.Request.DeadlineUs
-	if row.Request.Ask.StopsClock {
+	if row.Request.Ask.StopsClock || ap.queued(t) {
 		deadlineUs += ap.log.ClockUs - row.Request.SinceUs
 	}
 	ap.attempts.SetDeadline(t, deadlineUs)
@@ -145,7 +154,9 @@ func (ap *Table) close(t *attempts.Attempt) *wire.ApprovalRow {
 // Resealed closes the open request of an attempt that has been resumed, unless its new seal asks the same.
 func (ap *Table) Resealed(t *attempts.Attempt, seal *wire.Seal) {
 	if q := ap.Request(t); q != nil && seal.Ask.GetDigest() != q.Ask.Digest {
-		ap.close(t).UnansweredUs += ap.log.ClockUs - q.SinceUs
+		if row := ap.close(t); !ap.queued(t) {
+			row.UnansweredUs += ap.log.ClockUs - q.SinceUs
+		}
 	}
 }
 
@@ -158,6 +169,7 @@ func (ap *Table) End(t *attempts.Attempt) {
 	if row.Request != nil {
 		ap.count(row.Request, -1)
 	}
+	ap.move(t, turnEnded, nil)
 	ap.rows.Delete(t.Born)
 }
 
@@ -174,8 +186,11 @@ func Undone(t *attempts.Attempt, seal *wire.Seal) bool {
 //	the account is thawed while the person thinks          hours later the mail goes, on a refusal that no longer holds
 func (ap *Table) Stale(t *attempts.Attempt, seal *wire.Seal, repair *wire.Stale) (stale bool) {
 	row := ap.rows.Get(t.Born)
+	if seal.Ask != nil {
+		repair.DeadlineUs = t.Id.DeadlineUs
+	}
 	for _, effect := range seal.Refusals {
-		if effect <= max(row.GetApprovedAt(), t.ResumedAt) {
+		if effect <= max(row.GetApprovedAt(), t.ResumedAt) && !ap.KeepsRefusal(t, t.PendingCall(effect)) {
 			repair.Aged, stale = append(repair.Aged, effect), true
 		}
 	}

@@ -16,11 +16,21 @@ import (
 // the reason with which every branch of the workflow must abort, or neither.
 func (ap *Table) Decide(command uint64, v *api.ApprovalDecision) (approved *attempts.Attempt, denial *api.Error, reply *wire.Reply) {
 	if slices.Contains(ap.answers.Row.Commands, command) {
-		return nil, nil, &wire.Reply{}
+		return nil, nil, ap.replyAgain(command)
 	}
 	branches := ap.attempts.Branches(v.Workflow)
 	asks := func(t *attempts.Attempt) bool { return ap.Request(t) != nil }
 	i := slices.IndexFunc(branches, func(t *attempts.Attempt) bool { return asks(t) && ap.Request(t).Ask.Digest == v.Digest })
+	if i < 0 && ap.takeLateAnswer(v) {
+		ap.keepAnswer(command, v)
+		ap.answers.Row.LateCommands = cluster.KeepLast(ap.answers.Row.LateCommands, command, keptDecisions)
+		for _, t := range branches {
+			if asks(t) && ap.UseLateYes(t, ap.Request(t).Ask) {
+				return t, nil, &wire.Reply{Late: true}
+			}
+		}
+		return nil, nil, &wire.Reply{Late: true}
+	}
 	if i < 0 {
 		return nil, nil, ap.unasked(v, slices.ContainsFunc(branches, asks))
 	}
@@ -28,28 +38,42 @@ func (ap *Table) Decide(command uint64, v *api.ApprovalDecision) (approved *atte
 		return nil, nil, cluster.Failure(api.Error_SEALED,
 			"another branch of workflow %.256q is being committed, which a no could not stop", v.Workflow)
 	}
-	v.WallMs = ap.log.WallMs
-	answers := ap.answers.Edit()
-	answers.Decisions = cluster.KeepLast(answers.Decisions, v, keptDecisions)
-	answers.Commands = cluster.KeepLast(answers.Commands, command, keptDecisions)
+	ap.keepAnswer(command, v)
 	if v.Kind != api.ApprovalDecision_APPROVE {
 		by := cmp.Or(strings.Trim(v.By, ":"), "an unnamed operator") // the token's name and the operator's may both be empty
 		return nil, api.Errorf(api.Error_DENIED, "denied by %s: %s", by, cmp.Or(v.Reason, "no reason was given")), &wire.Reply{}
 	}
-	t := branches[i]
-	row := ap.close(t)
-	row.Yes, row.UnansweredUs, row.ApprovedAt = v, 0, ap.log.Position
+	ap.close(branches[i])
+	ap.approve(branches[i], v)
+	return branches[i], nil, &wire.Reply{}
+}
+
+func (ap *Table) keepAnswer(command uint64, v *api.ApprovalDecision) {
+	v.WallMs = ap.log.WallMs
+	answers := ap.answers.Edit()
+	answers.Decisions = cluster.KeepLast(answers.Decisions, v, keptDecisions)
+	answers.Commands = cluster.KeepLast(answers.Commands, command, keptDecisions)
+}
+
+// replyAgain returns the reply that a command had, whose answer has counted.
+func (ap *Table) replyAgain(command uint64) *wire.Reply {
+	return &wire.Reply{Late: slices.Contains(ap.answers.Row.LateCommands, command)}
+}
+
+func (ap *Table) approve(t *attempts.Attempt, yes *api.ApprovalDecision) {
+	row := ap.edit(t)
+	row.Yes, row.UnansweredUs, row.ApprovedAt = yes, 0, ap.log.Position
 	row.YesesBeforeRepeats++
-	return t, nil, &wire.Reply{}
 }
 
 // unasked answers a decision that fits no approval request, which is fine if its sender repeats it. But
 // while the workflow waits with another preview, a success would be taken for a yes to that.
 func (ap *Table) unasked(v *api.ApprovalDecision, asksAnother bool) *wire.Reply {
-	if !asksAnother && slices.ContainsFunc(ap.answers.Row.Decisions, func(old *api.ApprovalDecision) bool {
+	i := slices.IndexFunc(ap.answers.Row.Decisions, func(old *api.ApprovalDecision) bool {
 		return old.Digest == v.Digest && old.Workflow == v.Workflow && old.Kind == v.Kind && old.By == v.By
-	}) {
-		return &wire.Reply{}
+	})
+	if i >= 0 && !asksAnother {
+		return ap.replyAgain(ap.answers.Row.Commands[i])
 	}
 	return cluster.Failure(api.Error_NOT_FOUND, "workflow %.256q is not waiting with that preview: its effects have changed, or it has been answered or has ended", v.Workflow)
 }
@@ -61,7 +85,7 @@ func (ap *Table) List(r *api.ListApprovalsRequest) *api.ListApprovalsResponse {
 	slices.Reverse(list.Decisions)
 	byPosition := func(a, b *wire.ApprovalRow) int { return cmp.Compare(a.Request.GetPosition(), b.Request.GetPosition()) }
 	for _, row := range slices.SortedFunc(ap.rows.All(), byPosition) {
-		if row.Request.GetPosition() > r.After && len(list.Pending) < limit {
+		if row.Request.GetPosition() > r.After && row.Turn.GetPhase() != wire.Turn_QUEUED && len(list.Pending) < limit {
 			list.Pending = append(list.Pending, ap.Describe(ap.attempts.BornAt(row.Attempt)))
 		}
 	}
@@ -72,7 +96,7 @@ func (ap *Table) List(r *api.ListApprovalsRequest) *api.ListApprovalsResponse {
 // Describe returns an attempt's open request as a person sees it, or nil.
 func (ap *Table) Describe(t *attempts.Attempt) *api.Approval {
 	q := ap.Request(t)
-	if q == nil {
+	if q == nil || ap.queued(t) {
 		return nil
 	}
 	return &api.Approval{

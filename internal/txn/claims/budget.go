@@ -19,6 +19,19 @@ func (c *Table) StartBudget(t *attempts.Attempt, estimateMs uint32) {
 	c.budgets.ReplaceOrInsert(h)
 }
 
+// KeepUntil moves the end of an attempt's budget, if that is running. Claims that are kept for a person do not count as a repair's time.
+func (c *Table) KeepUntil(t *attempts.Attempt, us int64) {
+	if c.HasBudget(t) {
+		h := c.claimant(t)
+		c.budgets.Delete(h)
+		h.ClaimedUs, h.ClaimsUntilUs = untimed, us
+		c.budgets.ReplaceOrInsert(h)
+	}
+}
+
+// untimed stands for the start of such claims.
+const untimed = -1
+
 // HasBudget reports whether the attempt's budget is running.
 func (c *Table) HasBudget(t *attempts.Attempt) bool { return c.of(t).GetClaimsUntilUs() != 0 }
 

@@ -221,7 +221,7 @@ func (c *Table) Release(t *attempts.Attempt) {
 	}
 	h := c.claimant(t)
 	for _, claim := range h.Claims {
-		if claim.Mode != uint32(frontier.Answers) {
+		if claim.Mode != uint32(frontier.Answers) && h.ClaimedUs != untimed {
 			c.resources.NoteRepair(claim.Resource, c.log.ClockUs-h.ClaimedUs)
 		}
 	}

@@ -173,6 +173,9 @@ func (s *Table) Park(row *Row, reason string) {
 
 // RunNow takes an operator's word that a submission may run, if it is parked or has a long pause. Its counts start again.
 func (s *Table) RunNow(row *Row) {
+	if row.Obstacle != nil {
+		s.setObstacle(row, nil)
+	}
 	switch {
 	case row.State == parked:
 		s.transition(row, unparked, func() {

@@ -196,7 +196,7 @@ func (s *Table) index(row *Row) {
 	}
 	s.queue(row.Name).users++
 	s.shares.Count(wire.OwnerOf(row.Name), +1)
-	s.log.CountKept(row.Name, len(row.StepKeys))
+	s.log.CountKept(row.Name, len(row.StepKeys)+row.Obstacle.SizeVT())
 	switch stateOf(row) {
 	case waiting:
 		s.queue(row.Name).tree(row).ReplaceOrInsert(row)
@@ -219,7 +219,7 @@ func (s *Table) unindex(row *Row) {
 	}
 	s.queue(row.Name).users--
 	s.shares.Count(wire.OwnerOf(row.Name), -1)
-	s.log.CountKept(row.Name, -len(row.StepKeys))
+	s.log.CountKept(row.Name, -len(row.StepKeys)-row.Obstacle.SizeVT())
 	switch stateOf(row) {
 	case waiting:
 		s.queue(row.Name).tree(row).Delete(row)

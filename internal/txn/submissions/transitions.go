@@ -37,7 +37,7 @@ const (
 	asked             // a question
 	answered
 	askedForYes
-	gotYes
+	gotYes        // or its turn to ask for one
 	foundStale    // after the yes
 	fitsNobody    // every live schema has handed it back
 	schemaOffered // one that has not
@@ -54,7 +54,7 @@ var transitions = [...]struct {
 	interrupted:   {[]state{running, awaitingApproval, approved}, waiting},
 	asked:         {[]state{running}, paused},
 	answered:      {[]state{paused}, waiting},
-	askedForYes:   {[]state{running}, awaitingApproval},
+	askedForYes:   {[]state{running, approved}, awaitingApproval},
 	gotYes:        {[]state{awaitingApproval}, approved},
 	foundStale:    {[]state{approved}, waiting},
 	fitsNobody:    {[]state{waiting}, unfit},

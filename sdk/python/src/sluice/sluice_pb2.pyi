@@ -1473,8 +1473,10 @@ class ApprovalDecision(_message.Message):
     def __init__(self, workflow: _Optional[str] = ..., digest: _Optional[str] = ..., kind: _Optional[_Union[ApprovalDecision.Kind, str]] = ..., reason: _Optional[str] = ..., by: _Optional[str] = ..., wall_ms: _Optional[int] = ...) -> None: ...
 
 class JudgeResponse(_message.Message):
-    __slots__ = ()
-    def __init__(self) -> None: ...
+    __slots__ = ("late",)
+    LATE_FIELD_NUMBER: _ClassVar[int]
+    late: bool
+    def __init__(self, late: bool = ...) -> None: ...
 
 class ListHistoryRequest(_message.Message):
     __slots__ = ("prefix", "state", "tool", "since_ms", "until_ms", "limit", "cursor")

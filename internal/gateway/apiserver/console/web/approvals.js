@@ -16,6 +16,9 @@ function describe(e) {
 }
 
 let shown = [];
+// The last yes. If it is spoiled, the next request is attended only for a short time, and so is shown at once.
+let followed = null;
+const followMs = 60_000;
 
 const refresh = keep(async () => {
   const { pending, decisions } = await call("ListApprovals", { limit: pageSize });
@@ -27,27 +30,35 @@ const refresh = keep(async () => {
     [link(a.workflow), a.preview.effects.map(describe), duration(a.age_ms), duration(a.left_ms), buttons(a)]), "Nothing waits for approval.");
   table("decisions", ["Answered", "By", "Decision", "Workflow", "Reason"], decisions.slice(0, 5).map((v) =>
     [new Date(v.wall_ms).toLocaleString(), v.by, span(v.kind, v.kind.toLowerCase()), link(v.workflow), span("long", v.reason ?? "")]));
+  const next = Date.now() < followed?.until && pending.find((a) => a.workflow === followed.workflow && a.digest !== followed.digest);
+  if (next && !$("judge").open) judge(next, "APPROVE", " again, since its effects have changed");
 });
 
-// The dialog shows the preview whose digest it sends, whatever becomes of the list behind it.
 $("approvals").onclick = (event) => {
   const { kind, digest } = event.target.dataset;
   const approval = shown.find((a) => a.digest === digest);
-  if (!approval) return;
+  if (approval) judge(approval, kind, "");
+};
+
+// The dialog shows the preview whose digest it sends, whatever becomes of the list behind it.
+function judge(approval, kind, remark) {
+  const { workflow, digest } = approval;
+  followed = null;
   const form = $("judge").querySelector("form");
-  $("judge-title").textContent = `${labels[kind]} ${visible(approval.workflow)}`;
+  $("judge-title").textContent = `${labels[kind]} ${visible(workflow)}${remark}`;
   $("judge-effects").replaceChildren(...approval.preview.effects.map(describe));
   $("judge-error").textContent = form.reason.value = "";
   form.onsubmit = async (event) => {
     event.preventDefault();
     try {
-      await call("Judge", { workflow: approval.workflow, digest, kind, reason: form.reason.value, by: form.by.value });
+      await call("Judge", { workflow, digest, kind, reason: form.reason.value, by: form.by.value });
       $("judge").close();
+      followed = { workflow, digest, until: Date.now() + followMs };
       refresh();
     } catch (error) {
       $("judge-error").textContent = error.message;
     }
   };
   $("judge").showModal();
-};
+}
 $("judge-cancel").onclick = () => $("judge").close();

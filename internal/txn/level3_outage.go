@@ -13,11 +13,11 @@ import (
 //	a workflow charges, and finds a service down       it aborts, and is refunded
 //	its next attempt charges, and finds it still down  and so on, for hours
 //
-// So once that has happened twice, an attempt that meets an outage is detached, as for a pause, and does not abort (W8).
+// So once that has happened twice, an attempt that meets an outage is detached, as for a pause, and does not abort.
 // The next worker adopts it, and finds the charge made already. It blocks nobody meanwhile, since its calls yield.
 //
 // The adopted run makes its reads and its refused calls anew, and undoes the calls on top of them for that. But a read that
-// the abort has brought is made anew only by the run that gets past the outage: see gateway/provisional.go.
+// the abort has brought is made anew only by the run that gets past the outage: see gateway/level3_outage.go.
 
 const (
 	keepAfterCompensated = 2
@@ -29,7 +29,7 @@ const (
 // keepOverOutage detaches an attempt in place of an abort, and has its submission tried again, or else reports false.
 func (m *Machine) keepOverOutage(t *attempts.Attempt, outage *api.Error, reads ...*wire.BuriedRead) bool {
 	row := m.submissions.Holds(t.Id.Workflow, t.Id.Grant)
-	if outage == nil || row.GetCompensated() < keepAfterCompensated || !m.mayKeep(t) {
+	if outage == nil || !m.keepsCallsOverOutages() || row.GetCompensated() < keepAfterCompensated || !m.mayKeep(t) {
 		return false
 	}
 	if t.LastUndo != 0 { // to keep its calls has not helped, as when they have fresh request ids
@@ -49,3 +49,6 @@ func (m *Machine) mayKeep(t *attempts.Attempt) bool {
 	return t.Seal() == nil && m.approvals.Request(t) == nil && !m.claims.HasScope(t) &&
 		!slices.ContainsFunc(t.PendingCalls, unfit) && slices.ContainsFunc(t.PendingCalls, stands)
 }
+
+// keepsCallsOverOutages is the rule of level 3, which this file has.
+func (m *Machine) keepsCallsOverOutages() bool { return m.log.Level() < 4 }

@@ -9,7 +9,7 @@ import (
 	"sluice/internal/transport/wire"
 )
 
-// An attempt keeps its reversible calls over an outage (txn/outage.go). To make a buried read anew would undo them at each pass:
+// An attempt keeps its reversible calls over an outage (txn/level3_outage.go). To make a buried read anew would undo them at each pass:
 //
 //	a workflow reads a card, charges it, and finds a service down     its attempt is kept
 //	the next run reads the card, so the charge is refunded            it charges again, and finds the service still down
@@ -70,4 +70,37 @@ func (t *Attempt) readsToKeepOverOutage() (reads []*wire.BuriedRead) {
 func (t *Attempt) forgetProvisionalReads() {
 	maps.DeleteFunc(t.opaqueReads, func(_ callName, l *opaqueRead) bool { return l.provisional })
 	maps.DeleteFunc(t.buriedReads, func(_ callName, read *wire.BuriedRead) bool { return read.Provisional })
+}
+
+// keepsCallsOverOutages is the rule of level 3, which this file has.
+func (g *Gateway) keepsCallsOverOutages() bool { return !g.atLevel(4) }
+
+// abortInOutage returns the abort of a submitted workflow's run that has met an outage, or nil for any other run.
+// The log may keep its attempt for the next worker, with its buried reads: see txn/level3_outage.go.
+func (t *Attempt) abortInOutage(r *api.AbortRequest) *wire.Abort {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	outage := t.outage()
+	if outage == nil || !t.gateway.keepsCallsOverOutages() {
+		return nil
+	}
+	return &wire.Abort{Reason: requested(r), Tools: t.tools(), Outage: outage, Reads: t.readsToKeepOverOutage()}
+}
+
+// outage returns the passing failure of a call that has left nothing at its service, or that of a stall.
+func (t *Attempt) outage() *api.Error {
+	switch {
+	case t.id.Grant == 0:
+		return nil
+	case t.stalls > 0:
+		return api.Errorf(api.Error_DEADLINE, "it ran out of time, while it waited for a service or another workflow")
+	case t.Overdue():
+		return nil // it may have caught the failure, and then hung
+	}
+	for _, c := range t.calls {
+		if c != nil && c.invalid == nil && c.failure.GetRetryable() && (c.reversible == nil || t.pendingCall(c) == nil) {
+			return c.failure
+		}
+	}
+	return nil
 }

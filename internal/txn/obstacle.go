@@ -1,0 +1,37 @@
+package txn
+
+import (
+	"strings"
+
+	"sluice/api"
+	"sluice/internal/transport/wire"
+	"sluice/internal/txn/attempts"
+)
+
+// This file joins the obstacles of package submissions to attempts.
+
+// noteFailedRead takes any command. The attempt of an abort may have run out of time already, while it waited for that read.
+func (m *Machine) noteFailedRead(command *wire.Command) {
+	if read := command.GetAbort().GetFailedRead(); read != nil {
+		m.submissions.NoteObstacle(command.Attempt.Workflow, &wire.Obstacle{Read: read})
+	}
+}
+
+// stopsAtBound aborts an attempt before a new reversible call, if a bound that has refused its submission is still full.
+func (m *Machine) stopsAtBound(t *attempts.Attempt) bool {
+	bound := m.submissions.Obstacle(t.Id).GetBound()
+	if bound == "" || !m.stillRefuses(bound) {
+		return false
+	}
+	m.noteRefusal(bound, t.Id.Workflow)
+	m.abort(t, api.Errorf(api.Error_OVERLOADED, "workflow %q makes no reversible call while the bound that refused it is still full: %s", t.Id.Workflow, bound))
+	return true
+}
+
+func (m *Machine) stillRefuses(bound string) bool {
+	if service, ok := strings.CutPrefix(bound, callsBound); ok {
+		length, limit := m.claims.ServiceQueue(service)
+		return length >= limit
+	}
+	return !m.hasEased(bound)
+}

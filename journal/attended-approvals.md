@@ -1,0 +1,57 @@
+# Attended approvals: keep things still for a person who has just answered
+
+## The problem
+
+Every request was treated as a wait of hours, even one that was put to a person who had answered a second ago. So the second yes was spoiled just as the first was, and the attempt ended after four.
+That happened to a mail that quotes a busy record ([approved-on-a-busy-record](bugs/approved-on-a-busy-record.md)), and to one that quotes a booking which follows a refusal
+([asked-again-after-a-refusal](bugs/asked-again-after-a-refusal.md)). Fresh seeds of the simulator met the first now and then.
+
+When a record changes during a wait, one of three things must give: a rival waits, or the effect is stale, or it is not the approved one.
+
+## The options
+
+| option | result |
+| --- | --- |
+| Block nobody, as in 0.2.0 | Such a workflow never commits |
+| Keep the claims for the whole of a repeated wait | Tried before, and taken out: one absent person closes a hot record for hours |
+| Repeat a refusal with the later call in place | Tried in three forms, and [committed on refusals that no longer held](bugs/repeat-in-place-hides-changes.md) |
+| Attend a repeated request for `idle` | The prototype. It passed the simulator's suite. But six such workflows, one after another, close a record for three minutes |
+| The same, and rest the record for nine times as long as each request was attended | A person who takes 3 s would wait 27 s for the next request, though nobody was held up |
+| **The same, but count only the time for which others really waited** | Chosen. It withdraws "blocks nobody" for repeated requests |
+
+In `TestRepeatedRequestsBlockARecordForATenthOfTheTimeAndLoseNothingByWaiting`, six workflows quote a record that is sold from every second, and a person takes 20 s over each.
+All commit at their second yes. At no moment have sales waited for more than a tenth of the time so far, plus one turn. The time is sampled at the log's sweep, every 100 ms.
+
+A request that waits for its turn is an open request that is not listed. So it yields, leaves its worker and survives its gateway by the rules that existed. Its turn comes as a yes does, but with no yes.
+It is usually stale by then, so the turn is kept for it while it is repaired. The three phases are in `txn/approvals/turns.go`.
+
+## What the prototype lacked
+
+- A submitted workflow that needs a worker after its yes dropped its claims while it waited for one, and so spoiled that yes. It now keeps them until the turn ends.
+- Claims that were kept for a person counted as a repair's time, from which the length of a record's queue follows.
+- A refusal could be kept over one attended wait after another. It is now kept over one.
+
+A question is attended if its turn is free, and is otherwise an ordinary wait. To hide it would take another state of a submission.
+
+## Late yeses
+
+A yes that comes after its request has expired is kept with the id. A request's digest has the attempt's number in it, and placeholders differ between attempts, so each request now has a second digest without either.
+The yes is used once, so that a workflow which aborts after it cannot go on using it.
+
+That only narrows [approvals-in-series](bugs/approvals-in-series.md). The simulator puts the attempt's number in every reversible call, so no late yes fits that plan, and its test is still expected to fail.
+`TestALateYesCountsOnceForTheSameEffectsOfItsID` covers the rule, and so do the seeds that write only embedded records.
+
+## Tests that changed
+
+These pinned "blocks nobody" or "no refusal is kept" for a repeated wait. Each now lets `idle` pass in that wait, and expects what it did:
+the scripts `approval_is_outrun_by_a_busy_record` and `approval_is_validated_afterwards`, `TestASubmissionWhoseEffectsChangeAfterEveryYesIsParked`, `TestNoRefusalIsKeptOverAPause`,
+`TestARefusalFromBeforeAnotherWorkflowsCommitDoesNotComeBack`, `TestARefusedCallThatIsMadeAgainSeesAnotherWorkflowsCommit` and `TestAnEffectThatQuotesTheBookingAfterARefusalEndsWithAnErrorWhoseAdviceWorks`.
+
+- One case of `TestAPausedWorkflowGetsTheRoomsThatWereAddedBeneathItsBooking` now shows the withdrawal: rooms that are added during an attended question are missed.
+- `TestAWorkflowThatQuotesTheBookingAfterARefusalIsParkedAndToldWhatToChange` needs a slow person now, and so a fake clock. It is the second case of `TestAQuestionThatQuotesTheBookingAfterARefusalCommitsOnlyIfItIsAnsweredPromptly`.
+- The simulator allowed no claim during a request. It now allows one only after a yes, and for less than `idle`. It does not take a late yes for one that was lost,
+  and lets a commit rest on a yes to the same effects of another attempt, unless the log has said that the yes came in time.
+- A run of the simulator must settle within two minutes of its storm. Seed 4200000000514 did not, one in 1,800: its person ignored an attended request, which kept a rival waiting for 30 s, so the next request rightly waited for 270 s.
+  No system that keeps the tenth can meet that limit. So time for which a request is hidden no longer counts, up to ten times the time for which requests were attended. A run with no hidden request has the limit that it had.
+  To show the request early on a quiet record was considered, but a rival could then spoil its yes.
+- The scenarios approve with `--json`, which does not wait, since they play the repair themselves afterwards.
