@@ -83,10 +83,11 @@ Entries keep the words of their time. [words](words.md) translates them.
 | [hosted-tools](hosted-tools.md) | a worker's own functions as tools: the worker is a driver |
 | [own-functions-audit](own-functions-audit.md) | what an auditor and a new user found in functions, records and submitted workflows |
 | [declines](declines.md), [failed-reads](failed-reads.md), [undo-traces](undo-traces.md) | three rules in place of asking opaque services again |
-| [approval](approval.md) | waiting for a person |
+| [approval](approval.md), [attended-approvals](attended-approvals.md) | waiting for a person |
 | [durable-workflows](durable-workflows.md) | workflows that are submitted by name, and outlive their workers |
 | [submitted-work](submitted-work.md), [delays-and-memory](delays-and-memory.md) | tries, parking, inputs that do not fit, and branches; delays by the log's clock, and a bound on workflows that grow |
 | [giving-up](giving-up.md) | what an operator's `give-up` lets go: a mail, a second charge; a check that failed open |
 | [evidence](evidence.md), [failing-effects](failing-effects.md), [placeholders](placeholders.md), [services-audit](services-audit.md) | which answers are believed; a bad effect and an outage; quoting a held call; caches and hung servers |
 | [sdk](sdk.md), [agent-frameworks](agent-frameworks.md), [four-frameworks](four-frameworks.md), [finished-work](finished-work.md), [agents-contract](agents-contract.md), [repeated-calls](repeated-calls.md), [accounting-for-calls](accounting-for-calls.md), [mcp](mcp.md), [postgres](postgres.md) | clients and services |
+| [typescript-sdk](typescript-sdk.md) | the contract in TypeScript: an agent whose end cannot be seen, what it costs in CPU, and the tests that changed |
 | [sdk-contract](sdk-contract.md) | six rules in place of the SDKs' guesses, the 27 bugs that they close, and the Go SDK |

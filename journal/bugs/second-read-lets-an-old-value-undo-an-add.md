@@ -1,5 +1,7 @@
 # second-read-lets-an-old-value-undo-an-add: after a second read, a set could undo a tool's change
 
+**Closed** by rule 4 of [the contract](../python-sdk.md): a write is compared with its function's first reading too.
+
 ## How it showed
 
 A tester of recent fixes found it, in Python and TypeScript. A function read a product with a stock of 10, called a tool that took 6, and looked at the record again. It then set a copy of the first object with a new buyer, and a stock of 10 committed.

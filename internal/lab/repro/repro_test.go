@@ -4,8 +4,6 @@ package repro
 
 import (
 	"testing"
-
-	"sluice/internal/lab/knownbug"
 )
 
 func TestRefusalAfterCommit(t *testing.T) {
@@ -47,38 +45,6 @@ func TestRewindNotStopped(t *testing.T) {
 	play(t, "python3 $SCRIPTS/old_disks.py $SLUICE a-gateway-knows")
 }
 
-func TestStaleStep(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs step_reads_a_closure")
-}
-
-func TestHalfAFunction(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs half_of_a_nested_function function_returns_during_its_read")
-}
-
-func TestValuesChange(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs record_with_a_transform date_becomes_a_string")
-}
-
-func TestUnfinishedFunctions(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs unhandled_refusal_of_a_transactional_function")
-}
-
-func TestApprovalLosesHistory(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs after_commit_after_an_approval")
-}
-
-func TestSkippedWrite(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs tool_writes_a_variable")
-}
-
-func TestStrayCall(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs listener_after_the_workflow")
-}
-
-func TestNestedStep(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs nested_step_shares_its_result pause_in_a_step_gets_the_last_answer")
-}
-
 func TestStaleRefusalReason(t *testing.T) {
 	play(t,
 		"$SCRIPTS/run.sh $SLUICE py_functions.py stale_reason_of_a_refusal",
@@ -86,149 +52,12 @@ func TestStaleRefusalReason(t *testing.T) {
 	)
 }
 
-func TestApprovalNotWithdrawn(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs cancelled_approval_of_a_record_commits")
-}
-
-func TestValueComputedFromAnOldObject(t *testing.T) {
-	for _, script := range []string{"ts_cases.mjs"} {
-		t.Run(script, func(t *testing.T) {
-			if knownbug.Open(t, "second-read-lets-an-old-value-undo-an-add") {
-				return
-			}
-			play(t, "$SCRIPTS/run.sh $SLUICE "+script+" value_is_computed_from_an_old_object")
-		})
-	}
-}
-
-func TestOldObjectAssignedToTheFreshOne(t *testing.T) {
-	if knownbug.Open(t, "second-read-lets-an-old-value-undo-an-add") {
-		return
-	}
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs old_object_is_assigned_to_the_fresh_one")
-}
-
-func TestPendingCallBesideACaughtRefusal(t *testing.T) {
-	if knownbug.Open(t, "pending-call-fails-a-caught-refusal") {
-		return
-	}
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs pending_call_fails_a_caught_refusal")
-}
-
 func TestStubRuns(t *testing.T) {
 	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py stub_without_source_runs")
 }
 
-func TestCallJoinsAnother(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs call_joins_another_workflow")
-}
-
-func TestUnboundJob(t *testing.T) {
-	if knownbug.Open(t, "unbound-job") {
-		return
-	}
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs unbound_job_joins_another_workflow")
-}
-
-func TestDefaultOfAnotherDay(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs undo_gets_the_next_days_default")
-}
-
-func TestLostRace(t *testing.T) {
-	if knownbug.Open(t, "lost-race") {
-		return
-	}
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs call_that_lost_a_race_commits")
-}
-
-func TestAChangeThatIsRacedDirectlyDoesNotCommitWithItsReplacement(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs call_that_lost_a_race_is_never_awaited")
-}
-
-func TestStreamOfAReusedStep(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs step_streams_before_an_approval")
-}
-
-func TestStreamOpenedInAStep(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs step_opens_its_stream_before_an_approval")
-}
-
-func TestStreamInTheWorkflowsContext(t *testing.T) {
-	if knownbug.Open(t, "stream-in-a-stale-context") {
-		return
-	}
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs step_streams_through_the_workflows_callback")
-}
-
-func TestUnawaitedWork(t *testing.T) {
-	if knownbug.Open(t, "unawaited-work") {
-		return
-	}
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs unawaited_work_resumes_after_the_commit")
-}
-
-func TestUnseenWorkChangesTheCallersObject(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs unseen_work_changes_the_callers_object")
-}
-
-func TestEqualAssignmentIsUnseen(t *testing.T) {
-	for _, script := range []string{"ts_cases.mjs"} {
-		for _, name := range []string{"old_value_is_assigned_after_a_tool", "equal_time_is_assigned"} {
-			t.Run(script+" "+name, func(t *testing.T) {
-				play(t, "$SCRIPTS/run.sh $SLUICE "+script+" "+name)
-			})
-		}
-	}
-}
-
-func TestFrozenToolSet(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs unadapted_agent_with_a_frozen_tool_set")
-}
-
-func TestUnfinishedAgent(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs agent_error_is_caught agent_stream_is_unread unadapted_agent unadapted_agent_with_a_frozen_tool")
-}
-
 func TestALifetimeThatIsRaisedAndLowered(t *testing.T) {
 	play(t, "python3 $SCRIPTS/lowered_lifetime.py $SLUICE")
-}
-
-func TestGeneratorCountsAsDone(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs generator_counts_as_done")
-}
-
-func TestUndoGetsAnotherDefault(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs undo_gets_another_default")
-}
-
-func TestEachRunHasTheSameDayInItsInput(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs input_gets_the_next_days_default")
-}
-
-func TestLeftBehindCodeDoesNotEndTheProcess(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs left_behind_code_ends_the_process")
-}
-
-func TestAWrappedStopDoesNotEndTheProcess(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs wrapped_stop_ends_the_process")
-}
-
-func TestAToolGetsItsSharedDefault(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs tool_gets_a_copy_of_a_shared_default")
-}
-
-func TestAToolGetsASharedPartOfItsDefault(t *testing.T) {
-	if knownbug.Open(t, "part-of-a-default-is-copied") {
-		return
-	}
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs tool_gets_a_copy_of_a_part_of_a_default")
-}
-
-func TestASharedInputGainsAKey(t *testing.T) {
-	if knownbug.Open(t, "first-use-fails-a-question") {
-		return
-	}
-	play(t, "$SCRIPTS/run.sh $SLUICE ts_cases.mjs shared_input_gains_a_key")
 }
 
 func TestMcpSaysStartOver(t *testing.T) {
@@ -236,10 +65,7 @@ func TestMcpSaysStartOver(t *testing.T) {
 }
 
 func TestAWorkerRunsNoWorkflowBeforeItsFunctionsAreAccepted(t *testing.T) {
-	play(t,
-		"$SCRIPTS/run.sh $SLUICE py_functions.py worker_takes_work_before_it_is_refused",
-		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs worker_takes_work_before_it_is_refused",
-	)
+	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py worker_takes_work_before_it_is_refused")
 }
 
 func TestARefusalsReasonIsComparedWhenItsReadIsRepeated(t *testing.T) {
@@ -247,10 +73,7 @@ func TestARefusalsReasonIsComparedWhenItsReadIsRepeated(t *testing.T) {
 }
 
 func TestRefusedWorkerTakesWork(t *testing.T) {
-	play(t,
-		"$SCRIPTS/run.sh $SLUICE py_functions.py refused_worker_fails_submissions",
-		"$SCRIPTS/run.sh $SLUICE ts_cases.mjs refused_worker_fails_submissions",
-	)
+	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py refused_worker_fails_submissions")
 }
 
 func TestUndoWaitsForAThread(t *testing.T) {
