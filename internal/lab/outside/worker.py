@@ -83,7 +83,7 @@ def h_pay(key: str, n: int, memo: str) -> dict:
     return post("/host/h_pay", key=key, n=n, memo=memo)
 
 
-class Declined(Exception):
+class Declined(sluice.Fail):
     def __init__(self, trace):
         super().__init__("declined on purpose")
         self.trace = trace
