@@ -39,6 +39,7 @@ The design was first tried in a prototype with 50 tests, whose two adapters had 
 - **That every response should be recorded at once.** An unfinished agent now costs a try, and each later try would have replayed the same empty answer, with a charge and a refund each time. So a response is recorded only when the run goes on from it.
 - **That `run` could be an `async def`.** It would take the `tx` only when awaited, so a forgotten `await` would commit the workflow without its agent.
 - **That a retraction at the end of a run is enough.** A caller may now catch an agent's error and commit, while "I have charged" is still on the screen. Such an agent's events are withdrawn when it raises.
+- **That a busy thread could stay an ordinary error.** Callers now catch `SluiceError`. In the outside check, such a caller took the conflict for an unfinished agent, and committed its apology. A conflict now ends the attempt, which is tried again.
 - **That LangChain's `configurable` reaches every tool.** A config given to `invoke` replaces it. The run now travels as one of the config's callbacks.
 
 ## What remains

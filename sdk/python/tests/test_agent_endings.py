@@ -259,6 +259,21 @@ def test_a_run_whose_thread_has_moved_on_is_tried_again(run, middleware, order):
     assert history(agent) == ["Other.", "Other answer.", "Ship it.", "Done."]
 
 
+def test_a_caller_cannot_catch_a_conflict_on_the_thread(client, middleware, order):
+    saver = InMemorySaver()
+    interlope = another_process(saver)
+    model = chat_model([lambda: interlope() and "Stale.", "Done."])
+    agent = create_agent(model, middleware=[middleware], checkpointer=saver)
+
+    def careless(tx):
+        try:
+            return str(middleware.invoke(tx, agent, {"messages": "Ship it."}, THREAD)["messages"][-1].text)
+        except sluice.SluiceError:
+            return "Sorry."
+
+    assert client.run(careless, id=order.id).value == "Done."
+
+
 def test_a_thread_that_is_written_twice_after_the_commit_is_reported(run, middleware, order):
     class Raced(InMemorySaver):
         def put(self, config, *arguments):

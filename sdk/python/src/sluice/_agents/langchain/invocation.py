@@ -89,10 +89,12 @@ class Invocation:
         saver = BufferedSaver(store, self._config, isinstance(style, Blocking))
         with run.entered():
             run.take_history((id(store), self._thread))
-            await saver.open(claims)
+            with _trying_again(run):
+                await saver.open(claims)
             state = await self._play(run, style, saver, config)
         loan.run.cleanups.append(later(claims.release))
-        await saver.claim(claims, loan.state.info.id)
+        with _trying_again(run):
+            await saver.claim(claims, loan.state.info.id)
         loan.tx.after_commit(lambda: finish(saver.flush()) if isinstance(style, Blocking) else saver.flush())
         return state
 
@@ -182,6 +184,17 @@ def _detached(config: RunnableConfig) -> RunnableConfig:
     callbacks.remove_handler(outer)
     own = {name: value for name, value in inherited.items() if not name.startswith(("__pregel", "checkpoint_"))}
     return {**config, "configurable": own, "callbacks": callbacks}
+
+
+@contextmanager
+def _trying_again(run: GraphRun) -> Iterator[None]:
+    """Ends the attempt at a conflict on the thread, which a caller would take for an agent that did not finish."""
+    try:
+        yield
+    except SluiceError as error:
+        if error.retryable:
+            run.loan.tx.abort(error)
+        raise
 
 
 @contextmanager
