@@ -96,6 +96,20 @@ Go already passed its `Tx`, but had one for a whole run. It guessed which gorout
 
 Go does not send `expect`, so a write after a SQL statement costs a guarding read, as it did before.
 
+## What it costs in Go
+
+`sluice bench workloads/tidewater.toml --scale 0.1 --for 40s`, with 0.2.0 and the new SDK in turn, and all processes on three cores of a busy machine. No run had a violation, and each pair committed the same workflows.
+
+| seed | workers' CPU for each commit, before | after | the runtime's, before | after |
+| --- | --- | --- | --- | --- |
+| 1 | 1.33 ms | 1.03 ms | 5.03 ms | 5.01 ms |
+| 2 | 1.21 ms | 1.02 ms | 4.64 ms | 5.14 ms |
+| 3 | 1.36 ms | 1.07 ms | 5.12 ms | 5.15 ms |
+
+That is 16 to 23% less, where the profile had suggested a third. The figure includes the load generator and its history, and we did not profile again. The workers' peak memory rose from 537 to 554 MB.
+
+The design expected 600 lines of Go to go and 350 to come. The guesswork did go, but Go had no transactional functions, streams, tries or branches of submitted workflows, so the package grew from 5,041 lines to 5,579.
+
 ## Tests that were replaced
 
 | test | why | in its place |

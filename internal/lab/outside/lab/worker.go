@@ -267,6 +267,15 @@ func describe(err error, event object) {
 	}
 }
 
+// awaitEnd also waits while a workflow is parked, since the operator may retry it.
+func awaitEnd(ctx context.Context, c *client.Client, id string) (trace, error) {
+	for ; ; time.Sleep(500 * time.Millisecond) {
+		if t, err := client.Await[trace](ctx, c, id); !errors.As(err, new(*client.ParkedError)) {
+			return t, err
+		}
+	}
+}
+
 func worker(args []string) {
 	folder, me, services, gateways := args[0], args[1], "http://"+args[2], strings.Split(args[3], ",")
 	ctx, log, app := context.Background(), openRecord(folder+"/"+me+".jsonl"), &client.App{Slots: 64}
@@ -288,7 +297,7 @@ func worker(args []string) {
 		if j.Submit {
 			if _, err = c.Submit(ctx, client.Submission{Name: name(j), ID: j.ID, Input: input{j}, Delay: time.Duration(j.Delay) * time.Millisecond}); err == nil {
 				log.add("submitted", object{"id": j.ID, "call": call})
-				result.Value, err = client.Await[trace](ctx, c, j.ID)
+				result.Value, err = awaitEnd(ctx, c, j.ID)
 			}
 		} else {
 			limited := ctx
