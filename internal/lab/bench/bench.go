@@ -85,6 +85,7 @@ type run struct {
 	admin    *cluster.Admin
 	exposed  map[int]*cluster.Process // the workers that have a process of their own
 	start    time.Time                // of the load
+	config   []byte
 }
 
 // inDirectory calls do with a run whose directory holds its workload.
@@ -220,7 +221,11 @@ func (r *run) startStubs(ctx context.Context) (path string, err error) {
 		configure = stub.FrontendConfig
 	}
 	path = filepath.Join(r.dir, "sluice.toml")
-	return path, os.WriteFile(path, configure(r.workload, urls, r.Claims), 0o644)
+	r.config = configure(r.workload, urls, r.Claims)
+	if r.UpgradeFrom != "" {
+		return path, os.WriteFile(path, stub.ForLevel3(r.config), 0o644)
+	}
+	return path, os.WriteFile(path, r.config, 0o644)
 }
 
 func (r *run) play(ctx context.Context) (history.Manifest, error) {
@@ -256,7 +261,7 @@ func (r *run) loadAndSettle(ctx context.Context, manifest *history.Manifest) err
 	injector := &fault.Injector{
 		Schedule: r.schedule, Start: r.start, Cluster: r.cluster, Network: r.network, Admin: r.admin,
 		Workers: r.exposed, Unfinished: r.unfinished, Database: r.database, Outage: r.outage, Say: r.announce,
-		Upgrade: fault.Upgrade{From: r.UpgradeFrom, To: r.Binary, Over: r.workload.Duration()},
+		Upgrade: fault.Upgrade{From: r.UpgradeFrom, To: r.Binary, Config: r.config, Over: r.workload.Duration()},
 	}
 	var record fault.Record
 	playing, beside := errgroup.WithContext(ctx)

@@ -99,6 +99,14 @@ func (a *Admin) Upgrade(ctx context.Context) (uint32, error) {
 	return response.GetLevel(), err
 }
 
+// Configure replaces the text that the cluster was founded with.
+func (a *Admin) Configure(ctx context.Context, text []byte) error {
+	_, err := ask(ctx, a, func(ctx context.Context, conn *grpc.ClientConn) (*api.Configuration, error) {
+		return api.NewAdminClient(conn).Configure(ctx, &api.ConfigureRequest{Text: string(text)})
+	})
+	return err
+}
+
 // Homes lists the added homes.
 func (a *Admin) Homes(ctx context.Context) ([]*api.Home, error) {
 	status, err := ask(ctx, a, func(ctx context.Context, conn *grpc.ClientConn) (*api.Status, error) {

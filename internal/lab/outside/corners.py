@@ -179,7 +179,8 @@ def declines(c, _):
             calls.insert(rng.randint(0, len(calls)), extra)
         if "failed" in c.ask("Begin", gateway, 20, **names):
             return time.sleep(0.1)
-        for run in range(20):
+        repairs = 0
+        while repairs < 20:
             told = {}
             for tool, arguments in calls:
                 if "answer" not in (reply := c.ask("Call", gateway, 20, **names, tool=tool, arguments=arguments)):
@@ -188,6 +189,7 @@ def declines(c, _):
                 time.sleep(rng.choice([0, 0, 0.05]))
             if "repair" not in (reply := c.ask("Commit", gateway, 30, **names, calls=len(calls), decline="no")):
                 break
+            repairs += 1
         seen.append(declined := reply.get("outcome", {}).get("declined"))
         if declined:
             # Only an opaque tool may be unchecked, or a balance that has sent the run back.
@@ -195,8 +197,8 @@ def declines(c, _):
             opaque = {tool for tool, _ in calls} & {"tally", "bump"}
             c.judge(
                 "a decline saw one moment",
-                opaque <= unchecked <= opaque | ({"balance", "debit"} if run else set()),
-                [id, calls, "unchecked", sorted(unchecked), "after repairs", run],
+                opaque <= unchecked <= opaque | ({"balance", "debit"} if repairs else set()),
+                [id, calls, "unchecked", sorted(unchecked), "after repairs", repairs],
             )
             told = {read: value for read, value in told.items() if read[0] not in unchecked}
             counts = {

@@ -357,6 +357,8 @@ def upgrade(c, seconds):
     """A cluster of the last release, with a home, is upgraded node by node. Two nodes are put back first."""
     old = builds.last_release(c)
     c.binary = old
+    traces = "undo_leaves_trace = false, "
+    c.words[traces] = ""  # as in a file of the last release
     load(c, 200, 0.001)
     c.boot_group(1)
     rng, nodes = random.Random(c.seed), [*members(0), *members(1), *GATEWAYS, "local"]
@@ -381,6 +383,10 @@ def upgrade(c, seconds):
         )
     for name in nodes[:2] + nodes[6:]:
         replace(name, c.tools.binary)
+    del c.words[traces]
+    version = c.insist("GetConfiguration").get("version", 0)
+    stated = c.ask("Configure", "g1", 30, text=c.configuration(), replaces=version)
+    c.judge("an upgrade can be made under load", "failed" not in stated, str(stated)[:600])
     c.services(
         "/control", down=["post", "shop"]
     )  # so that effects, questions and approvals of the old level are left for the new
