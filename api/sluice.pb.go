@@ -5522,8 +5522,9 @@ type Status struct {
 	SoleWriterContradicted []string `protobuf:"bytes,230,rep,name=sole_writer_contradicted,json=soleWriterContradicted,proto3" json:"sole_writer_contradicted,omitempty"`
 	// Likewise, those whose service has refused an undo that the declared min and max allow. Their debits and credits now take turns.
 	BoundsContradicted []string `protobuf:"bytes,231,rep,name=bounds_contradicted,json=boundsContradicted,proto3" json:"bounds_contradicted,omitempty"`
-	Homes              []*Home  `protobuf:"bytes,300,rep,name=homes,proto3" json:"homes,omitempty"`  // those that have been added; only with members
-	Level              uint32   `protobuf:"varint,700,opt,name=level,proto3" json:"level,omitempty"` // of the protocol, which Upgrade raises
+	Homes              []*Home  `protobuf:"bytes,300,rep,name=homes,proto3" json:"homes,omitempty"`                                                 // those that have been added; only with members
+	Level              uint32   `protobuf:"varint,700,opt,name=level,proto3" json:"level,omitempty"`                                                // of the protocol, which Upgrade raises
+	FinishingUpgrade   bool     `protobuf:"varint,1020,opt,name=finishing_upgrade,json=finishingUpgrade,proto3" json:"finishing_upgrade,omitempty"` // the orderer still has work that it began under the rules of the level before
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -5726,19 +5727,27 @@ func (x *Status) GetLevel() uint32 {
 	return 0
 }
 
+func (x *Status) GetFinishingUpgrade() bool {
+	if x != nil {
+		return x.FinishingUpgrade
+	}
+	return false
+}
+
 // Home is a group of replicas that keeps a share of the outcomes, and has a share of the committed effects delivered.
 type Home struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	InUse         bool                   `protobuf:"varint,2,opt,name=in_use,json=inUse,proto3" json:"in_use,omitempty"` // false until it, and each home before it, has answered the orderer
-	Replicas      []*Replica             `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	Answers       bool                   `protobuf:"varint,4,opt,name=answers,proto3" json:"answers,omitempty"`                            // its leader has answered this gateway. Otherwise the next two are not known
-	LagMs         int64                  `protobuf:"varint,5,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`                   // how far it is behind the orderer, to within 100 ms
-	Services      []*ServiceStatus       `protobuf:"bytes,6,rep,name=services,proto3" json:"services,omitempty"`                           // its own share
-	FeedBacklog   uint64                 `protobuf:"varint,7,opt,name=feed_backlog,json=feedBacklog,proto3" json:"feed_backlog,omitempty"` // the chunks of its feed that it has not acknowledged
-	Trouble       string                 `protobuf:"bytes,8,opt,name=trouble,proto3" json:"trouble,omitempty"`                             // why it delivers nothing
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Number           uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	InUse            bool                   `protobuf:"varint,2,opt,name=in_use,json=inUse,proto3" json:"in_use,omitempty"` // false until it, and each home before it, has answered the orderer
+	Replicas         []*Replica             `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Answers          bool                   `protobuf:"varint,4,opt,name=answers,proto3" json:"answers,omitempty"`                                              // its leader has answered this gateway. Otherwise the next two are not known
+	LagMs            int64                  `protobuf:"varint,5,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`                                     // how far it is behind the orderer, to within 100 ms
+	Services         []*ServiceStatus       `protobuf:"bytes,6,rep,name=services,proto3" json:"services,omitempty"`                                             // its own share
+	FeedBacklog      uint64                 `protobuf:"varint,7,opt,name=feed_backlog,json=feedBacklog,proto3" json:"feed_backlog,omitempty"`                   // the chunks of its feed that it has not acknowledged
+	Trouble          string                 `protobuf:"bytes,8,opt,name=trouble,proto3" json:"trouble,omitempty"`                                               // why it delivers nothing
+	FinishingUpgrade bool                   `protobuf:"varint,1020,opt,name=finishing_upgrade,json=finishingUpgrade,proto3" json:"finishing_upgrade,omitempty"` // as in Status, or it has yet to hear of the new level
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Home) Reset() {
@@ -5825,6 +5834,13 @@ func (x *Home) GetTrouble() string {
 		return x.Trouble
 	}
 	return ""
+}
+
+func (x *Home) GetFinishingUpgrade() bool {
+	if x != nil {
+		return x.FinishingUpgrade
+	}
+	return false
 }
 
 type AddHomeRequest struct {
@@ -9616,7 +9632,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x06hosted\x18\x9a! \x01(\bR\x06hosted\"M\n" +
 	"\x10GetStatusRequest\x12\x18\n" +
 	"\amembers\x18\x01 \x01(\bR\amembers\x12\x1f\n" +
-	"\vmay_be_owed\x18\x8e\a \x01(\bR\tmayBeOwed\"\xc1\x06\n" +
+	"\vmay_be_owed\x18\x8e\a \x01(\bR\tmayBeOwed\"\xef\x06\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\x04R\x06leader\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x19\n" +
@@ -9642,7 +9658,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x18sole_writer_contradicted\x18\xe6\x01 \x03(\tR\x16soleWriterContradicted\x120\n" +
 	"\x13bounds_contradicted\x18\xe7\x01 \x03(\tR\x12boundsContradicted\x12&\n" +
 	"\x05homes\x18\xac\x02 \x03(\v2\x0f.sluice.v1.HomeR\x05homes\x12\x15\n" +
-	"\x05level\x18\xbc\x05 \x01(\rR\x05level\"\x89\x02\n" +
+	"\x05level\x18\xbc\x05 \x01(\rR\x05level\x12,\n" +
+	"\x11finishing_upgrade\x18\xfc\a \x01(\bR\x10finishingUpgrade\"\xb7\x02\n" +
 	"\x04Home\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x15\n" +
 	"\x06in_use\x18\x02 \x01(\bR\x05inUse\x12.\n" +
@@ -9651,7 +9668,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x06lag_ms\x18\x05 \x01(\x03R\x05lagMs\x124\n" +
 	"\bservices\x18\x06 \x03(\v2\x18.sluice.v1.ServiceStatusR\bservices\x12!\n" +
 	"\ffeed_backlog\x18\a \x01(\x04R\vfeedBacklog\x12\x18\n" +
-	"\atrouble\x18\b \x01(\tR\atrouble\"D\n" +
+	"\atrouble\x18\b \x01(\tR\atrouble\x12,\n" +
+	"\x11finishing_upgrade\x18\xfc\a \x01(\bR\x10finishingUpgrade\"D\n" +
 	"\x0eAddHomeRequest\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x1a\n" +
 	"\breplicas\x18\x02 \x03(\tR\breplicas\"\x11\n" +

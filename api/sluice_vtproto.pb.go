@@ -4400,6 +4400,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.FinishingUpgrade {
+		i--
+		if m.FinishingUpgrade {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3f
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Level != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Level))
 		i--
@@ -4599,6 +4611,18 @@ func (m *Home) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FinishingUpgrade {
+		i--
+		if m.FinishingUpgrade {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3f
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.Trouble) > 0 {
 		i -= len(m.Trouble)
@@ -9594,6 +9618,9 @@ func (m *Status) SizeVT() (n int) {
 	if m.Level != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Level))
 	}
+	if m.FinishingUpgrade {
+		n += 3
+	}
 	if m.UnfitSubmissions != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnfitSubmissions))
 	}
@@ -9637,6 +9664,9 @@ func (m *Home) SizeVT() (n int) {
 	l = len(m.Trouble)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FinishingUpgrade {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -22046,6 +22076,26 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1020:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinishingUpgrade", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FinishingUpgrade = bool(v != 0)
 		case 1040:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnfitSubmissions", wireType)
@@ -22313,6 +22363,26 @@ func (m *Home) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Trouble = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 1020:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinishingUpgrade", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FinishingUpgrade = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -14,7 +14,8 @@ func upgradeCommand() *cobra.Command {
 	finish := adminCommand("finish", "Switch on the new release's behaviour, once every node runs it", 0,
 		func(ctx context.Context, o *admin.Operator, _ []string) error { return o.FinishUpgrade(ctx) })
 	finish.Long = finish.Short + `.
-Until then the cluster behaves as the old release did, and any node can be put back. Afterwards none can.`
+Until then the cluster behaves as the old release did, and any node can be put back. Afterwards none can.
+It then waits for the work that was begun under the old rules. If its --timeout ends first, run it again.`
 	cmd.AddCommand(finish)
 	return cmd
 }

@@ -60,11 +60,6 @@ func (t *Tool) mayConflict(other *Tool) bool {
 // Commutes reports whether two tools are declared to leave the same state in either order.
 func (t *Tool) Commutes(other *Tool) bool { return slices.Contains(t.CommutesWith, other.Name) }
 
-// DeclaredToCommute reports whether either tool says that their order does not matter, even if their calls must still take turns.
-func (t *Tool) DeclaredToCommute(other *Tool) bool {
-	return t.Commutes(other) || slices.Contains(t.serializedWith, other.Name) || slices.Contains(other.serializedWith, t.Name)
-}
-
 // mayCommute is false for a reversible tool unless its undo and its answer are declared to commute too.
 // Two calls that add one tag leave the same state in either order, but the undo of either removes the other's
 // tag. And a counter that returns its total would show a call that is undone later.

@@ -163,25 +163,6 @@ func (t *Attempt) overtakes(c *Call, request *catalog.Call) *api.Answer {
 	return nil
 }
 
-// blocksRenewal fails a reversible call on the resource of an earlier hold of the run, if that may be made again after the commit:
-//
-//	a workflow buys a seat, and then closes the hall's sales     the purchase waits for a mail, and its hold expires
-//	the venue refuses the next hold                              the purchase is parked
-//
-// Another purchase's hold is let through, since it has been granted beside the first.
-func (t *Attempt) blocksRenewal(c *Call) *api.Answer {
-	if c.Tool.Hold != nil {
-		return nil
-	}
-	for _, earlier := range t.calls[:c.index] {
-		if earlier.stands() && t.mayRenew(earlier) && overlap.Any(c.Resources, earlier.reversible.Resources) && !c.Tool.DeclaredToCommute(earlier.Tool.Hold) {
-			return failed(api.Errorf(api.Error_INVALID, "%s would overtake call %d, %s, whose hold may be made again on its resource: "+
-				"call it first, make it bufferable, or declare that it commutes with %s", c.Tool.Name, earlier.index, earlier.Tool.Name, earlier.Tool.Hold.Name))
-		}
-	}
-	return nil
-}
-
 func (t *Attempt) evaluateOpaqueRead(c *Call) (*api.Answer, need) {
 	if failure := t.overtakes(c, c.Call); failure != nil {
 		return failure, needNothing
@@ -209,7 +190,7 @@ func (t *Attempt) evaluatePendingCall(c *Call) (*api.Answer, need) {
 }
 
 func (t *Attempt) evaluateHeld(c *Call) (*api.Answer, need) {
-	if err := t.checkReferences(c); err != nil {
+	if err := cmp.Or(t.checkReferences(c), t.checkGoesFirst(c)); err != nil {
 		return failed(err), needNothing
 	}
 	switch misfit, known := t.misfitOf(c); {

@@ -239,6 +239,7 @@ func (t *Attempt) footprint() (seal *wire.Seal, opaqueReads []callName) {
 		}
 	}
 	t.putWritesFirst(seal.Held)
+	t.putPurchasesFirst(seal.Held)
 	t.addSearches(seal)
 	if !t.gateway.tracesTouchAll() {
 		seal.Told = t.told(t.calls)
@@ -285,6 +286,7 @@ func (t *Attempt) held(c *Call) *wire.Held {
 	held.ReferencedPaths = t.referencedPaths(c)
 	held.Referenced = len(held.ReferencedPaths) > 0
 	held.Chained = c.Tool.Tier == catalog.Irreversible || held.Referenced || len(c.References) > 0 || t.entangled(c)
+	t.describePurchase(held, c)
 	return held
 }
 
@@ -298,12 +300,12 @@ func (t *Attempt) putWritesFirst(all []*wire.Held) {
 		return
 	}
 	for i, held := range all {
-		if held.Irreversible || !held.Chained {
+		if held.Irreversible || held.IsPurchase() || !held.Chained {
 			continue
 		}
 		place := i
 		for j := i - 1; j >= 0 && !t.mustFollow(t.calls[held.Index], t.calls[all[j].Index]); j-- {
-			if all[j].Irreversible {
+			if all[j].Irreversible || all[j].IsPurchase() {
 				place = j
 			}
 		}
@@ -314,13 +316,14 @@ func (t *Attempt) putWritesFirst(all []*wire.Held) {
 
 // mustFollow reports whether a held call must reach its service after an earlier one has reached its own.
 func (t *Attempt) mustFollow(c, earlier *Call) bool {
-	return t.ordersWith(c, earlier) || slices.ContainsFunc(c.References, func(p placeholder.Placeholder) bool { return int(p.Call) == earlier.index })
+	return c.ordersWith(earlier) || c.meetsHoldOf(earlier) || earlier.meetsHoldOf(c) && t.renewsHolds() ||
+		slices.ContainsFunc(c.References, func(p placeholder.Placeholder) bool { return int(p.Call) == earlier.index })
 }
 
 // entangled reports whether another held call of the run overlaps c, or has its ordering key. No ordering key orders an
 // effect on a prefix with one on a name below it, and only chained effects enter the outbox in the order of their calls.
 func (t *Attempt) entangled(c *Call) bool {
 	return slices.ContainsFunc(t.calls, func(other *Call) bool {
-		return other != c && other.stands() && other.Tool.Held() && t.ordersWith(c, other)
+		return other != c && other.stands() && other.Tool.Held() && (c.ordersWith(other) || c.meetsHoldOf(other) || other.meetsHoldOf(c))
 	})
 }

@@ -59,22 +59,8 @@ func (g *Gateway) decided(resource string) bool {
 func (c *Call) counts() bool { return c.invalid == nil && c.told.kind() != failedTag }
 
 // ordersWith reports whether two held calls must reach their services in the order in which they were made.
-func (t *Attempt) ordersWith(c, other *Call) bool {
-	return overlap.Any(c.Resources, other.Resources) || c.OrderingKey != "" && c.OrderingKey == other.OrderingKey ||
-		t.mayRenewOn(c, other) || t.mayRenewOn(other, c)
-}
-
-// mayRenew reports whether a call is a purchase whose hold may be made again after the commit.
-func (t *Attempt) mayRenew(c *Call) bool {
-	return c.Tool.Hold != nil && c.Tool.Hold.Lifetime > 0 && c.Tool.Decider() == ""
-}
-
-// mayRenewOn reports whether a purchase's hold may be made again, after the commit, on a resource of a held call.
-// The resources that the purchase names too are left to the rules for its own.
-func (t *Attempt) mayRenewOn(purchase, c *Call) bool {
-	return t.mayRenew(purchase) && slices.ContainsFunc(purchase.reversible.Resources, func(name string) bool {
-		return !slices.Contains(purchase.Resources, name) && overlap.Any([]string{name}, c.Resources)
-	})
+func (c *Call) ordersWith(other *Call) bool {
+	return overlap.Any(c.Resources, other.Resources) || c.OrderingKey != "" && c.OrderingKey == other.OrderingKey
 }
 
 // checkDecider fails a call that would give its run a second decider, or a deciding call that cannot go first.
@@ -90,12 +76,8 @@ func (t *Attempt) checkDecider(c *Call) *api.Error {
 		return api.Errorf(api.Error_INVALID, "%s is applied at the commit, so it would overtake call %d, %s, which has the same order "+
 			"and is sent afterwards: call it first, or give the two tools the same tier", c.Tool.Name, earlier.index, earlier.Tool.Name)
 	}
-	for _, earlier := range t.calls[:c.index] {
-		if c.Tool.Held() && earlier.stands() && t.mayRenewOn(earlier, c) {
-			return api.Errorf(api.Error_INVALID, "%s is applied at the commit, so it would overtake call %d, %s, whose hold may be made again on its resource: "+
-				"to keep both in one workflow, make it reversible and call it first, or, if it cannot change that hold's answer, "+
-				"give it and the hold resources that do not overlap", c.Tool.Name, earlier.index, earlier.Tool.Name)
-		}
+	if err := t.overtakesRenewal(c); err != nil {
+		return err
 	}
 	if earlier := t.sameNotification(c); earlier != nil {
 		return api.Errorf(api.Error_INVALID, "%s would repeat the notification of call %d, and PostgreSQL sends only one of those: "+
@@ -112,7 +94,7 @@ func (t *Attempt) checkDecider(c *Call) *api.Error {
 			return api.Errorf(api.Error_INVALID, "%s needs %s to decide the commit, but since call %d that is up to %s, and a "+
 				"workflow can have only one decider; use another workflow, or make one of the two reversible or give it a hold",
 				c.Tool.Name, decider, earlier.index, first)
-		case c.Tool.Decides && earlier.Tool.Held() && earlier.stands() && t.ordersWith(c, earlier):
+		case c.Tool.Decides && earlier.Tool.Held() && earlier.stands() && c.ordersWith(earlier):
 			return api.Errorf(api.Error_INVALID, "%s decides the commit, so it would be sent before call %d, %s, which it must follow: call it first",
 				c.Tool.Name, earlier.index, earlier.Tool.Name)
 		}

@@ -144,14 +144,28 @@ func TestKnownLimitAFunctionThatRefusesLeavesTheChargeStanding(t *testing.T) {
 func TestKnownLimitAPurchaseIsNeverSentIfItsHoldExpiresInAnOutage(t *testing.T) {
 	t.Parallel()
 	c := startWithBriefHold(t)
+	c.shop.holdsLast = 6 * time.Second
 	c.shop.fail("/book", http.StatusTooManyRequests)
 	time.AfterFunc(8*time.Second, func() { c.shop.fail("/book", 0) })
 	c.allOrNothing([]string{"charge", "{'key':'ann','n':5}", "book", "{'key':'7'}"}, []string{"ann-5", "book 7"}, func() { time.Sleep(8 * time.Second) })
 	c.curl("GetOutcome", "{'workflow':'order'}").has("state", "COMMITTED")
 }
 
-// The service that has the hold is up all the time, so the hold could have been renewed.
-// The customer is charged and is sent a confirmation of a booking that is never made.
+// The shop does not keep to the lifetime that is declared. No hold is undone after its commit, so the next is refused.
+func TestAPurchaseIsParkedAfterAnOutageIfItsServiceNeverEndsItsHold(t *testing.T) {
+	t.Parallel()
+	c := startWithBriefHold(t)
+	c.shop.fail("/book", http.StatusTooManyRequests)
+	c.once("order", "book", "{'key':'7'}")
+	c.await("it is parked", func() bool { return c.status().Get("parked").Int() == 1 })
+	c.shop.fail("/book", 0)
+	parked := c.curl("ListParked", "{}")
+	parked.has("parked.0.tool", "book", "parked.0.in_doubt", "false")
+	c.curl("Resolve", "{'action':'RETRY','round':1,'effect':"+parked.Get("parked.0.effect").Raw+"}")
+	c.delivered("sit 7", "book 7")
+}
+
+// The mail was called first, and its service is down for longer than the hold lasts.
 func TestKnownLimitAPurchaseIsNeverSentIfItsHoldExpiresBehindAnotherEffect(t *testing.T) {
 	t.Parallel()
 	c := startWithBriefHold(t)

@@ -8,20 +8,22 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 )
 
 // shop is every service in testdata/sluice.toml.
 type shop struct {
-	mu       sync.Mutex
-	records  map[string]versioned
-	accounts map[string]versioned
-	seats    map[string]bool
-	answers  map[string]answer // by idempotency key
-	statuses map[string]int    // what a path is to answer instead
-	stalls   map[string]stall
-	effects  []string
-	reads    int
-	holds    map[string]string // the seat of each hold that has an id
+	mu        sync.Mutex
+	records   map[string]versioned
+	accounts  map[string]versioned
+	seats     map[string]bool
+	answers   map[string]answer // by idempotency key
+	statuses  map[string]int    // what a path is to answer instead
+	stalls    map[string]stall
+	effects   []string
+	reads     int
+	holds     map[string]string // the seat of each hold that has an id
+	holdsLast time.Duration     // or 0, if each stays until it is undone
 }
 
 type versioned struct {
@@ -116,6 +118,13 @@ func (s *shop) hold(seat string) answer {
 	}
 	id := fmt.Sprint("hold-", len(s.effects))
 	s.holds[id] = seat
+	if s.holdsLast != 0 {
+		time.AfterFunc(s.holdsLast, func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.release(id)
+		})
+	}
 	return answer{http.StatusOK, map[string]string{"seat": seat, "hold": id, "reference": "ref-" + seat}}
 }
 

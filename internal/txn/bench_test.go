@@ -36,6 +36,8 @@ var paces = []pace{
 	// 30,000 a second. The warm-up fills the open attempts and the outboxes, but only a third of the record cache.
 	{name: "growth", scale: 10, homes: 3, warmUpMs: 10_000, measuredMs: 6_000},
 	{name: "opaque", scale: 10, homes: 3, opaque: true, warmUpMs: 10_000, measuredMs: 6_000},
+	{name: "holds", scale: 10, homes: 3, holds: true, warmUpMs: 10_000, measuredMs: 6_000},
+	{name: "holds-built-in", scale: 10, holds: true, warmUpMs: 10_000, measuredMs: 6_000},
 	{name: "built-in", scale: 10, warmUpMs: 10_000, measuredMs: 6_000},
 	// The first of the three homes. Its figures are for each workflow of its third.
 	{name: "home", scale: 10, homes: 3, measured: 1, warmUpMs: 10_000, measuredMs: 6_000},

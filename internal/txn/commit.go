@@ -63,6 +63,9 @@ func (m *Machine) decide(t *attempts.Attempt, gateway uint64, seal *wire.Seal, m
 	if o := m.displaced(t, seal); o != nil {
 		return nil, o
 	}
+	if o := m.admitPurchases(t, seal); o != nil {
+		return nil, o
+	}
 	if seal.Decider != nil {
 		return nil, m.intend(t, gateway, seal)
 	}

@@ -411,7 +411,12 @@ func (f *flow) hold(a arguments) {
 		Decided: is("deciding") || resources.Root(a.words[0]) == database, Irreversible: is("irreversible"), Refusable: is("refusable"),
 	})
 	if hold := a.named["with"]; hold != "" {
-		f.run.Held[len(f.run.Held)-1].Hold = f.named(hold).id
+		held, e := f.run.Held[len(f.run.Held)-1], f.named(hold)
+		held.Hold = e.id
+		if freshMs := e.logCall.GetLogCall().GetPendingCall().GetFreshForMs(); freshMs != 0 && !held.Decided && !f.machine.renewsHolds() {
+			held.RequestMs, held.ClockErrorMs = min(f.duration(cmp.Or(a.named["request"], "1s")).Milliseconds(), freshMs/3), 2000
+			held.LeadMs = f.duration(a.named["lead"]).Milliseconds()
+		}
 	}
 }
 

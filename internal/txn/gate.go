@@ -133,7 +133,7 @@ func (m *Machine) cannotCommit(t *attempts.Attempt, seal *wire.Seal) *api.Error 
 			return err
 		}
 	}
-	return m.unsubmittable(seal)
+	return cmp.Or(tooManyPurchases(t, seal), m.unsubmittable(seal))
 }
 
 // maxCopiedBytes keeps a job far below the size at which a gateway's connection would break on it.
@@ -168,7 +168,7 @@ func (m *Machine) unsettled(t *attempts.Attempt, seal *wire.Seal) *claims.Blocke
 			return o
 		}
 	}
-	return nil
+	return m.awaitPredecessors(t, seal)
 }
 
 // obstructed keeps a held effect off resources that a reversible effect holds, or
@@ -176,7 +176,7 @@ func (m *Machine) unsettled(t *attempts.Attempt, seal *wire.Seal) *claims.Blocke
 // An ordered one also waits for effects on a wider or narrower resource, which no ordering key orders.
 func (m *Machine) obstructed(t *attempts.Attempt, held *wire.Held) *claims.Blocker {
 	for _, resource := range held.Resources {
-		o := cmp.Or(m.holder(t, resource, nil), waitFor(m.resources.Undoing(resource)), waitFor(m.renewableOn(resource)))
+		o := cmp.Or(m.holder(t, resource, nil), waitFor(m.resources.Undoing(resource)), waitFor(m.purchaseOn(resource)))
 		if o == nil && held.Ordered {
 			m.resources.Watch(resource)
 			o = waitFor(m.resources.UndeliveredAround(resource))

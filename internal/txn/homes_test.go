@@ -23,11 +23,12 @@ func TestScriptsTellTheSameStoryWithAnAddedHome(t *testing.T) {
 	t.Parallel()
 	effectNames := regexp.MustCompile(`\be\d+\b`)
 	sorted := func(text string) string {
+		text = strings.ReplaceAll(text, " in home 1", "") // each home has its own queue of purchases
 		return strings.Join(slices.Sorted(strings.Lines(effectNames.ReplaceAllString(text, "e#"))), "")
 	}
 	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
 		t.Parallel()
-		if strings.Contains(path, "/home_") || strings.HasSuffix(path, "/outcome_expiry") { // see home_outcome_expiry
+		if strings.Contains(strings.Replace(path, "level3_", "", 1), "/home_") || strings.HasSuffix(path, "/outcome_expiry") { // see home_outcome_expiry
 			return
 		}
 		w := newWorld(t)

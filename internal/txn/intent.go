@@ -32,11 +32,11 @@ func (m *Machine) intend(t *attempts.Attempt, gateway uint64, seal *wire.Seal) *
 	switch seal.Decider.Kind {
 	case wire.Decider_STORE:
 		e := m.intents.Effect(t)
-		e.Links.Gateway, e.Steps = gateway, seal.Decider.Steps
+		e.Links.Gateway, e.Steps, e.HandBackWallMs = gateway, seal.Decider.Steps, m.withdrawalTime(t, seal)
 		m.dispatch.Add(e, 0)
 	case wire.Decider_CALL:
 		e := m.intents.Effect(t)
-		e.Links.Gateway = gateway
+		e.Links.Gateway, e.HandBackWallMs = gateway, m.withdrawalTime(t, seal)
 		describeHeld(e, decidingCall(seal))
 		m.dispatch.Add(e, 0, m.refusableWrites(seal)...)
 	}

@@ -2,7 +2,6 @@ package txn
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -24,60 +23,6 @@ func (v *venue) replaceLate() {
 	}
 	v.pass(5*time.Second, only(isMail, turnedAway))
 	v.pass(30*time.Second, allAnswered)
-}
-
-func TestAHoldThatIsReplacedJustBeforeItsEndIsUndone(t *testing.T) {
-	inEachHome(t, func(w *world, withHome bool) {
-		v := sellSeat(w, false, withHome)
-		v.replaceLate()
-		v.wantOneBooking()
-	})
-}
-
-func TestAnUndoThatMayNotBeSentLateIsParkedAndKeepsNobodyWaiting(t *testing.T) {
-	inEachHome(t, func(w *world, withHome bool) {
-		v := sellSeat(w, false, withHome)
-		v.lateUndo = catalog.LateUndoPark
-		v.replaceLate()
-		parked := w.machine.outbox.ListParked(0, 2)
-		if len(parked) != 1 || !parked[0].Undo || v.bookings != 1 || v.holds[firstHold] == 0 {
-			w.t.Fatalf("%v is parked, and the venue has the holds %v, after\n%s", parked, v.live(), &w.out)
-		}
-		if got := w.playSeam("b: call hold seat/1", "b: abort"); !strings.Contains(got, "to send") {
-			w.t.Fatalf("another hold waits:\n%s", &w.out)
-		}
-		w.resolve(parked[0].Id, api.ResolveRequest_RETRY)
-		v.pass(5*time.Second, allAnswered)
-		v.wantOneBooking()
-	})
-}
-
-func TestTheRefusedUndoOfASpareHoldIsParked(t *testing.T) {
-	inEachHome(t, func(w *world, withHome bool) {
-		v := sellSeat(w, false, withHome)
-		v.pass(43*time.Second, func(e *wire.Effect) fate {
-			if e.Undo {
-				return denied
-			}
-			return only(isMail, turnedAway)(e)
-		})
-		if parked := w.machine.outbox.ListParked(0, 2); len(parked) != 1 || !parked[0].Undo {
-			w.t.Fatalf("%v is parked after\n%s", parked, &w.out)
-		}
-	})
-}
-
-func TestAnUndoThatIsTakenOverKeepsItsKey(t *testing.T) {
-	inEachHome(t, func(w *world, withHome bool) {
-		v := sellSeat(w, false, withHome)
-		v.undone = map[string]int{}
-		v.pass(70*time.Second, only(isUndoOrMail, answerLost))
-		v.pass(5*time.Second, allAnswered)
-		if v.undone[firstHold] != 1 {
-			w.t.Fatalf("the holds are undone %v times after\n%s", v.undone, &w.out)
-		}
-		v.wantOneBooking()
-	})
 }
 
 // Each of these holds has run out by the time of its undo, and a neighbour has its seat.
@@ -135,38 +80,6 @@ func TestAPurchaseIsNotParkedBecauseOfItsOwnHoldThatWasMadeAfterAnOutage(t *test
 		v.pass(165*time.Second, only(isMail, turnedAway))
 		v.pass(165*time.Second, allAnswered)
 		v.wantOneBooking()
-	})
-}
-
-func TestTheUndoOfAPurchaseThatIsGivenUpGoesByARaisedLifetime(t *testing.T) {
-	inEachHome(t, func(w *world, withHome bool) {
-		w.playSeam("a: has timeout=1h", "a: call hold seat/1 fresh=6s", "deliver e1")
-		if withHome {
-			w.step("add-home")
-		}
-		w.playSeam("a: hold mail/a is=irreversible,chained", "a: hold seat/1 with=e1 is=irreversible,chained", "a: seal",
-			"tick 9s", "deliver e3 lifetime=1m", "deliver e3", "deliver e2", "refuse e4")
-		ends := w.machine.log.WallMs + time.Minute.Milliseconds()
-		w.resolve(w.named("e4").id, api.ResolveRequest_GIVE_UP)
-		if undo := w.named("e5").job.Effects[0]; !undo.Undo || undo.HoldOverByWallMs < ends {
-			w.t.Fatalf("the hold lasts until %d, and its undo is %v, after\n%s", ends, undo, &w.out)
-		}
-	})
-}
-
-func TestTheUndoOfAPurchaseThatIsGivenUpGoesByALifetimeThatWasLoweredSince(t *testing.T) {
-	inEachHome(t, func(w *world, withHome bool) {
-		w.playSeam("a: has timeout=1h", "a: call hold seat/1 fresh=6s", "deliver e1")
-		if withHome {
-			w.step("add-home")
-		}
-		w.playSeam("a: hold mail/a is=irreversible,chained", "a: hold seat/1 with=e1 is=irreversible,chained", "a: seal",
-			"tick 9s", "deliver e3 lifetime=12s lowered=1m", "deliver e3", "deliver e2", "refuse e4")
-		ends := w.machine.log.WallMs + time.Minute.Milliseconds()
-		w.resolve(w.named("e4").id, api.ResolveRequest_GIVE_UP)
-		if undo := w.named("e5").job.Effects[0]; !undo.Undo || undo.HoldOverByWallMs < ends {
-			w.t.Fatalf("the hold lasts until %d, and its undo is %v, after\n%s", ends, undo, &w.out)
-		}
 	})
 }
 

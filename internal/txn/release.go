@@ -82,7 +82,7 @@ func (m *Machine) release(run sealedRun, decided []byte) {
 	t, seal := run.attempt, run.seal
 	home, refusable := m.homeOfHeld(t, seal), m.refusableWrites(seal)
 	var chain uint64
-	var purchases []renewable
+	var purchases []purchase
 	for _, chained := range []bool{false, true} {
 		for _, held := range seal.Held {
 			if held.Decided || held.Chained != chained {
@@ -98,7 +98,7 @@ func (m *Machine) release(run sealedRun, decided []byte) {
 			after := sparesInTheWay(t, held, purchases)
 			e.Links.AwaitsSpares = len(after) > 0
 			if e.Links.Hold.GetFreshForMs() != 0 {
-				purchases = append(purchases, renewable{dispatch.RefOf(e), t.PendingCall(held.Hold)})
+				purchases = append(purchases, purchase{dispatch.RefOf(e), t.PendingCall(held.Hold)})
 			}
 			if held.Irreversible {
 				e.Links.Orphaned = m.restsOnLostWrite(seal)

@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"sluice/internal/transport/wire"
 )
 
 // parkPurchase commits e2, a purchase with a hold that never expires, and has its service refuse it.
@@ -84,29 +82,5 @@ func TestTheHoldOfAPurchaseThatNoHistoryHasLostIsUndoneAtOnce(t *testing.T) {
 				t.Errorf("the undo is not sent:\n%s", got)
 			}
 		})
-	}
-}
-
-// The lost history makes the hold again, and undoes the first. The operator rightly says that the purchase was never made.
-func TestARetryAfterARestoreDoesNotUndoAHoldAgain(t *testing.T) {
-	w := newWorld(t)
-	v := sellSeat(w, false, false)
-	undos := map[string]int{}
-	counting := func(f func(*wire.Effect) fate) func(*wire.Effect) fate {
-		return func(e *wire.Effect) fate {
-			if e.Undo {
-				undos[string(e.References[0].Result)]++
-			}
-			return f(e)
-		}
-	}
-	backup := maps.Clone(w.twinStore)
-	v.pass(45*time.Second, counting(only(isMail, turnedAway)))
-	v.restoreAndWithhold(backup)
-	w.playSeam("resolve e2 DONE", "parked", "resolve e4 RETRY") // the mail and the purchase
-	v.pass(50*time.Second, counting(only(isPurchase, turnedAway)))
-	v.pass(5*time.Second, counting(allAnswered))
-	if v.bookings != 1 || undos["result-of-e1"] != 1 || len(undos) < 2 {
-		t.Errorf("%d bookings are made, and the undos of each hold are %v. The first and its successor should have one each", v.bookings, undos)
 	}
 }

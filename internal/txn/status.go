@@ -72,6 +72,7 @@ func (m *Machine) summary() *api.Status {
 
 func (m *Machine) status() *api.Status {
 	s := m.summary()
+	s.FinishingUpgrade = m.stillRenews()
 	s.SoleWriterContradicted = m.accounts.OtherWriters()
 	s.BoundsContradicted = m.accounts.FalseBounds()
 	for _, service := range s.Services {

@@ -28,6 +28,7 @@ type pace struct {
 	homes                int
 	measured             int  // the group: 0 for the orderer, and otherwise that home
 	opaque               bool // no tool uses records
+	holds                bool // each booking has a hold that expires
 	warmUpMs, measuredMs int
 }
 

@@ -121,6 +121,9 @@ func (f *fakeWorkflow) call(p *wire.PendingCall) {
 }
 
 func (f *fakeWorkflow) book(order string) {
+	if f.holds {
+		f.call(&wire.PendingCall{Service: "carrier", Payload: payload("hold"), Tool: "hold", FreshForMs: 1_800_000})
+	}
 	f.seal.Held = append(f.seal.Held, &wire.Held{
 		Service: "carrier", Payload: payload("book"), Resources: []string{"booking/" + order},
 		Chained: true, Referenced: true, Irreversible: true, Index: 7,
@@ -191,6 +194,10 @@ func (f *fakeWorkflow) logCall() {
 	f.send(&wire.Command{Body: &wire.Command_LogCall{LogCall: &wire.LogCall{PendingCall: f.calls[0]}}}, func(reply *wire.Reply) {
 		call := f.calls[0]
 		f.calls, f.seal.PendingCalls = f.calls[1:], append(f.seal.PendingCalls, reply.PendingCalls[0].Effect)
+		if f.holds && len(f.calls) == 0 { // the hold is the last call, and the booking the first held one
+			booking := f.seal.Held[0]
+			booking.Hold, booking.RequestMs, booking.ClockErrorMs = reply.PendingCalls[0].Effect, 2500, 1000
+		}
 		result := &wire.Result{Value: []byte(`{"entry":"e-1234567","balance":999993}`)}
 		if call.Account {
 			result = f.ledger.enter(call.Resources[0], call.Delta)

@@ -114,17 +114,6 @@ func (m *Machine) releaseHold(givenUp *wire.Effect) {
 	m.addUndoOfHold(e, givenUp.Id)
 }
 
-// TakeOver implements outbox.Owner, for the effects of every home.
-func (m owner) TakeOver(undo *wire.Effect) {
-	e := m.newEffect(dispatch.BuiltIn, undo.Workflow, undo.Service)
-	m.outbox.Continue(e, undo)
-	if undo.Parked != nil && !m.dispatch.PredatesLoss(undo.Links.Purchase) {
-		m.outbox.Park(e, undo.Parked)
-		return
-	}
-	m.addUndoOfHold(e, undo.Links.Purchase)
-}
-
 func (m *Machine) addUndoOfHold(e *wire.Effect, purchase uint64) {
 	if m.dispatch.PredatesLoss(purchase) {
 		m.outbox.Park(e, &wire.Result{Kind: wire.Result_IN_DOUBT, Reason: "its purchase, effect " + strconv.FormatUint(purchase, 10) +

@@ -4,19 +4,17 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
 
 	"sluice/api"
 	"sluice/internal/catalog"
-	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/table"
 )
 
-// The other tests of renewals script what the service says. Here a venue keeps holds as a real one does, and says what follows from that.
+// The scripts dictate what a service says. Here a venue keeps holds as a real one does, and says what follows from that.
 
 const (
 	venueLifetimeMs = 60_000
@@ -36,7 +34,7 @@ type venue struct {
 	undone   map[string]int   // how often an undo has taken effect, by hold
 }
 
-// sellSeat commits a mail, and behind it a purchase with a hold.
+// sellSeat commits a mail, and behind it a purchase with a hold. No gateway seals them so, but the mail can stand for any outage.
 func sellSeat(w *world, oneHold, withHome bool) *venue {
 	w.playSeam("a: has timeout=1h", "a: call hold seat/1 fresh=30s", "deliver e1")
 	if withHome {
@@ -211,16 +209,6 @@ func TestAnUnansweredPurchaseIsNotParkedBecauseOfItsOwnHold(t *testing.T) {
 	})
 }
 
-// The first request for the new hold is so old by then that the hold counts as expired, and it has the seat all the same.
-func TestAnUnansweredPurchaseOutlastsAnOutageOfSeveralLifetimes(t *testing.T) {
-	inEachHome(t, func(w *world, withHome bool) {
-		v := sellSeat(w, true, withHome)
-		v.pass(200*time.Second, only(func(e *wire.Effect) bool { return !isMail(e) }, requestLost))
-		v.pass(5*time.Second, allAnswered)
-		v.wantOneBooking()
-	})
-}
-
 func TestAPurchaseWhoseAnswerWasLostIsParkedInDoubtIfItsSeatStaysTaken(t *testing.T) {
 	inEachHome(t, func(w *world, withHome bool) {
 		v := sellSeat(w, true, withHome)
@@ -230,29 +218,6 @@ func TestAPurchaseWhoseAnswerWasLostIsParkedInDoubtIfItsSeatStaysTaken(t *testin
 			w.t.Fatalf("%v is parked after\n%s", parked, &w.out)
 		}
 		w.resolve(parked[0].Id, api.ResolveRequest_DONE)
-		v.wantOneBooking()
-	})
-}
-
-func TestAHoldWhoseAnswerWasLostIsUndoneAfterItsPurchaseHasGoneWithoutIt(t *testing.T) {
-	inEachHome(t, func(w *world, withHome bool) {
-		v := sellSeat(w, false, withHome)
-		v.pass(39*time.Second, only(isMail, turnedAway))
-		v.pass(3*time.Second, func(*wire.Effect) fate { return answerLost })
-		v.pass(10*time.Second, only(func(e *wire.Effect) bool { return strings.HasPrefix(string(e.Payload), "hold") }, answerLost))
-		if v.bookings != 1 {
-			w.t.Fatalf("the purchase waits, though its hold is good:\n%s", &w.out)
-		}
-		v.pass(5*time.Second, allAnswered)
-		v.wantOneBooking()
-	})
-}
-
-func TestTheUndoOfAnOldHoldOutlastsAFailure(t *testing.T) {
-	inEachHome(t, func(w *world, withHome bool) {
-		v := sellSeat(w, false, withHome)
-		v.pass(45*time.Second, only(func(e *wire.Effect) bool { return isMail(e) || e.Undo }, turnedAway))
-		v.pass(5*time.Second, allAnswered)
 		v.wantOneBooking()
 	})
 }
@@ -275,55 +240,6 @@ func (v *venue) restoreAndWithhold(backup table.Memory) {
 	w.machine, w.twin, w.twinStore = Load(maps.Clone(state)), Load(state), state
 	w.aheadMs, w.homeIsLost = now-restored.log.ClockUs/1000, true
 	w.playSeam("start-gateway 1")
-}
-
-// The first restore's history makes a hold and is lost. Under the same key, the second would be answered with that hold.
-func TestTwoRestoresOfOneBackupAskForHoldsUnderDifferentKeys(t *testing.T) {
-	w := newWorld(t)
-	v := sellSeat(w, false, false)
-	backup := maps.Clone(w.twinStore)
-	v.pass(time.Second, only(isMail, turnedAway))
-	v.restore(backup)
-	v.pass(150*time.Second, only(isMail, turnedAway))
-	v.restore(backup)
-	v.pass(5*time.Second, allAnswered)
-	if v.bookings != 1 {
-		t.Fatalf("%d bookings are made after\n%s", v.bookings, &w.out)
-	}
-}
-
-// Nobody else wants the seat, so whatever is lost for however long, it is bought once.
-func TestASeatIsBoughtOnceWhateverIsLost(t *testing.T) {
-	t.Parallel()
-	for seed := range uint64(32) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			r := rand.New(rand.NewPCG(seed, 1))
-			v := sellSeat(newWorld(t), seed%2 == 0, seed%3 == 0)
-			for range 6 {
-				mail, purchase, hold, undo := fate(r.IntN(4)), fate(1+r.IntN(3)), fate(r.IntN(4)), fate(r.IntN(4))
-				if v.oneHold && purchase == answerLost { // that is for an operator
-					purchase = requestLost
-				}
-				v.pass(time.Duration(1+r.IntN(40))*time.Second, func(e *wire.Effect) fate {
-					switch {
-					case isMail(e):
-						return mail
-					case isPurchase(e):
-						return purchase
-					case e.Undo:
-						return undo
-					}
-					return hold
-				})
-			}
-			v.pass(8*time.Second, allAnswered)
-			if v.oneHold && v.bookings == 0 { // a hold that the purchase may have used has to run out
-				v.pass(time.Minute, allAnswered)
-			}
-			v.wantOneBooking()
-		})
-	}
 }
 
 // So only another program can take the seat between the undo of one hold and the next.
@@ -383,306 +299,4 @@ func TestAHeldCallWaitsOnTheResourcesOfAHoldThatMayBeMadeAgain(t *testing.T) {
 			}
 		})
 	}
-}
-
-// The purchase is made at 43 s, or its intent is refused then. Its first hold lasts until 60 s, and its second until 100 s.
-func TestOthersWaitUntilAPurchasesSpareHoldsAreGone(t *testing.T) {
-	isUndo := func(e *wire.Effect) bool { return e.Undo }
-	isOldUndo := func(e *wire.Effect) bool { return e.Undo && string(e.References[0].Result) == "result-of-e1" }
-	isHold := func(e *wire.Effect) bool { return !isMail(e) && !isPurchase(e) && !e.Undo }
-	mailIsDown := func(others func(*wire.Effect) fate) func(*wire.Effect) fate {
-		return func(e *wire.Effect) fate {
-			if isMail(e) {
-				return requestLost
-			}
-			return others(e)
-		}
-	}
-	refusedMail := func(e *wire.Effect) fate {
-		if isMail(e) {
-			return denied
-		}
-		return only(isOldUndo, denied)(e)
-	}
-	for name, c := range map[string]struct {
-		start         func(w *world, oneHold, withHome bool) *venue
-		before, after func(*wire.Effect) fate
-		freeWithin    time.Duration
-	}{
-		"a slow undo":                     {sellSeat, mailIsDown(only(isUndo, turnedAway)), only(isUndo, turnedAway), 3 * time.Second},
-		"a hold that is left":             {sellSeat, mailIsDown(only(isUndo, denied)), allAnswered, 13 * time.Second},
-		"an unanswered renewal":           {sellSeat, mailIsDown(only(isHold, answerLost)), only(isHold, answerLost), 3 * time.Second},
-		"an unanswered purchase":          {sellSeat, only(isPurchase, requestLost), allAnswered, 55 * time.Second},
-		"a hold that an intent left":      {intendToBuy, mailIsDown(only(isUndo, denied)), allAnswered, 43 * time.Second},
-		"an intent that has been refused": {intendToBuy, mailIsDown(only(isOldUndo, denied)), refusedMail, 43 * time.Second},
-	} {
-		t.Run(name, func(t *testing.T) {
-			inEachHome(t, func(w *world, withHome bool) {
-				v := c.start(w, false, withHome)
-				v.pass(43*time.Second, c.before)
-				v.pass(6*time.Second, c.after)
-				got := w.playSeam("b: has timeout=1h", "b: call hold seat/1")
-				if strings.Contains(got, "to send") {
-					w.t.Fatalf("the other hold goes out, though the venue may have a spare one:\n%s", &w.out)
-				}
-				asked := w.out.Len()
-				v.pass(c.freeWithin, allAnswered)
-				if !strings.Contains(w.out.String()[asked:], "to send") {
-					w.t.Fatalf("the other hold still waits:\n%s", &w.out)
-				}
-			})
-		})
-	}
-}
-
-// Only the first hold may have been used. Each later one has been named by requests that had no effect.
-func TestHoldsAreUndoneAgainOnceAnUnansweredPurchaseIsOnlyTurnedAway(t *testing.T) {
-	inEachHome(t, func(w *world, withHome bool) {
-		v := sellSeat(w, false, withHome)
-		v.pass(3*time.Second, only(isPurchase, requestLost))
-		v.pass(85*time.Second, only(isPurchase, turnedAway))
-		v.pass(5*time.Second, allAnswered)
-		v.wantOneBooking()
-	})
-}
-
-// The second hold's renewal is due at 80 s, and cannot wait for the undo of the first.
-func TestAnOldHoldIsUndoneThoughItsUndoFailsUntilTheNextRenewal(t *testing.T) {
-	v := sellSeat(newWorld(t), false, false)
-	v.holds["result-of-e1"] += venueLifetimeMs // the venue keeps it for longer than it has promised
-	v.pass(85*time.Second, only(func(e *wire.Effect) bool { return isMail(e) || e.Undo }, turnedAway))
-	v.pass(10*time.Second, allAnswered)
-	v.wantOneBooking()
-}
-
-// The first hold may have been used. The relay that has the second one sends nothing until that has expired.
-func TestAHoldThatItsRelayFindsExpiredIsUndone(t *testing.T) {
-	inEachHome(t, func(w *world, withHome bool) {
-		v := sellSeat(w, false, withHome)
-		v.pass(3*time.Second, only(isPurchase, requestLost))
-		v.pass(45*time.Second, only(isPurchase, turnedAway))
-		purchase := w.named("e3")
-		for purchase.job == nil {
-			w.step("tick 500ms")
-		}
-		v.holds[holdOf(purchase.job.Effects[0])] += venueLifetimeMs
-		for range 60 {
-			w.step("tick 1s")
-		}
-		w.report(purchase, &wire.Result{Kind: wire.Result_IN_DOUBT, HoldExpired: true, HoldUnused: true})
-		v.pass(5*time.Second, allAnswered)
-		v.wantOneBooking()
-	})
-}
-
-func TestTheNewestHoldIsUndoneIfAnEarlierRelayReportsThePurchase(t *testing.T) {
-	inEachHome(t, func(w *world, withHome bool) {
-		v := sellSeat(w, false, withHome)
-		w.step("deliver e2")
-		purchase := w.named("e3")
-		late, gateway := wire.Copy(purchase.job), purchase.gateway
-		v.pass(time.Second, only(isPurchase, answerLost))
-		v.pass(47*time.Second, only(isPurchase, turnedAway))
-		if purchase.job != nil || len(v.live()) != 1 {
-			w.t.Fatalf("the venue has the holds %v after\n%s", v.live(), &w.out)
-		}
-		purchase.job, purchase.gateway = late, gateway
-		w.report(purchase, &wire.Result{})
-		v.pass(5*time.Second, allAnswered)
-		v.wantOneBooking()
-	})
-}
-
-// The venue's undo names the seat. The first hold runs out at 60 s, and its undo fails until after the next renewal, at 80 s.
-func TestTheUndoOfAHoldThatRanOutDoesNotReleaseANeighboursSeat(t *testing.T) {
-	inEachHome(t, func(w *world, withHome bool) {
-		v := sellSeat(w, false, withHome)
-		v.lateUndo = catalog.LateUndoSkip
-		v.pass(85*time.Second, only(func(e *wire.Effect) bool { return isMail(e) || e.Undo }, turnedAway))
-		v.holds["result-of-e1"] = v.now() + venueLifetimeMs // the neighbour's
-		v.pass(10*time.Second, allAnswered)
-		if v.bookings != 1 || v.holds["result-of-e1"] == 0 {
-			w.t.Fatalf("%d bookings are made, and the venue has the holds %v after\n%s", v.bookings, v.live(), &w.out)
-		}
-	})
-}
-
-func TestAPurchaseIsNotParkedBecauseOfItsOwnHoldWhoseUndoWasRefused(t *testing.T) {
-	inEachHome(t, func(w *world, withHome bool) {
-		v := sellSeat(w, true, withHome)
-		v.pass(59*time.Second, only(isMail, turnedAway))
-		v.holds["result-of-e1"] += 10_000 // its first request was slow
-		v.pass(20*time.Second, func(e *wire.Effect) fate {
-			switch {
-			case e.Undo:
-				return denied
-			case isMail(e) && v.now() < v.holds["result-of-e1"]-8000:
-				return turnedAway
-			}
-			return answered
-		})
-		parked := w.machine.outbox.ListParked(0, 2)
-		if len(parked) != 1 || !parked[0].Undo {
-			w.t.Fatalf("%v is parked, and not just the undo, after\n%s", parked, &w.out)
-		}
-		w.resolve(parked[0].Id, api.ResolveRequest_GIVE_UP)
-		v.wantOneBooking()
-	})
-}
-
-// The ticket service is down, and the purchase's relay keeps it for as long as it may.
-func TestAPurchaseIsWantedBackFromItsRelayInTimeForItsRenewal(t *testing.T) {
-	inEachHome(t, func(w *world, withHome bool) {
-		v := sellSeat(w, false, withHome)
-		began := v.now()
-		w.step("deliver e2")
-		if after := w.named("e3").job.Effects[0].HandBackWallMs - began; after < 39_000 || after > 41_000 {
-			w.t.Fatalf("it is wanted back after %d ms", after)
-		}
-		if got := w.playSeam("tick 41s", "postpone e3 pause=1ms is=harmless"); !strings.Contains(got, "e4: hold seat/1") {
-			w.t.Fatalf("its hold is not made again:\n%s", got)
-		}
-		if after := w.named("e4").job.Effects[0].HandBackWallMs - began; after < 45_000 || after > 55_000 {
-			w.t.Fatalf("the renewal, which holds up the purchase, is wanted back after %d ms", after)
-		}
-		v.pass(5*time.Second, allAnswered)
-		v.wantOneBooking()
-	})
-}
-
-func TestARenewalThatIsTurnedAwayIsTriedAgainBeforeTheHoldExpires(t *testing.T) {
-	inEachHome(t, func(w *world, withHome bool) {
-		v := sellSeat(w, false, withHome)
-		v.pass(43*time.Second, only(func(e *wire.Effect) bool { return !isMail(e) }, turnedAway))
-		v.pass(12*time.Second, only(isPurchase, turnedAway))
-		if live := v.live(); len(live) != 1 || live[0] == "result-of-e1" {
-			w.t.Fatalf("the venue has the holds %v after\n%s", live, &w.out)
-		}
-		v.pass(5*time.Second, allAnswered)
-		v.wantOneBooking()
-	})
-}
-
-func TestAHoldThatItsServiceOnlyRepeatsIsNotTakenForRenewed(t *testing.T) {
-	if knownbug.Open(t, "same-hold-counts-as-renewed") {
-		return
-	}
-	inEachHome(t, func(w *world, withHome bool) {
-		v := sellSeat(w, false, withHome)
-		v.repeats = true
-		v.pass(70*time.Second, only(isMail, turnedAway))
-		v.pass(5*time.Second, allAnswered)
-		v.wantOneBooking()
-	})
-}
-
-// The purchase is made at 43 s. Its first hold runs out at 60 s, and the undo of that fails, or its relay keeps it.
-func TestAFailingUndoKeepsNobodyWaitingOnceItsHoldHasRunOut(t *testing.T) {
-	for _, kept := range []bool{false, true} {
-		inEachHome(t, func(w *world, withHome bool) {
-			v := sellSeat(w, false, withHome)
-			v.pass(43*time.Second, only(func(e *wire.Effect) bool { return isMail(e) || e.Undo }, turnedAway))
-			undosFail := only(func(e *wire.Effect) bool { return e.Undo }, turnedAway)
-			v.pass(6*time.Second, undosFail)
-			if got := w.playSeam("b: has timeout=1h", "b: call hold seat/1"); strings.Contains(got, "to send") {
-				w.t.Fatalf("the other hold goes out, though the venue has a spare one:\n%s", &w.out)
-			}
-			effects := len(w.effects)
-			for range 13 {
-				if kept {
-					w.step("tick 1s")
-				} else {
-					v.pass(time.Second, undosFail)
-				}
-			}
-			if len(w.effects) == effects {
-				w.t.Fatalf("the other hold still waits:\n%s", &w.out)
-			}
-		})
-	}
-}
-
-// The spare hold is the first, which ends at 60 s, or one that the purchase has gone without, and that is reported by 51 s.
-func TestTheUndoOfASpareHoldIsNotSentOnceThatHasRunOut(t *testing.T) {
-	for name, c := range map[string]struct {
-		renewal, mail fate
-		endsAfter     time.Duration
-	}{
-		"the purchase still waits":     {answered, turnedAway, time.Minute},
-		"the purchase has been made":   {answered, answered, time.Minute},
-		"the purchase went without it": {answerLost, answered, 111 * time.Second},
-	} {
-		t.Run(name, func(t *testing.T) {
-			inEachHome(t, func(w *world, withHome bool) {
-				v := sellSeat(w, false, withHome)
-				v.lateUndo = catalog.LateUndoSkip
-				ends, undos := v.now()+c.endsAfter.Milliseconds(), 0
-				play := func(d time.Duration, mail, renewal fate) {
-					v.pass(d, func(e *wire.Effect) fate {
-						switch {
-						case e.Undo && v.now() > ends:
-							w.t.Fatalf("the undo is sent after\n%s", &w.out)
-						case e.Undo:
-							undos++
-							return turnedAway
-						case isMail(e):
-							return mail
-						case !isPurchase(e):
-							return renewal
-						}
-						return answered
-					})
-				}
-				play(43*time.Second, turnedAway, c.renewal)
-				play(6*time.Second, c.mail, c.renewal)
-				play(c.endsAfter-35*time.Second, c.mail, answered)
-				if undos == 0 {
-					w.t.Fatalf("no undo is sent in time:\n%s", &w.out)
-				}
-			})
-		})
-	}
-}
-
-// The purchase is made at 43 s with its first hold. The request for a second is never answered.
-func TestAFailingRequestForASpareHoldKeepsNobodyWaitingForLong(t *testing.T) {
-	if knownbug.Open(t, "failing-spare-request-closes-the-hall") {
-		return
-	}
-	w := newWorld(t)
-	v := sellSeat(w, false, false)
-	v.pass(43*time.Second, func(*wire.Effect) fate { return requestLost })
-	renewalFails := only(func(e *wire.Effect) bool { return e.Id&wire.RenewalBit != 0 }, requestLost)
-	v.pass(6*time.Second, renewalFails)
-	w.playSeam("b: has timeout=1h", "b: call hold seat/1")
-	effects := len(w.effects)
-	v.pass(4*time.Minute, renewalFails)
-	if len(w.effects) == effects && w.machine.outbox.CountParked() == 0 {
-		t.Fatalf("after %d bookings the other hold still waits, and nothing is parked", v.bookings)
-	}
-}
-
-// The venue refuses a second hold, and its undo names the seat. The only hold runs out at 60 s, and its undo fails until 70 s.
-func TestTheUndoOfAPurchasesOnlyHoldDoesNotReleaseANeighboursSeat(t *testing.T) {
-	v := sellSeat(newWorld(t), true, false)
-	v.lateUndo = catalog.LateUndoSkip
-	v.pass(70*time.Second, only(func(e *wire.Effect) bool { return isMail(e) || e.Undo }, turnedAway))
-	v.holds["result-of-e1"] = v.now() + venueLifetimeMs // the neighbour's
-	v.pass(5*time.Second, only(isMail, turnedAway))
-	if v.holds["result-of-e1"] == 0 {
-		t.Fatal("the neighbour's seat has been released")
-	}
-	v.pass(70*time.Second, only(isMail, turnedAway))
-	v.pass(5*time.Second, allAnswered)
-	v.wantOneBooking()
-}
-
-// The venue keeps the first hold for ten times its declared lifetime, and its undo names that hold. Undos fail until 70 s.
-func TestASpareHoldThatOutlastsItsLifetimeIsUndone(t *testing.T) {
-	v := sellSeat(newWorld(t), false, false)
-	v.holds["result-of-e1"] = v.now() + 10*venueLifetimeMs
-	v.pass(43*time.Second, only(func(e *wire.Effect) bool { return isMail(e) || e.Undo }, turnedAway))
-	v.pass(27*time.Second, only(func(e *wire.Effect) bool { return e.Undo }, turnedAway))
-	v.pass(time.Minute, allAnswered)
-	v.wantOneBooking()
 }

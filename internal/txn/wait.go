@@ -3,6 +3,7 @@ package txn
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"sluice/api"
 	"sluice/internal/transport/wire"
@@ -75,10 +76,14 @@ func (m *Machine) settle() {
 	}
 }
 
-// queueMoves reports whether the first in the queue of a service, or of a database's lane, may go on.
+// queueMoves reports whether the first in the queue of a service, of its purchases, or of a database's lane may go on.
 func (m *Machine) queueMoves(queue string) bool {
 	if moves, isLane := m.intents.QueueMoves(queue); isLane {
 		return moves
+	}
+	if strings.HasPrefix(queue, purchasesQueue) {
+		first := m.claims.FirstInServiceQueue(queue)
+		return m.queueForPurchases(first, first.Seal()) != queue
 	}
 	return m.outbox.MayCall(queue)
 }

@@ -1,5 +1,7 @@
 # buy-and-pay-fit-in-no-order: a purchase and a deciding payment were refused in both orders, with no safe way out
 
+**Closed by rule I28 of level 4:** a purchase rests on its first hold, so a deciding payment may follow it on that hold's resource. `TestAPaymentWithNoUndoCommitsWithAPurchaseWhoseHoldItOverlaps` shows that. See [holds](../holds.md). The rest is as it stood at level 3.
+
 ## How it showed
 
 A tester found it while attacking the fix of [held-call-overtakes-a-renewal](held-call-overtakes-a-renewal.md), which had caused it. A hold and a deciding payment named an order, and the purchase only a seat.

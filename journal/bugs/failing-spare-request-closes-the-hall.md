@@ -1,6 +1,6 @@
 # failing-spare-request-closes-the-hall: others wait while a request for a hold that nobody needs keeps failing
 
-This bug is open.
+**Closed by rule I28 of level 4:** no second hold is asked for while the first stands. `TestAPurchaseOnItsFirstHoldKeepsNobodyWaitingAfterwards` shows that. See [holds](../holds.md). The rest is as it stood at level 3.
 
 ## How it showed
 

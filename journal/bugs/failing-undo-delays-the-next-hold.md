@@ -1,6 +1,6 @@
 # failing-undo-delays-the-next-hold: a seat stays free while the undo of its expired hold fails
 
-This bug is open.
+**Closed by rule I28 of level 4:** no hold is undone after its commit, so the next waits for no undo. `TestTheNextHoldWaitsForNoUndo` shows that. See [holds](../holds.md). The rest is as it stood at level 3.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # forced-purchase-overtakes-its-holds-undo: a hold is undone after a purchase that an operator has forced has used it
 
-This bug is open.
+**Closed by rule I28 of level 4:** after the commit, only `give-up` undoes a hold. `TestAPurchaseThatAnOperatorForcesIsNotFollowedByTheUndoOfItsHold` shows that. See [holds](../holds.md). The rest is as it stood at level 3.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Holds expire in a backlog of purchases that outlasts them
 
-This bug is open.
+**Closed by rule I28 of level 4:** a seal waits until its purchase fits in the first half of its hold's lifetime. `TestNoHoldExpiresInABacklogOfPurchases` shows that. See [holds](../holds.md). The rest is as it stood at level 3.
 
 ## How it showed
 

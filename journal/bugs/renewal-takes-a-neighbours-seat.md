@@ -1,6 +1,8 @@
 # renewal-takes-a-neighbours-seat: one purchase's renewal can take the seat that another's has just released
 
-This bug is open. It no longer parks a purchase in the finder's cases.
+**Closed by rule I28 of level 4:** a purchase goes first, and never has two holds. `TestNoBuyerInAFullHallAsksForAHoldWhileItHasOne` shows that. See [holds](../holds.md). The rest is as it stood at level 3.
+
+It no longer parks a purchase in the finder's cases.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # same-hold-counts-as-renewed: a hold that its service only repeats is taken for renewed
 
-This bug is open.
+**Closed by rule I28 of level 4:** a new hold is asked for only once the old one must have run out. `TestAVenueThatRepeatsAHoldIsAskedOnlyOnceThatHasEnded` shows that. See [holds](../holds.md). The rest is as it stood at level 3.
 
 ## How it showed
 

@@ -8,9 +8,11 @@ import (
 	"sluice/internal/transport/wire"
 )
 
-// A purchase may wait long after its commit: for its service, or for an effect that it must follow. If its hold
-// expires meanwhile, the service might sell a seat that it has given to somebody else, or at another price.
-// So no request for it leaves from then on, and the outbox makes the hold again. If it cannot, an operator decides.
+// If an outage outlasts a purchase's hold, the service might sell a seat that it has given to somebody else, or at another price.
+// So no request for the purchase leaves from then on. The relay only reports that, and package txn/outbox/hold decides what follows.
+
+// isRescue reports whether an effect is one that the outbox has made for the sake of a purchase's hold.
+func isRescue(effect *wire.Effect) bool { return effect.Id >= wire.RescueBit }
 
 // holdExpired ends a delivery whose hold may have expired, and no request of which has taken effect.
 type holdExpired struct{}
@@ -42,7 +44,7 @@ func (d *delivery) isTooLateToSend(then time.Time) bool {
 	return d.holdExpiresBy(then)
 }
 
-// needsNewHold reports whether a purchase, no request of which may have taken effect, should get a new hold rather than leave then.
+// needsNewHold reports whether a purchase, no request of which may have taken effect, has too little time left to leave then.
 // A request is cut short at its hold's end, so it needs its whole time-out before that. Otherwise:
 //
 //	a purchase leaves just before its hold ends, and is made     the relay hangs up before the answer
@@ -57,24 +59,14 @@ func (d *delivery) needsNewHold(then time.Time) bool {
 
 // isWantedBack reports whether a job that cannot be delivered now must go back to the outbox, which has a hold to see to. Otherwise:
 //
-//	a thousand purchases wait for the probes of a service that is down     each stays here for minutes
-//	no hold is made again while a relay has its purchase                   the holds expire, though their own service is up
+//	a thousand intents wait for the probes of a decider that is down     each stays here for minutes
+//	no intent is withdrawn while a relay has it                          they commit on holds that have expired
 func (e *retryLoop) isWantedBack() bool {
 	if e.waiter != pooled {
 		return false
 	}
 	from := e.job.Effects[0].HandBackWallMs
 	return from != 0 && e.agingTime(e.now()).UnixMilli() >= from
-}
-
-// retriesWithItsHold reports whether a purchase that is wanted back first gets a retry, after a pause. It always gets the one
-// that goes at once, and others while they leave time to make its hold again. Otherwise:
-//
-//	a purchase is made, and its one answer is lost     it is handed back, and gets a new hold
-//	it is resent under its key, with another body      the service refuses that, and it is parked in doubt
-func (e *retryLoop) retriesWithItsHold(pause time.Duration) bool {
-	ends := e.job.Effects[0].HoldExpiresWallMs
-	return ends != 0 && (pause == 0 || e.agingTime(e.deadline().Add(pause+e.service.ClockError)).UnixMilli() < ends)
 }
 
 // parkWithoutHold returns the result of an effect whose hold has expired.
@@ -87,8 +79,8 @@ func parkWithoutHold(mayHaveLanded bool) *wire.Result {
 	return result
 }
 
-// withholdLateUndo takes the result of an undo that is not sent, because its hold may have expired: see outbox/spare.go.
-// Others wait for the undo of a pending call, so that ends only once the hold has surely run out. For a renewal the outbox sees to this.
+// withholdLateUndo takes the result of an undo that is not sent, because its hold may have expired: see outbox/lateundo.go.
+// Others wait for the undo of a pending call, so that ends only once the hold has surely run out.
 func (d *delivery) withholdLateUndo(undo *wire.Effect, result *wire.Result) (*wire.Result, error) {
 	if d.call.Tool.LateUndo != catalog.LateUndoSkip {
 		result.Reason = "its hold may expire within the service's timeout, or may have expired, and a late undo could release what has been given to somebody else since. " +
@@ -96,7 +88,7 @@ func (d *delivery) withholdLateUndo(undo *wire.Effect, result *wire.Result) (*wi
 		return result, nil
 	}
 	overBy := time.UnixMilli(undo.HoldOverByWallMs).Add(d.service.ClockError)
-	if left := overBy.Sub(d.TimeOfDay(d.now())); left > 0 && undo.Id&wire.RenewalBit == 0 {
+	if left := overBy.Sub(d.TimeOfDay(d.now())); left > 0 && !isRenewal(undo) {
 		return nil, postponed(left + time.Millisecond)
 	}
 	return leaveHold("it is too late for its undo"), nil
@@ -108,18 +100,18 @@ func leaveHold(because string) *wire.Result {
 	return result
 }
 
-// checkRenewal takes the answer to a hold that has been made again. One that its purchase cannot use counts as no hold,
-// and is left to expire. Otherwise a 202 with no id would have the good hold undone, and the purchase parked.
-func (c *Relay) checkRenewal(renewal *wire.Effect, hold *catalog.Tool, result *wire.Result) *wire.Result {
+// checkRescue takes the answer to a hold that has been made again. One that its purchase cannot use counts as no hold,
+// and is left to expire. Otherwise a 202 with no id would have the purchase sent with no hold.
+func (c *Relay) checkRescue(rescue *wire.Effect, hold *catalog.Tool, result *wire.Result) *wire.Result {
 	tools := c.Catalog().Tools
 	var purchase wire.Payload
-	if purchase.UnmarshalVT(renewal.Purchase) == nil && tools[purchase.Tool] != nil && tools[purchase.Tool].Request != nil {
+	if purchase.UnmarshalVT(rescue.Purchase) == nil && tools[purchase.Tool] != nil && tools[purchase.Tool].Request != nil {
 		call := catalog.Call{Tool: tools[purchase.Tool], Arguments: purchase.Arguments}
 		if err := call.CheckHold(result.Value); err != nil {
 			return ended(wire.Result_IN_DOUBT, "its hold was made again, but %v", err)
 		}
 	}
-	result.HoldLifetimeMs, result.LoweredLifetimeMs = c.lifetimesMs(renewal, hold)
+	result.HoldLifetimeMs, result.LoweredLifetimeMs = c.lifetimesMs(rescue, hold)
 	return result
 }
 

@@ -74,6 +74,6 @@ func (e *retryLoop) dateDoubt(doubt *wire.Result) error {
 // taken effect, which an operator may say at any time. A job that has found no route has no service, and so no time-out.
 func (e *retryLoop) mayParkLater() bool {
 	effect := e.job.Effects[0]
-	concernsHold := effect.HoldExpiresWallMs != 0 && !effect.Undo || effect.Id&wire.RenewalBit != 0
+	concernsHold := effect.HoldExpiresWallMs != 0 && !effect.Undo || isRescue(effect)
 	return e.service != nil && e.waiter == pooled && !concernsHold && !wire.IsHosted(effect.Service) && !followsLostRelay(effect)
 }

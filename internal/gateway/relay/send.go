@@ -41,11 +41,8 @@ func (e *retryLoop) send(ctx context.Context, job *wire.Job) (*wire.Result, erro
 	if err != nil {
 		return unsendable(job, err), nil
 	}
-	if effect.Undo && effect.RenewedHold != nil && !call.Tool.UndoTellsApart(call.Result, effect.RenewedHold) {
-		return leaveHold("its undo might release the new one too"), nil
-	}
-	if effect.RenewedHold != nil && !call.Tool.Held() && !call.Tool.UndoNamesResult() {
-		return ended(wire.Result_REFUSED, "the purchase has gone on without this hold, which could not be undone apart from its own"), nil
+	if result := withholdRenewal(effect, call); result != nil {
+		return result, nil
 	}
 	call.Job = job
 	e.aim(call.Tool.Service)
@@ -63,8 +60,8 @@ func (e *retryLoop) send(ctx context.Context, job *wire.Job) (*wire.Result, erro
 	if result.GetHoldExpired() {
 		result.HoldUnused = effect.RenewedHold != nil && !e.holdUsed
 	}
-	if effect.Id&wire.RenewalBit != 0 && !effect.Undo && err == nil && result.Kind == wire.Result_DONE {
-		result = e.checkRenewal(effect, call.Tool, result)
+	if isRescue(effect) && !effect.Undo && err == nil && result.Kind == wire.Result_DONE {
+		result = e.checkRescue(effect, call.Tool, result)
 	} else if !effect.Undo && err == nil && result.GetKind() == wire.Result_DONE && call.Tool.Lifetime > 0 {
 		present, lowered := e.lifetimesMs(effect, call.Tool)
 		result.HoldLifetimeMs = max(present, lowered)
@@ -433,7 +430,6 @@ func (d *delivery) sendOnce(ctx context.Context, deadline time.Time) driver.Answ
 		}
 	}
 	answer := d.ask(ctx, deadline, func(deadline time.Time) driver.Answer { return d.driver.Send(ctx, deadline, d.call) })
-	harmless := answer.NotSent || answer.Kind == driver.Retry && d.call.Tool.Dedupe != catalog.DedupeLookup // see withLookup
-	d.holdUsed = d.holdUsed || !harmless
+	d.noteUseOfHold(answer)
 	return answer
 }

@@ -230,11 +230,8 @@ func (c *checker) find(kind history.Kind, memo history.Memo) (first *history.Eff
 func (c *checker) checkIrreversibles(number int, winner *history.Run) {
 	var previous *history.Effect
 	gap := false
-	for i, s := range winner.Steps {
-		if !isIrreversible(s.Verb) || s.Refused {
-			continue
-		}
-		memo := winner.Memo(i)
+	for _, i := range c.irreversiblesInOrder(winner) {
+		s, memo := winner.Steps[i], winner.Memo(i)
 		e, count := c.find(kindOf(s.Verb), memo)
 		if _, parked := c.parked.memos[memo]; parked || e == nil {
 			c.undelivered = append(c.undelivered, undelivered{int32(number), memo, s, e != nil})
@@ -252,6 +249,22 @@ func (c *checker) checkIrreversibles(number int, winner *history.Run) {
 		c.checkContent(winner, i, e)
 		previous = e
 	}
+}
+
+// irreversiblesInOrder returns the steps of a run's bookings and mails. A booking that has a hold is a purchase, and goes first.
+func (c *checker) irreversiblesInOrder(run *history.Run) []int {
+	var purchases, others []int
+	for i, s := range run.Steps {
+		if !isIrreversible(s.Verb) || s.Refused {
+			continue
+		}
+		if hold, _ := c.find(history.Hold, run.Memo(i)); hold != nil {
+			purchases = append(purchases, i)
+		} else {
+			others = append(others, i)
+		}
+	}
+	return append(purchases, others...)
 }
 
 func (c *checker) checkContent(winner *history.Run, i int, e *history.Effect) {

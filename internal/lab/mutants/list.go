@@ -112,13 +112,31 @@ var mutants = []mutant{
 	{name: "long-backlog-hides-a-moved-tool", file: "internal/txn/configuration.go", edits: []edit{
 		{" || !m.overlooksMovedTools()", ""},
 	}},
+	{name: "purchase-behind-a-mail", file: "internal/gateway/commit.go", edits: []edit{
+		{"t.putPurchasesFirst(seal.Held)", ""},
+	}},
+	{name: "purchase-commits-into-a-backlog", file: "internal/txn/purchase.go", edits: []edit{
+		{"backlogMs >= spareMs ||", "backlogMs < 0 ||"},
+	}},
+	{name: "purchase-follows-another-run", file: "internal/txn/gate.go", edits: []edit{
+		{"return m.awaitPredecessors(t, seal)", "return nil"},
+	}},
+	{name: "rescue-before-the-hold-has-run-out", file: "internal/txn/outbox/hold/hold.go", edits: []edit{
+		{"return s.sleep(Lapsed, s.OverByUs)", "return s.sleep(Lapsed, e.NowUs)"},
+	}},
+	{name: "unused-rescue-stops-nobody", file: "internal/txn/outbox/purchase.go", edits: []edit{
+		{"o.tell(e, hold.ExpiredUnanswered, nil, nil)", "o.tell(e, hold.Expired, nil, nil)"},
+	}},
+	{name: "rescue-beside-a-lost-historys-hold", file: "internal/txn/outbox/hold/hold.go", edits: []edit{
+		{"e.Fact == Restored || asking", "asking"},
+	}},
 	{name: "commit-on-an-aged-hold", file: "internal/txn/attempts/holds.go", edits: []edit{
 		{"p.GetFreshForMs() != 0 &&", "false &&"},
 	}},
 	{name: "held-call-overtakes-a-renewal", file: "internal/txn/gate.go", edits: []edit{
-		{", waitFor(m.renewableOn(resource)))", ")"},
+		{", waitFor(m.purchaseOn(resource)))", ")"},
 	}},
-	{name: "spare-hold-stops-nobody", file: "internal/txn/outbox/linger.go", edits: []edit{
+	{name: "spare-hold-stops-nobody", file: "internal/txn/outbox/level3_spares.go", edits: []edit{
 		{"if !o.mayHaveSpares(e) {", "if true {"},
 	}},
 	{name: "no-fencing-of-relays", file: "internal/txn/outbox/jobs.go", edits: []edit{
@@ -208,7 +226,7 @@ var mutants = []mutant{
 		{"key = frontier.Write", "key = frontier.Add"},
 	}},
 	{name: "lane-overtakes-an-ordered-effect", file: "internal/txn/intents/order.go", edits: []edit{
-		{"holder != nil || inLane && owed(held.OrderingKey)", "holder != nil"},
+		{"holder != nil || first && owed(held.OrderingKey)", "holder != nil"},
 	}},
 	{name: "verdicts-in-any-order", file: "internal/txn/intents/lane.go", edits: []edit{
 		{"v.Number != l.Decided+1 ||", "v.Number <= l.Decided ||"},

@@ -502,8 +502,9 @@ class Check:
             if times >= 100:
                 self.rule("a repair ends", False, call, "was made", times, "times")
         owned, last, written = set(), {}, set()
+        upgraded = any(event.get("lane") == "upgrade" for event in self.r.harness)
         for outcome in self.commits:
-            trace, before, booked = outcome["result"], None, None
+            trace, irreversible, booked = outcome["result"], [], None
             for tool, args, told in trace["calls"]:
                 if tool in ("put", "pad_put", "safe_put"):
                     written.add((args["key"], args["value"]["by"], args["value"].get("n")))
@@ -554,14 +555,7 @@ class Check:
                 if tool in HELD:
                     self.rule("nothing is released early", effect["arrived"] > trace["t1"], effect)
                 if tool in HELD - {"note", "pay", "h_pay"}:
-                    self.rule(
-                        "effects go out in order",
-                        not before or before["t"] < effect["t"],
-                        "within a workflow",
-                        before,
-                        effect,
-                    )
-                    before = effect
+                    irreversible.append(effect)
                 if tool in ("mail", "note", "book", "h_set", "pay", "h_pay"):
                     self.rule(
                         "effects go out in order",
@@ -571,6 +565,15 @@ class Check:
                         effect,
                     )
                     last[args["key"]] = effect
+            if len(irreversible) > 1:
+                # Purchases go first. A trial with an upgrade also has commits of level 3, where they do not.
+                orders = [sorted(irreversible, key=lambda effect: effect["tool"] != "book")] + [irreversible] * upgraded
+                self.rule(
+                    "effects go out in order",
+                    any(all(a["t"] < b["t"] for a, b in zip(order, order[1:], strict=False)) for order in orders),
+                    "within a workflow",
+                    irreversible,
+                )
         for effect in effects.values():
             if effect["tool"] in HELD:
                 self.rule("nothing held appears without its commit", effect["id"] in owned, effect)

@@ -257,13 +257,15 @@ def wild_waits(c, seconds):
 
 
 def holds(c, seconds):
-    """Holds last for 6 s, and the purchases wait behind services that are down for longer. The venue is always up."""
+    """Holds last for 6 s, and services are down for longer. So are the venue's sales, but not its holds."""
     load(c, 150, 0, keys=1500)
     c.services("/control", holdLifetime=6)
     side_by_side(
         c,
         seconds,
-        Services(c, 0, ["outage"], down=["post", "post", "shop", "host", "vault"], rest=(1, 4)),
+        Services(
+            c, 0, ["outage"], down=["post", "post", "shop", "host", "vault", "venue/book", "venue/book"], rest=(1, 4)
+        ),
         added_home(c, 1, 0.5, menu=["kill"], rest=(5, 10)),
         Replicas(c, 0, ["kill", "restart", "kill_all"], rest=(6, 12)),
         Gateways(c, ["kill", "restart"], rest=(3, 8)),

@@ -1,34 +1,42 @@
 package sim
 
 import (
-	"encoding/json"
 	"fmt"
 	"time"
 
-	"sluice/api"
 	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
 )
 
-// The carrier also sells tickets, each against an option: a hold that expires. Services are down for longer than
-// an option lasts, so the outbox must renew it (I28). Nobody else wants a ticket's seat.
+// The carrier also sells tickets, each against an option: a hold that expires. Its records check what I28 promises:
+//
+//   - A purchase is never sent on an option that has expired, unless an operator has let it go.
+//   - It never has two options, and none of its options is undone.
+//   - It needs a second one only after an outage, however long the backlog.
+//   - It is parked only if another program has had its seat for a whole lifetime.
+//   - When nothing is owed, no option stands.
 
 // FirstSeedWithExpiringHolds starts a range of 10^12 seeds whose workflows buy tickets.
 const FirstSeedWithExpiringHolds = 7 * FirstSeedWithHomes
 
 type holdsPlan struct {
 	Lifetime time.Duration // of an option, or 0 if there are none
-	OneASeat bool          // the carrier refuses an option while the seat has another, or is sold
 	Shared   bool          // options name no resource, so that many purchases wait at once
+	Rival    bool          // another program takes seats that fall free, for a while
+	Crowded  bool          // nothing fails, but purchases are slow, and so many that their backlog would outlast their options
+	Restore  bool          // see restore.go
 }
+
+// crowdedLag is how long a purchase takes at a crowded carrier, which is most of the time-out.
+const crowdedLag = 200 * ms
 
 func (p *plan) drawHolds(seed uint64) {
 	if seed/FirstSeedWithHomes != FirstSeedWithExpiringHolds/FirstSeedWithHomes || p.SellOut {
 		return
 	}
 	d := diceOf(seed ^ 0x401d5)
-	p.Holds = holdsPlan{Lifetime: pick(d, 6000*ms, 10000*ms), OneASeat: d.chance(0.5), Shared: d.chance(0.5)}
+	p.Holds = holdsPlan{Lifetime: pick(d, 6000*ms, 10000*ms), Rival: d.chance(0.5), Shared: d.chance(0.5)}
 	p.Storm, p.FaultGap, p.Rivals, p.Workflows = 3*p.Holds.Lifetime, 4*p.FaultGap, 0, min(p.Workflows, 12)
 	p.ReconfigureEvery *= 6 // the storm is that much longer
 	p.Tools = append(some(d, 0.4, p.Tools), "mail", p.Holds.purchase(), p.Holds.purchase())
@@ -36,9 +44,28 @@ func (p *plan) drawHolds(seed uint64) {
 	if len(p.Approval.Guarded) > 0 {
 		p.Approval.Guarded = some(d, 0.4, p.Tools)
 	}
-	if s := p.Services["carrier"]; d.chance(0.7) {
-		s.Dedupe, s.RemembersRefusals, s.KeyLifetime = catalog.DedupeKey, true, time.Hour
-		p.Services["carrier"] = s
+	carrier := p.Services["carrier"]
+	if d.chance(0.7) {
+		carrier.Dedupe, carrier.RemembersRefusals, carrier.KeyLifetime = catalog.DedupeKey, true, time.Hour
+	}
+	p.Services["carrier"] = carrier
+	if d.chance(0.1) {
+		p.crowd()
+	} else {
+		p.Holds.Restore = !p.Files && d.chance(0.4)
+	}
+}
+
+func (p *plan) crowd() {
+	p.Holds = holdsPlan{Lifetime: p.Holds.Lifetime, Shared: true, Crowded: true}
+	p.Tools, p.Steps, p.Workflows, p.Storm = []string{"pass", "pass", "mail"}, 2, 80, time.Second
+	p.Faults, p.Stragglers, p.Loss, p.Flakes, p.Latency, p.Disk, p.Approval = nil, 0, 0, 0, ms, ms, approvalPlan{}
+	p.Claims, p.MaxOpen, p.Scoped = "lazy", 1000, 0 // so that nothing else slows the commits
+	for name, s := range p.Services {
+		if s.MaxBacklog = 1000; name == "carrier" {
+			s.Concurrency, s.Latency = 1, 2*ms
+		}
+		p.Services[name] = s
 	}
 }
 
@@ -57,30 +84,26 @@ var holdTools = []*tool{
 	{"open_option", "carrier", "", adds, false, func(*state, *call) (string, bool) { return "", true }, nil},
 }
 
-// seat is what a purchase and its options have in common.
+// seat is what a purchase and all its options have in common.
 type seat struct {
-	path, memo string
-	n          int64
+	call                   undoable // of its first option
+	options                []*option
+	committed              bool
+	waived                 bool          // an operator has let its purchase go without an option
+	takenSince, takenUntil time.Duration // by another program
 }
 
-func seatOf(c *call) seat { return seat{c.Path, c.Memo, c.N} }
-
 type option struct {
-	seat
+	*seat
 	id           string
 	until        time.Duration
-	renews       bool
 	used, undone bool
-	undoSent     bool
-	told         bool // a gateway has heard of it
 }
 
 // options is the carrier's record of them, and checks what is done with them.
 type options struct {
-	world  *world
-	all    []*option
-	unsure map[seat]bool // the outbox may have taken one of its purchase's requests for unanswered
-	waived map[seat]bool // an operator has let its purchase go without an option
+	world *world
+	all   []*option
 }
 
 func isOption(tool *catalog.Tool) bool { return tool.Lifetime > 0 }
@@ -94,55 +117,29 @@ func (o *options) named(result []byte) *option {
 		}
 	}
 	o.world.fail("there is no option %q", result)
-	return &option{}
+	return &option{seat: &seat{}}
+}
+
+// firstOf returns the option with which a purchase committed.
+func (o *options) firstOf(purchase []byte) *option {
+	var payload wire.Payload
+	must(payload.UnmarshalVT(purchase))
+	return o.named(payload.Hold)
 }
 
 func (o *options) isLive(option *option) bool {
 	return !option.used && !option.undone && o.world.now < option.until
 }
 
-// purchases counts a seat's purchases that are committed, and those of them that are still owed. A run may make the same call twice.
-func (o *options) purchases(c *call) (committed, owed int) {
-	r := o.world.attemptOf(c).flow.committed
-	if r == nil {
-		return 0, 0
-	}
-	matches := func(other *call) bool {
-		return other.tool.name == o.world.plan.Holds.purchase() && seatOf(other) == seatOf(c)
-	}
-	for _, m := range r.calls {
-		if m.answer.Kind == api.Answer_HELD && matches(m.call) {
-			committed++
-		}
-	}
-	for _, other := range o.world.promises.owed[r] {
-		if matches(other) {
-			owed++
-		}
-	}
-	return committed, owed
-}
-
 // sending takes any call that a gateway is about to send. A request may then wander for longer than its option lasts.
 func (o *options) sending(sent *driver.Call) {
-	switch {
-	case isOption(sent.Tool) && sent.Undo:
-		o.named(sent.Result).undoSent = true
-	case needsOption(sent.Tool):
-		option, e := o.named(sent.Hold), sent.Job.Effects[0]
-		if e.Grants > 1 || e.Generation > 0 {
-			o.unsure[option.seat] = true
-		}
-		if o.world.now >= option.until && !o.waived[option.seat] {
-			o.world.fail("the purchase of %v is sent %v after its option %s expired", option.seat, o.world.now-option.until, option.id)
-		}
+	if !needsOption(sent.Tool) {
+		return
 	}
-}
-
-// answered takes any answer that has reached a gateway.
-func (o *options) answered(sent *driver.Call, answer driver.Answer) {
-	if isOption(sent.Tool) && !sent.Undo && answer.Kind == driver.Done {
-		o.named(answer.Value).told = true
+	option := o.named(sent.Hold)
+	option.committed = true
+	if o.world.now >= option.until && !option.waived {
+		o.world.fail("a purchase is sent %v after its option %s expired", o.world.now-option.until, option.id)
 	}
 }
 
@@ -151,41 +148,53 @@ func (o *options) perform(c *call, sent *driver.Call) (value string, ok bool) {
 	w := o.world
 	if sent.Undo {
 		option := o.named(sent.Result)
-		if option.used || option.undone {
-			w.fail("the option %s of %v is undone after it was used or undone", option.id, option.seat)
+		if option.committed || option.undone {
+			w.fail("the option %s is undone after its commit, or twice", option.id)
 		}
 		option.undone = true
 		return "null", true
 	}
-	made := &option{seat: seatOf(c), id: fmt.Sprintf(`{"ref":"o%d"}`, len(o.all)), until: w.now + w.plan.Holds.Lifetime}
-	if made.renews = sent.Job.Effects[0].Id&wire.RenewalBit != 0; made.renews {
-		if _, owed := o.purchases(c); w.plan.Holds.OneASeat && o.countLive(made.seat) >= owed {
-			w.count("carrier: refused a second option on a seat")
+	made := &option{seat: &seat{call: undoableOf(c)}, id: fmt.Sprintf(`{"ref":"o%d"}`, len(o.all)), until: w.now + w.plan.Holds.Lifetime}
+	if purchase := sent.Job.Effects[0].Purchase; purchase != nil {
+		if made.seat = o.firstOf(purchase).seat; !o.rescues(made.seat) {
 			return "", false
 		}
-		w.count("carrier: renewed an option")
 	}
-	o.all = append(o.all, made)
+	o.all, made.options = append(o.all, made), append(made.options, made)
 	return made.id, true
 }
 
-func (o *options) countLive(s seat) (n int) {
-	for _, option := range o.all {
-		if option.seat == s && o.isLive(option) {
-			n++
+// rescues takes a request for a new option on a committed purchase's seat, and reports whether that is free.
+func (o *options) rescues(s *seat) bool {
+	w := o.world
+	s.committed = true
+	for _, earlier := range s.options {
+		if o.isLive(earlier) {
+			w.fail("a second option is asked for, while %s has %v left", earlier.id, earlier.until-w.now)
 		}
 	}
-	return n
+	if w.plan.Holds.Crowded {
+		w.fail("the option %s has expired in a backlog, though nothing has failed", s.options[0].id)
+	}
+	if w.plan.Holds.Rival && s.takenUntil == 0 && w.chance(0.5) {
+		s.takenSince, s.takenUntil = w.now, w.now+w.upTo(2*w.plan.Holds.Lifetime)
+	}
+	if w.now < s.takenUntil {
+		w.count("carrier: refused to rescue a purchase")
+		return false
+	}
+	w.count("carrier: rescued a purchase")
+	return true
 }
 
 // bought takes a purchase that has just taken effect.
 func (o *options) bought(c *call, sent *driver.Call) {
-	option := o.named(sent.Hold)
-	if option.seat != seatOf(c) || option.used || option.undone && !o.waived[option.seat] {
+	option, first := o.named(sent.Hold), o.firstOf(sent.Job.Effects[0].Payload)
+	if option.seat != first.seat || option.call != undoableOf(o.world.promises.immediate(c)) || option.used || option.undone {
 		o.world.fail("%s %+v comes with the option %+v", c.tool.name, *c, *option)
 	}
-	if option.used = true; option.renews {
-		o.world.count("carrier: sold a ticket against a renewed option")
+	if option.used = true; option != first {
+		o.world.count("carrier: sold a ticket against a new option")
 	}
 }
 
@@ -197,44 +206,39 @@ func (o *options) alwaysTells() bool {
 
 // parkedWithout takes a purchase that is parked for want of an option, and has not been made. The operator will let it go.
 func (o *options) parkedWithout(e *wire.Effect) {
-	var payload wire.Payload
-	var c call
-	must(payload.UnmarshalVT(e.Payload))
-	must(json.Unmarshal(payload.Arguments, &c))
-	o.waived[seatOf(&c)] = true
-	if committed, _ := o.purchases(&c); o.alwaysTells() && committed == 1 {
-		o.world.fail("effect %d, the purchase of %v, is parked though nobody else wants its seat: %s", e.Id, seatOf(&c), e.Parked.Reason)
+	s := o.firstOf(e.Payload).seat
+	s.waived = true
+	o.world.count("operator: let a purchase go without an option")
+	if o.alwaysTells() && s.takenUntil-s.takenSince < o.world.plan.Holds.Lifetime {
+		o.world.fail("effect %d is parked, though nobody else has had its seat for a lifetime: %s", e.Id, e.Parked.Reason)
 	}
 }
 
-// settled wants every option of a call that did not commit to be undone, and no other to be left that could have been.
+// settled wants every option of a call that did not commit to be undone, and no other to stand.
 func (o *options) settled() {
 	for _, option := range o.all {
-		committed, _ := o.purchases(&call{Path: option.path, Memo: option.memo, N: option.n})
-		switch {
-		case committed == 0 && !option.undone:
+		if !option.committed && !option.undone {
 			o.world.fail("the option %+v is not undone, and its purchase did not commit", *option)
-		case option.renews && !option.told && o.alwaysTells():
-			o.world.fail("the renewal that made the option %+v was dropped", *option)
-		case o.isLive(option) && !option.undoSent && !o.unsure[option.seat] && o.alwaysTells():
-			o.world.fail("the option %+v is left to expire", *option)
+		} else if o.isLive(option) {
+			o.world.fail("nothing is owed, and the option %+v still stands", *option)
 		}
 	}
 }
 
-// outlastOptions has a service that purchases wait for go down, or lose its answers, again and again while the storm lasts.
+// outlastOptions has a service go down, or lose its answers, again and again while the storm lasts.
 func (w *world) outlastOptions(name string) {
-	if !w.stormy() {
+	if !w.stormy() || w.plan.Holds.Crowded {
 		return
 	}
-	faults, longest := &w.services[name].outages, 2*w.plan.Holds.Lifetime
-	if name == "carrier" && w.chance(0.6) {
-		faults, longest = &w.services[name].mutings, w.plan.Holds.Lifetime/2
+	s := w.services[name]
+	faults := &s.outages
+	if name == "carrier" {
+		faults = pick(w.dice, &s.outages, &s.mutings, &s.closures)
 	}
 	w.after(nil, w.upTo(w.plan.Holds.Lifetime/2), func() {
 		*faults++
 		w.broken++
-		w.after(nil, w.upTo(longest), func() {
+		w.after(nil, w.upTo(2*w.plan.Holds.Lifetime), func() {
 			*faults--
 			w.broken--
 			w.outlastOptions(name)

@@ -53,17 +53,24 @@ type version struct {
 	value []byte
 }
 
-func (h history) Get(key []byte) []byte                { return h.at(string(key), ^uint64(0)) }
-func (h history) Scan([]byte, func(key, value []byte)) {} // it is loaded only while empty
+func (h history) Get(key []byte) []byte { return h.at(string(key), ^uint64(0)) }
+
+func (h history) Scan(prefix []byte, visit func(key, value []byte)) {
+	h.latest(prefix).Scan(prefix, visit)
+}
 
 func (h history) ScanFrom(prefix, from []byte, visit func(key, value []byte) bool) {
+	h.latest(prefix).ScanFrom(prefix, from, visit)
+}
+
+func (h history) latest(prefix []byte) table.Memory {
 	latest := table.Memory{}
 	for key := range h {
 		if strings.HasPrefix(key, string(prefix)) {
 			latest.Put([]byte(key), h.Get([]byte(key)))
 		}
 	}
-	latest.ScanFrom(prefix, from, visit)
+	return latest
 }
 
 func (h history) at(key string, index uint64) []byte {

@@ -16,7 +16,7 @@ const operateEvery = 300 * ms
 // operate resolves what is parked, through any gateway that answers.
 func (w *world) operate() {
 	f := pick(w.dice, w.fronts...)
-	if w.audit.parked == 0 && !slices.ContainsFunc(w.workflows, (*workflow).awaitsRetry) || !f.running() || f.gateway == nil {
+	if w.audit.parked == 0 && !slices.ContainsFunc(w.workflows, (*workflow).awaitsRetry) || !f.running() || f.gateway == nil || w.restoring == backedUp {
 		return
 	}
 	w.spawn(f.process, func() {

@@ -63,12 +63,14 @@ const FirstSeedWithHomes = 1_000_000_000_000
 // FirstSeedWithFunctions is likewise the first that may have what a user's own functions bring, such as queued reads.
 const FirstSeedWithFunctions = 2_000_000_000_000
 
-// FreshSeed draws a seed that may have anything that the simulator can do, except holds that expire.
+// FreshSeed draws a seed that may have anything that the simulator can do.
 func FreshSeed() uint64 {
 	if rand.IntN(8) == 0 {
 		return FirstSeedWithDeploys + rand.Uint64N(1e12)
 	}
-	switch rand.IntN(5) {
+	switch rand.IntN(6) {
+	case 5:
+		return FirstSeedWithExpiringHolds + rand.Uint64N(1e12)
 	case 0:
 		return FirstSeedWithSearches + rand.Uint64N(1e12)
 	case 1:

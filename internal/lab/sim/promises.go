@@ -333,8 +333,13 @@ func (p *promises) released(c *call) {
 		return
 	}
 	irreversible := func(c *call) bool { return p.declared(c).Tier == catalog.Irreversible }
-	if irreversible(c) && slices.ContainsFunc(p.owed[r][:i], irreversible) {
-		p.world.fail("%s %+v overtakes an earlier irreversible effect of %v", c.tool.name, *c, r)
+	purchase := func(c *call) bool { return needsOption(p.declared(c)) }
+	switch {
+	case purchase(c) && slices.ContainsFunc(p.owed[r][:i], purchase):
+		p.world.fail("%s %+v overtakes an earlier purchase of %v", c.tool.name, *c, r)
+	case purchase(c) || !irreversible(c):
+	case slices.ContainsFunc(p.owed[r][:i], irreversible) || slices.ContainsFunc(p.owed[r], purchase):
+		p.world.fail("%s %+v overtakes a purchase or an earlier irreversible effect of %v", c.tool.name, *c, r)
 	}
 	p.owed[r] = slices.Delete(p.owed[r], i, i+1)
 }

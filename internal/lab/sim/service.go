@@ -24,6 +24,7 @@ type service struct {
 	world    *world
 	outages  int
 	mutings  int                   // it serves requests, and all its answers are lost
+	closures int                   // it turns away the purchases of tickets, and serves all else
 	answers  map[string]remembered // by key
 	void     map[string]bool       // keys that an operator has had it refuse from now on
 	versions [leaves]uint64        // of the accounts
@@ -155,8 +156,12 @@ func (c caller) Send(ctx context.Context, deadline time.Time, sent *driver.Call)
 	w, sentAt := c.world, c.world.now
 	w.promises.releasing(sent)
 	w.options.sending(sent)
-	// The outbox undoes a hold on the word that its purchase had no effect. A second copy of the request could make that sign false.
-	repeatable := c.Dedupe == catalog.DedupeKey && c.RemembersRefusals && !isOption(sent.Tool) && !needsOption(sent.Tool)
+	if w.plan.Holds.Crowded && needsOption(sent.Tool) {
+		_ = w.awaitFor(ctx, crowdedLag, func() bool { return false }) // the request then sees if ctx has ended
+	}
+	// I28 rests on the word that a request had no effect. A second copy of the request could make that sign false.
+	concernsOption := isOption(sent.Tool) || needsOption(sent.Tool) || sent.Job != nil && sent.Job.Effects[0].HandBackWallMs != 0
+	repeatable := c.Dedupe == catalog.DedupeKey && c.RemembersRefusals && !concernsOption
 	stated := deadline
 	if !sent.Deadline.IsZero() { // as the HTTP driver says it: by the log's time of day, and not by its gateway's clock
 		stated = sent.Deadline
@@ -166,6 +171,8 @@ func (c caller) Send(ctx context.Context, deadline time.Time, sent *driver.Call)
 		switch {
 		case sent.Tool.Tier == catalog.Read:
 			return c.perform(sent)
+		case c.closures > 0 && needsOption(sent.Tool):
+			return driver.Answer{Kind: driver.Retry, Reason: "no tickets are sold now"}
 		case c.void[sent.Key] && !(c.Dedupe == catalog.DedupeKey && known): // it cannot take back an answer that it has given
 			return driver.Answer{Kind: driver.Refused, Reason: "the key is void"}
 		case c.Dedupe == catalog.DedupeLookup && w.timeOn(c.host).After(stated):
@@ -184,7 +191,6 @@ func (c caller) Send(ctx context.Context, deadline time.Time, sent *driver.Call)
 		}
 		return answer
 	})
-	w.options.answered(sent, answer)
 	if sent.Tool.Decides && answer.Kind == driver.Refused {
 		var deciding call
 		must(json.Unmarshal(sent.Arguments, &deciding))

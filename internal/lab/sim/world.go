@@ -68,10 +68,12 @@ type world struct {
 
 	stormStarted bool
 	stormEnd     time.Duration
-	broken       int  // faults that are not mended yet
-	harsh        bool // some fault was not mild
-	quiet        bool // all has settled, except that some replicas may lag
+	settleFrom   time.Duration // when the workflow before a restore began
+	broken       int           // faults that are not mended yet
+	harsh        bool          // some fault was not mild
+	quiet        bool          // all has settled, except that some replicas may lag
 	over         bool
+	restoring    restorePhase
 	onSeal       func(*leaderClient, *attempt) // a fault that lies in wait for seals, or nil
 
 	audit    *audit
@@ -163,7 +165,7 @@ func (w *world) build() {
 // buildServices makes goods and funds scarce, so that refusals are common.
 func (w *world) buildServices() {
 	w.services = map[string]*service{}
-	w.options = options{world: w, unsure: map[seat]bool{}, waived: map[seat]bool{}}
+	w.options = options{world: w}
 	for _, name := range serviceNames {
 		w.services[name] = &service{
 			host: &host{name: name, skew: w.drawSkew()}, servicePlan: w.plan.Services[name], world: w,
@@ -191,8 +193,10 @@ func (w *world) progress() {
 	switch {
 	case !w.stormStarted && w.workers[0].confirmed && w.homesInUse() >= w.homesDue():
 		w.startStorm()
-	case w.now > w.stormEnd+w.audit.turns.owed()+settleWithin:
+	case w.now > max(w.stormEnd, w.settleFrom)+w.audit.turns.owed()+settleWithin:
 		w.fail("%v after the storm, it has not settled:\n%s", settleWithin, w.describe())
+	case w.restoring == buying && w.awaited == 0 && w.audit.status().Open == 0:
+		w.backUp()
 	case w.stormy() || w.broken+w.awaited+w.unfinished+w.inFlight > 0 || !w.idle():
 		w.quiet = false
 	case !w.quiet:
@@ -203,7 +207,11 @@ func (w *world) progress() {
 	case !slices.ContainsFunc(w.sites, w.lags):
 		w.promises.settled()
 		w.options.settled()
-		w.over = true
+		if w.plan.Holds.Restore && w.restoring == beforeRestore {
+			w.buyBeforeRestore()
+		} else {
+			w.over = true
+		}
 	}
 }
 

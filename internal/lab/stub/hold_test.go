@@ -73,28 +73,27 @@ func TestAHoldHasTheResourcesOfItsTool(t *testing.T) {
 	c.want(history.Booking, 1)
 }
 
-// The purchase must follow a mail, whose service is down for longer than the hold lasts.
-func TestAPurchaseBehindAMailGetsANewHoldAndTheOldIsCancelled(t *testing.T) {
-	c := startCluster(t, "", withHold+"tools.hold.lifetime = '6s'")
+func TestAPurchaseDoesNotWaitForAMailThatWasCalledBeforeIt(t *testing.T) {
+	c := startCluster(t, "", withHold)
 	c.misbehave(workload.Email, Habit{Status: 503})
 	c.must(c.run(func(a *agent) { a.mail("a", "Hello"); a.book("a") }))
-	c.await("the hold is made again, and the old one is cancelled", func() bool { return len(c.seen(history.Cancellation)) > 0 })
+	c.await("the purchase is made", func() bool { return len(c.seen(history.Booking)) > 0 })
 	c.misbehave(workload.Email)
 	c.Drain(t)
 	c.want(history.Booking, 1)
-	if holds, cancelled := len(c.seen(history.Hold)), len(c.seen(history.Cancellation)); holds != cancelled+1 {
-		t.Errorf("%d holds were made, and %d cancelled", holds, cancelled)
-	}
+	c.want(history.Hold, 1)
+	c.want(history.Cancellation, 0)
 }
 
-// The same, but the carrier gives no new hold.
+// The carrier takes no booking for longer than the hold lasts, and gives no new hold.
 func TestAPurchaseWhoseHoldHasExpiredWaitsForAnOperator(t *testing.T) {
 	c := startCluster(t, "", withHold+"tools.hold.lifetime = '4s'")
-	c.misbehave(workload.Email, Habit{Status: 503})
-	c.must(c.run(func(a *agent) { a.mail("a", "Hello"); a.book("a") }))
-	c.misbehave(workload.Carrier, Habit{Path: "/holds", Status: 422, Body: `{"error":"taken"}`})
+	closed, taken := Habit{Path: "/bookings", Status: 429}, Habit{Path: "/holds", Status: 422, Body: `{"error":"taken"}`}
+	c.misbehave(workload.Carrier, closed)
+	c.must(c.run(func(a *agent) { a.book("a") }))
+	c.misbehave(workload.Carrier, closed, taken)
 	time.Sleep(4 * time.Second)
-	c.misbehave(workload.Email)
+	c.misbehave(workload.Carrier, taken)
 	c.await("the purchase is parked or made", func() bool { return len(c.parked())+len(c.seen(history.Booking)) > 0 })
 	if len(c.seen(history.Booking)) > 0 {
 		t.Fatal("the purchase was sent after its hold had expired")

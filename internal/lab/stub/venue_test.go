@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"sluice/client"
-	"sluice/internal/lab/workload"
 )
 
 const venueLifetime = 9 * time.Second
@@ -43,6 +42,7 @@ request = { path = "/buy", body = { who = "{who}", cart = "{@hold.cart}" } }
 type venue struct {
 	stock       int
 	failsAtSale bool // it is down from the first request for a purchase until that purchase's hold has run out
+	sellsFirst  bool // but it acts on that request
 
 	mu        sync.Mutex
 	holds     map[string][]time.Time // when each one ends, by cart
@@ -64,14 +64,17 @@ func (v *venue) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	json.NewDecoder(r.Body).Decode(&body)
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	key := r.Header.Get("Idempotency-Key")
 	if v.failsAtSale && r.URL.Path == "/buy" {
+		if v.sellsFirst {
+			v.answers[key] = v.act(r.URL.Path, body.Who, body.Cart)
+		}
 		v.failsAtSale, v.downUntil = false, time.Now().Add(venueLifetime)
 	}
 	if time.Now().Before(v.downUntil) {
 		w.WriteHeader(http.StatusBadGateway)
 		return
 	}
-	key := r.Header.Get("Idempotency-Key")
 	if v.answers[key] == 0 {
 		v.answers[key] = v.act(r.URL.Path, body.Who, body.Cart)
 	}
@@ -134,14 +137,12 @@ func TestANewHoldWithTheExpiredOnesIDIsUsed(t *testing.T) {
 	v.wantSold(c, 1)
 }
 
-// The first purchase leaves a spare hold, which is left to expire. The second buyer would be refused because of it.
+// The first purchase is made, and its answer is lost until its hold has expired. Its resend leaves the new hold to expire. The second buyer would be refused because of it.
 func TestOthersWaitForASpareHoldInTheSameCart(t *testing.T) {
-	v := &venue{stock: 2}
+	v := &venue{stock: 2, failsAtSale: true, sellsFirst: true}
 	c := v.start(t)
-	c.misbehave(workload.Email, Habit{Status: 503})
-	c.must(c.run(func(a *agent) { a.mail("ann", "Hello"); a.call("buy", client.Args{"who": "ann"}) }))
+	c.must(c.run(func(a *agent) { a.call("buy", client.Args{"who": "ann"}) }))
 	c.await("the hold is made again", func() bool { made, _ := v.count(); return made > 1 })
-	c.misbehave(workload.Email)
 	v.wantSold(c, 1)
 	c.must(c.run(func(a *agent) { a.call("buy", client.Args{"who": "bob"}) }))
 	v.wantSold(c, 2)

@@ -486,6 +486,7 @@ type DispatchRow struct {
 	Sweeps        uint64                 `protobuf:"varint,15,opt,name=sweeps,proto3" json:"sweeps,omitempty"`
 	ListedWallMs  int64                  `protobuf:"varint,860,opt,name=listed_wall_ms,json=listedWallMs,proto3" json:"listed_wall_ms,omitempty"` // the time of the latest decision, from level 3, and
 	Era           uint32                 `protobuf:"varint,861,opt,name=era,proto3" json:"era,omitempty"`                                         // its era, as in Listed
+	Purchases     []*Purchases           `protobuf:"bytes,1020,rep,name=purchases,proto3" json:"purchases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -623,6 +624,13 @@ func (x *DispatchRow) GetEra() uint32 {
 		return x.Era
 	}
 	return 0
+}
+
+func (x *DispatchRow) GetPurchases() []*Purchases {
+	if x != nil {
+		return x.Purchases
+	}
+	return nil
 }
 
 type HomeRow struct {
@@ -1134,6 +1142,83 @@ func (x *PagesRow) GetEntries() []byte {
 	return nil
 }
 
+// Purchases is the admitted purchases that one home owes to one service.
+type Purchases struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Home          uint32                 `protobuf:"varint,2,opt,name=home,proto3" json:"home,omitempty"`
+	Owed          int64                  `protobuf:"varint,3,opt,name=owed,proto3" json:"owed,omitempty"`
+	AdmittedUs    int64                  `protobuf:"varint,4,opt,name=admitted_us,json=admittedUs,proto3" json:"admitted_us,omitempty"`       // when the last was admitted
+	UnansweredUs  int64                  `protobuf:"varint,5,opt,name=unanswered_us,json=unansweredUs,proto3" json:"unanswered_us,omitempty"` // unless 0, when one was committed, since which none has ended
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Purchases) Reset() {
+	*x = Purchases{}
+	mi := &file_internal_transport_wire_feed_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Purchases) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Purchases) ProtoMessage() {}
+
+func (x *Purchases) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_feed_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Purchases.ProtoReflect.Descriptor instead.
+func (*Purchases) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_feed_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Purchases) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *Purchases) GetHome() uint32 {
+	if x != nil {
+		return x.Home
+	}
+	return 0
+}
+
+func (x *Purchases) GetOwed() int64 {
+	if x != nil {
+		return x.Owed
+	}
+	return 0
+}
+
+func (x *Purchases) GetAdmittedUs() int64 {
+	if x != nil {
+		return x.AdmittedUs
+	}
+	return 0
+}
+
+func (x *Purchases) GetUnansweredUs() int64 {
+	if x != nil {
+		return x.UnansweredUs
+	}
+	return 0
+}
+
 var File_internal_transport_wire_feed_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_feed_proto_rawDesc = "" +
@@ -1196,7 +1281,7 @@ const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"\rsent_position\x18\x04 \x01(\x04R\fsentPosition\x12+\n" +
 	"\x11received_position\x18\x05 \x01(\x04R\x10receivedPosition\x12\x18\n" +
 	"\apartial\x18\x06 \x01(\fR\apartial\x12\x18\n" +
-	"\atrouble\x18\a \x01(\tR\atrouble\"\x89\x04\n" +
+	"\atrouble\x18\a \x01(\tR\atrouble\"\xc0\x04\n" +
 	"\vDispatchRow\x12*\n" +
 	"\x05homes\x18\x01 \x03(\v2\x14.sluice.wire.HomeRowR\x05homes\x12\x19\n" +
 	"\arewound\x18\xc8\x06 \x01(\bR\arewound\x12'\n" +
@@ -1217,7 +1302,8 @@ const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"unlistFrom\x12\x16\n" +
 	"\x06sweeps\x18\x0f \x01(\x04R\x06sweeps\x12%\n" +
 	"\x0elisted_wall_ms\x18\xdc\x06 \x01(\x03R\flistedWallMs\x12\x11\n" +
-	"\x03era\x18\xdd\x06 \x01(\rR\x03era\"\xc4\x02\n" +
+	"\x03era\x18\xdd\x06 \x01(\rR\x03era\x125\n" +
+	"\tpurchases\x18\xfc\a \x03(\v2\x16.sluice.wire.PurchasesR\tpurchases\"\xc4\x02\n" +
 	"\aHomeRow\x12%\n" +
 	"\x04home\x18\x01 \x01(\v2\x11.sluice.wire.HomeR\x04home\x12,\n" +
 	"\x04load\x18\x02 \x03(\v2\x18.sluice.v1.ServiceStatusR\x04load\x12)\n" +
@@ -1269,7 +1355,14 @@ const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"\bfirst_us\x18\x02 \x01(\x03R\afirstUs\x12\x17\n" +
 	"\alast_us\x18\x03 \x01(\x03R\x06lastUs\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x18\n" +
-	"\aentries\x18\x06 \x01(\fR\aentriesB Z\x1esluice/internal/transport/wireb\x06proto3"
+	"\aentries\x18\x06 \x01(\fR\aentries\"\x93\x01\n" +
+	"\tPurchases\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
+	"\x04home\x18\x02 \x01(\rR\x04home\x12\x12\n" +
+	"\x04owed\x18\x03 \x01(\x03R\x04owed\x12\x1f\n" +
+	"\vadmitted_us\x18\x04 \x01(\x03R\n" +
+	"admittedUs\x12#\n" +
+	"\runanswered_us\x18\x05 \x01(\x03R\funansweredUsB Z\x1esluice/internal/transport/wireb\x06proto3"
 
 var (
 	file_internal_transport_wire_feed_proto_rawDescOnce sync.Once
@@ -1284,7 +1377,7 @@ func file_internal_transport_wire_feed_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_transport_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_transport_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_transport_wire_feed_proto_goTypes = []any{
 	(Item_Kind)(0),             // 0: sluice.wire.Item.Kind
 	(*Item)(nil),               // 1: sluice.wire.Item
@@ -1297,40 +1390,42 @@ var file_internal_transport_wire_feed_proto_goTypes = []any{
 	(*AwaitedRow)(nil),         // 8: sluice.wire.AwaitedRow
 	(*HomeStateRow)(nil),       // 9: sluice.wire.HomeStateRow
 	(*PagesRow)(nil),           // 10: sluice.wire.PagesRow
-	(*Effect)(nil),             // 11: sluice.wire.Effect
-	(Result_Kind)(0),           // 12: sluice.wire.Result.Kind
-	(*api.ResolveRequest)(nil), // 13: sluice.v1.ResolveRequest
-	(*Settings)(nil),           // 14: sluice.wire.Settings
-	(*api.ServiceStatus)(nil),  // 15: sluice.v1.ServiceStatus
-	(*Result)(nil),             // 16: sluice.wire.Result
-	(*Cursor)(nil),             // 17: sluice.wire.Cursor
-	(*Home)(nil),               // 18: sluice.wire.Home
-	(*Mark)(nil),               // 19: sluice.wire.Mark
+	(*Purchases)(nil),          // 11: sluice.wire.Purchases
+	(*Effect)(nil),             // 12: sluice.wire.Effect
+	(Result_Kind)(0),           // 13: sluice.wire.Result.Kind
+	(*api.ResolveRequest)(nil), // 14: sluice.v1.ResolveRequest
+	(*Settings)(nil),           // 15: sluice.wire.Settings
+	(*api.ServiceStatus)(nil),  // 16: sluice.v1.ServiceStatus
+	(*Result)(nil),             // 17: sluice.wire.Result
+	(*Cursor)(nil),             // 18: sluice.wire.Cursor
+	(*Home)(nil),               // 19: sluice.wire.Home
+	(*Mark)(nil),               // 20: sluice.wire.Mark
 }
 var file_internal_transport_wire_feed_proto_depIdxs = []int32{
 	0,  // 0: sluice.wire.Item.kind:type_name -> sluice.wire.Item.Kind
-	11, // 1: sluice.wire.Item.effect:type_name -> sluice.wire.Effect
-	12, // 2: sluice.wire.Item.result:type_name -> sluice.wire.Result.Kind
-	13, // 3: sluice.wire.Item.resolve:type_name -> sluice.v1.ResolveRequest
-	14, // 4: sluice.wire.Item.settings:type_name -> sluice.wire.Settings
-	15, // 5: sluice.wire.Item.services:type_name -> sluice.v1.ServiceStatus
+	12, // 1: sluice.wire.Item.effect:type_name -> sluice.wire.Effect
+	13, // 2: sluice.wire.Item.result:type_name -> sluice.wire.Result.Kind
+	14, // 3: sluice.wire.Item.resolve:type_name -> sluice.v1.ResolveRequest
+	15, // 4: sluice.wire.Item.settings:type_name -> sluice.wire.Settings
+	16, // 5: sluice.wire.Item.services:type_name -> sluice.v1.ServiceStatus
 	2,  // 6: sluice.wire.Item.loss:type_name -> sluice.wire.Loss
-	16, // 7: sluice.wire.Item.loaded:type_name -> sluice.wire.Result
-	17, // 8: sluice.wire.ChannelRow.sent:type_name -> sluice.wire.Cursor
-	17, // 9: sluice.wire.ChannelRow.acknowledged:type_name -> sluice.wire.Cursor
-	17, // 10: sluice.wire.ChannelRow.received:type_name -> sluice.wire.Cursor
+	17, // 7: sluice.wire.Item.loaded:type_name -> sluice.wire.Result
+	18, // 8: sluice.wire.ChannelRow.sent:type_name -> sluice.wire.Cursor
+	18, // 9: sluice.wire.ChannelRow.acknowledged:type_name -> sluice.wire.Cursor
+	18, // 10: sluice.wire.ChannelRow.received:type_name -> sluice.wire.Cursor
 	5,  // 11: sluice.wire.DispatchRow.homes:type_name -> sluice.wire.HomeRow
 	6,  // 12: sluice.wire.DispatchRow.maps:type_name -> sluice.wire.MapRow
 	7,  // 13: sluice.wire.DispatchRow.tallies:type_name -> sluice.wire.Tally
-	18, // 14: sluice.wire.HomeRow.home:type_name -> sluice.wire.Home
-	15, // 15: sluice.wire.HomeRow.load:type_name -> sluice.v1.ServiceStatus
-	14, // 16: sluice.wire.HomeStateRow.settings:type_name -> sluice.wire.Settings
-	19, // 17: sluice.wire.HomeStateRow.past_leaderships:type_name -> sluice.wire.Mark
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	11, // 14: sluice.wire.DispatchRow.purchases:type_name -> sluice.wire.Purchases
+	19, // 15: sluice.wire.HomeRow.home:type_name -> sluice.wire.Home
+	16, // 16: sluice.wire.HomeRow.load:type_name -> sluice.v1.ServiceStatus
+	15, // 17: sluice.wire.HomeStateRow.settings:type_name -> sluice.wire.Settings
+	20, // 18: sluice.wire.HomeStateRow.past_leaderships:type_name -> sluice.wire.Mark
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_feed_proto_init() }
@@ -1346,7 +1441,7 @@ func file_internal_transport_wire_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_feed_proto_rawDesc), len(file_internal_transport_wire_feed_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4367,8 +4367,12 @@ type Held struct {
 	Refusable       bool                   `protobuf:"varint,130,opt,name=refusable,proto3" json:"refusable,omitempty"`                                  // as in Access
 	Irreversible    bool                   `protobuf:"varint,131,opt,name=irreversible,proto3" json:"irreversible,omitempty"`
 	Hold            uint64                 `protobuf:"varint,91,opt,name=hold,proto3" json:"hold,omitempty"` // the pending call that was made for it, by effect, or 0
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For a purchase, which is a call that is sent after the commit, on a hold that expires. See txn/purchase.go.
+	RequestMs     int64 `protobuf:"varint,1020,opt,name=request_ms,json=requestMs,proto3" json:"request_ms,omitempty"`            // how long one request to its service may take
+	LeadMs        int64 `protobuf:"varint,1021,opt,name=lead_ms,json=leadMs,proto3" json:"lead_ms,omitempty"`                     // the same for all that it follows in its own run
+	ClockErrorMs  int64 `protobuf:"varint,1022,opt,name=clock_error_ms,json=clockErrorMs,proto3" json:"clock_error_ms,omitempty"` // of its hold's service
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Held) Reset() {
@@ -4488,6 +4492,27 @@ func (x *Held) GetIrreversible() bool {
 func (x *Held) GetHold() uint64 {
 	if x != nil {
 		return x.Hold
+	}
+	return 0
+}
+
+func (x *Held) GetRequestMs() int64 {
+	if x != nil {
+		return x.RequestMs
+	}
+	return 0
+}
+
+func (x *Held) GetLeadMs() int64 {
+	if x != nil {
+		return x.LeadMs
+	}
+	return 0
+}
+
+func (x *Held) GetClockErrorMs() int64 {
+	if x != nil {
+		return x.ClockErrorMs
 	}
 	return 0
 }
@@ -7567,7 +7592,7 @@ type Effect struct {
 	VersionAtCommit      *uint64                `protobuf:"varint,911,opt,name=version_at_commit,json=versionAtCommit,proto3,oneof" json:"version_at_commit,omitempty"`        // its configuration_version before an operator's first retry
 	Reversible           bool                   `protobuf:"varint,3500,opt,name=reversible,proto3" json:"reversible,omitempty"`                                                // only in a job, with version_at_commit: it is a reversible call, which must not be sent without an undo
 	PendingCall          bool                   `protobuf:"varint,6700,opt,name=pending_call,json=pendingCall,proto3" json:"pending_call,omitempty"`                           // only in a job, from level 3: it is a reversible call, so a refusal would go to its workflow and not park it
-	Purchase             []byte                 `protobuf:"bytes,910,opt,name=purchase,proto3" json:"purchase,omitempty"`                                                      // only in a job, for a renewal: the payload of the effect that is to use the hold
+	Purchase             []byte                 `protobuf:"bytes,910,opt,name=purchase,proto3" json:"purchase,omitempty"`                                                      // only in a job, for a rescue: the payload of the effect that is to use the hold
 	Leadership           uint64                 `protobuf:"fixed64,100,opt,name=leadership,proto3" json:"leadership,omitempty"`                                                // of the entry that made it; part of its key
 	ConfigurationVersion uint64                 `protobuf:"varint,101,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"` // it is sent only on the terms that this version gave it
 	Workflow             string                 `protobuf:"bytes,2,opt,name=workflow,proto3" json:"workflow,omitempty"`
@@ -7592,7 +7617,7 @@ type Effect struct {
 	KeyId          uint64 `protobuf:"varint,6401,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
 	KeyGeneration  uint32 `protobuf:"varint,6402,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`
 	KeyLeadership  uint64 `protobuf:"fixed64,6403,opt,name=key_leadership,json=keyLeadership,proto3" json:"key_leadership,omitempty"`
-	HandBackWallMs int64  `protobuf:"varint,3400,opt,name=hand_back_wall_ms,json=handBackWallMs,proto3" json:"hand_back_wall_ms,omitempty"` // only in a job: unless 0, a relay that cannot deliver it keeps it no longer, for the sake of a hold
+	HandBackWallMs int64  `protobuf:"varint,3400,opt,name=hand_back_wall_ms,json=handBackWallMs,proto3" json:"hand_back_wall_ms,omitempty"` // unless 0, a relay that cannot deliver it keeps it no longer, for the sake of a hold
 	Links          *Links `protobuf:"bytes,14,opt,name=links,proto3" json:"links,omitempty"`                                                // not sent to relays
 	Steps          []byte `protobuf:"bytes,130,opt,name=steps,proto3" json:"steps,omitempty"`                                               // of an intent for a store that decides, in place of a payload
 	// Also in place of a payload. With ops, the effect is a deferred write, which no relay gets. Without, it is a load.
@@ -7886,7 +7911,7 @@ type Links struct {
 	HoldLingers       bool                   `protobuf:"varint,861,opt,name=hold_lingers,json=holdLingers,proto3" json:"hold_lingers,omitempty"`                    // the undo of its last hold failed, so that may be in the way of the next
 	HoldUnsent        bool                   `protobuf:"varint,931,opt,name=hold_unsent,json=holdUnsent,proto3" json:"hold_unsent,omitempty"`                       // its hold is a renewal's, and no request that may take effect has named it
 	HoldWasUnsent     bool                   `protobuf:"varint,932,opt,name=hold_was_unsent,json=holdWasUnsent,proto3" json:"hold_was_unsent,omitempty"`            // so it was when the effect was last given to a relay
-	OldHoldMaybeUsed  bool                   `protobuf:"varint,935,opt,name=old_hold_maybe_used,json=oldHoldMaybeUsed,proto3" json:"old_hold_maybe_used,omitempty"` // it has left an earlier hold without an undo
+	OldHoldMaybeUsed  bool                   `protobuf:"varint,935,opt,name=old_hold_maybe_used,json=oldHoldMaybeUsed,proto3" json:"old_hold_maybe_used,omitempty"` // a request that named an earlier hold may have taken effect
 	HoldMaybeUsed     []byte                 `protobuf:"bytes,6400,opt,name=hold_maybe_used,json=holdMaybeUsed,proto3" json:"hold_maybe_used,omitempty"`            // with old_hold_maybe_used, the last such hold
 	HoldLifetimeUs    int64                  `protobuf:"varint,6401,opt,name=hold_lifetime_us,json=holdLifetimeUs,proto3" json:"hold_lifetime_us,omitempty"`        // of the undo of a pending call that expires
 	HoldInherited     bool                   `protobuf:"varint,5230,opt,name=hold_inherited,json=holdInherited,proto3" json:"hold_inherited,omitempty"`             // its hold is from before a restore or a recovery, so a lost history may have undone it
@@ -7940,8 +7965,14 @@ type Links struct {
 	Tally             uint32                 `protobuf:"varint,18,opt,name=tally,proto3" json:"tally,omitempty"`                                                                              // under which the orderer counts it, if it has gone to a home
 	FollowersInHome   []uint64               `protobuf:"varint,19,rep,packed,name=followers_in_home,json=followersInHome,proto3" json:"followers_in_home,omitempty"`                          // of a parked proxy, when it was parked
 	FollowersInRun    Links_Followers        `protobuf:"varint,1020,opt,name=followers_in_run,json=followersInRun,proto3,enum=sluice.wire.Links_Followers" json:"followers_in_run,omitempty"` // what an operator has said of them, in giving it up
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For a purchase: see outbox/purchase.go. Its hold.State is these two, with hold_over_by_us and old_hold_maybe_used.
+	HoldPhase      uint32 `protobuf:"varint,1021,opt,name=hold_phase,json=holdPhase,proto3" json:"hold_phase,omitempty"`
+	PatientUntilUs int64  `protobuf:"varint,1022,opt,name=patient_until_us,json=patientUntilUs,proto3" json:"patient_until_us,omitempty"`
+	Admitted       bool   `protobuf:"varint,1023,opt,name=admitted,proto3" json:"admitted,omitempty"`                                 // the orderer counts it among its service's purchases, as it does until it is first parked
+	ClockErrorMs   int64  `protobuf:"varint,1024,opt,name=clock_error_ms,json=clockErrorMs,proto3" json:"clock_error_ms,omitempty"`   // as in Held
+	HoldOverInUs   int64  `protobuf:"varint,1025,opt,name=hold_over_in_us,json=holdOverInUs,proto3" json:"hold_over_in_us,omitempty"` // unless 0, how long after its commit its hold must have run out. A home has another clock
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Links) Reset() {
@@ -8392,6 +8423,41 @@ func (x *Links) GetFollowersInRun() Links_Followers {
 		return x.FollowersInRun
 	}
 	return Links_UNSAID
+}
+
+func (x *Links) GetHoldPhase() uint32 {
+	if x != nil {
+		return x.HoldPhase
+	}
+	return 0
+}
+
+func (x *Links) GetPatientUntilUs() int64 {
+	if x != nil {
+		return x.PatientUntilUs
+	}
+	return 0
+}
+
+func (x *Links) GetAdmitted() bool {
+	if x != nil {
+		return x.Admitted
+	}
+	return false
+}
+
+func (x *Links) GetClockErrorMs() int64 {
+	if x != nil {
+		return x.ClockErrorMs
+	}
+	return 0
+}
+
+func (x *Links) GetHoldOverInUs() int64 {
+	if x != nil {
+		return x.HoldOverInUs
+	}
+	return 0
 }
 
 // Write follows `version` of a record, and makes it version + 1.
@@ -9050,10 +9116,10 @@ type Result struct {
 	Keyed              bool                   `protobuf:"varint,6700,opt,name=keyed,proto3" json:"keyed,omitempty"`                                                        // with IN_DOUBT: its service tells its requests by their key
 	Loaded             bool                   `protobuf:"varint,7,opt,name=loaded,proto3" json:"loaded,omitempty"`                                                         // with DONE, for a load: value and version are the record's
 	Status             uint32                 `protobuf:"varint,260,opt,name=status,proto3" json:"status,omitempty"`                                                       // of a refusal over HTTP
-	// With DONE. For a renewal, the lifetime that its tool has now, or 0 for ever. For any other call
+	// With DONE. For a rescue, the lifetime that its tool has now, or 0 for ever. For any other call
 	// that expires, the longest that its tool has had since the call's version.
 	HoldLifetimeMs    int64    `protobuf:"varint,910,opt,name=hold_lifetime_ms,json=holdLifetimeMs,proto3" json:"hold_lifetime_ms,omitempty"`
-	LoweredLifetimeMs int64    `protobuf:"varint,6530,opt,name=lowered_lifetime_ms,json=loweredLifetimeMs,proto3" json:"lowered_lifetime_ms,omitempty"` // with DONE, for a renewal: the longest lifetime that has been lowered since its version, if any
+	LoweredLifetimeMs int64    `protobuf:"varint,6530,opt,name=lowered_lifetime_ms,json=loweredLifetimeMs,proto3" json:"lowered_lifetime_ms,omitempty"` // with DONE, for a rescue: the longest lifetime that has been lowered since its version, if any
 	Verdict           *Verdict `protobuf:"bytes,130,opt,name=verdict,proto3" json:"verdict,omitempty"`                                                  // with DONE, from a store that decides
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -9802,7 +9868,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06DELETE\x10\x03\x12\a\n" +
 	"\x03ADD\x10\x04B\x06\n" +
 	"\x04_minB\x06\n" +
-	"\x04_max\"\x82\x03\n" +
+	"\x04_max\"\xe3\x03\n" +
 	"\x04Held\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x1c\n" +
@@ -9818,7 +9884,11 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\adecided\x18\t \x01(\bR\adecided\x12\x1d\n" +
 	"\trefusable\x18\x82\x01 \x01(\bR\trefusable\x12#\n" +
 	"\firreversible\x18\x83\x01 \x01(\bR\firreversible\x12\x12\n" +
-	"\x04hold\x18[ \x01(\x04R\x04hold\"\xab\x03\n" +
+	"\x04hold\x18[ \x01(\x04R\x04hold\x12\x1e\n" +
+	"\n" +
+	"request_ms\x18\xfc\a \x01(\x03R\trequestMs\x12\x18\n" +
+	"\alead_ms\x18\xfd\a \x01(\x03R\x06leadMs\x12%\n" +
+	"\x0eclock_error_ms\x18\xfe\a \x01(\x03R\fclockErrorMs\"\xab\x03\n" +
 	"\x05Stale\x12\x1e\n" +
 	"\n" +
 	"had_claims\x18\xf0\x01 \x01(\bR\thadClaims\x12-\n" +
@@ -10131,7 +10201,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06record\x18\x11 \x01(\tR\x06record\x12!\n" +
 	"\x03ops\x18\x12 \x03(\v2\x0f.sluice.wire.OpR\x03opsB\x0f\n" +
 	"\r_renewed_holdB\x14\n" +
-	"\x12_version_at_commit\"\xcf\x10\n" +
+	"\x12_version_at_commit\"\x86\x12\n" +
 	"\x05Links\x12\x1d\n" +
 	"\tinherited\x18\xb6\x02 \x01(\bR\tinherited\x12,\n" +
 	"\x11inherited_earlier\x18\xe6\x06 \x01(\bR\x10inheritedEarlier\x12 \n" +
@@ -10201,7 +10271,13 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05proxy\x18\x11 \x01(\bR\x05proxy\x12\x14\n" +
 	"\x05tally\x18\x12 \x01(\rR\x05tally\x12*\n" +
 	"\x11followers_in_home\x18\x13 \x03(\x04R\x0ffollowersInHome\x12G\n" +
-	"\x10followers_in_run\x18\xfc\a \x01(\x0e2\x1c.sluice.wire.Links.FollowersR\x0efollowersInRun\".\n" +
+	"\x10followers_in_run\x18\xfc\a \x01(\x0e2\x1c.sluice.wire.Links.FollowersR\x0efollowersInRun\x12\x1e\n" +
+	"\n" +
+	"hold_phase\x18\xfd\a \x01(\rR\tholdPhase\x12)\n" +
+	"\x10patient_until_us\x18\xfe\a \x01(\x03R\x0epatientUntilUs\x12\x1b\n" +
+	"\badmitted\x18\xff\a \x01(\bR\badmitted\x12%\n" +
+	"\x0eclock_error_ms\x18\x80\b \x01(\x03R\fclockErrorMs\x12&\n" +
+	"\x0fhold_over_in_us\x18\x81\b \x01(\x03R\fholdOverInUs\".\n" +
 	"\tFollowers\x12\n" +
 	"\n" +
 	"\x06UNSAID\x10\x00\x12\b\n" +

@@ -4791,6 +4791,27 @@ func (m *Held) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClockErrorMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockErrorMs))
+		i--
+		dAtA[i] = 0x3f
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.LeadMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeadMs))
+		i--
+		dAtA[i] = 0x3f
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.RequestMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestMs))
+		i--
+		dAtA[i] = 0x3f
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Irreversible {
 		i--
 		if m.Irreversible {
@@ -8573,6 +8594,46 @@ func (m *Links) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.HoldOverInUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldOverInUs))
+		i--
+		dAtA[i] = 0x40
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.ClockErrorMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockErrorMs))
+		i--
+		dAtA[i] = 0x40
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.Admitted {
+		i--
+		if m.Admitted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3f
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.PatientUntilUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PatientUntilUs))
+		i--
+		dAtA[i] = 0x3f
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.HoldPhase != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldPhase))
+		i--
+		dAtA[i] = 0x3f
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.FollowersInRun != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FollowersInRun))
 		i--
@@ -12100,6 +12161,15 @@ func (m *Held) SizeVT() (n int) {
 	if m.Irreversible {
 		n += 3
 	}
+	if m.RequestMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequestMs))
+	}
+	if m.LeadMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeadMs))
+	}
+	if m.ClockErrorMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockErrorMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -13663,6 +13733,21 @@ func (m *Links) SizeVT() (n int) {
 	}
 	if m.FollowersInRun != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FollowersInRun))
+	}
+	if m.HoldPhase != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HoldPhase))
+	}
+	if m.PatientUntilUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PatientUntilUs))
+	}
+	if m.Admitted {
+		n += 3
+	}
+	if m.ClockErrorMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockErrorMs))
+	}
+	if m.HoldOverInUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HoldOverInUs))
 	}
 	if m.StandIn {
 		n += 4
@@ -25221,6 +25306,63 @@ func (m *Held) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Irreversible = bool(v != 0)
+		case 1020:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestMs", wireType)
+			}
+			m.RequestMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1021:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeadMs", wireType)
+			}
+			m.LeadMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeadMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1022:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockErrorMs", wireType)
+			}
+			m.ClockErrorMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockErrorMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -34957,6 +35099,102 @@ func (m *Links) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FollowersInRun |= Links_Followers(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1021:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldPhase", wireType)
+			}
+			m.HoldPhase = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HoldPhase |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1022:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PatientUntilUs", wireType)
+			}
+			m.PatientUntilUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PatientUntilUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1023:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Admitted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Admitted = bool(v != 0)
+		case 1024:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockErrorMs", wireType)
+			}
+			m.ClockErrorMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockErrorMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1025:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldOverInUs", wireType)
+			}
+			m.HoldOverInUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HoldOverInUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -7,8 +7,11 @@ const BeforeAnyKey = 1
 // Round is the api.Parked.round of an effect. It rises whenever an operator has the effect sent again.
 func (e *Effect) Round() uint32 { return e.Generation + e.Links.GetResends() + 1 }
 
-// RenewalBit turns a purchase's id into that of the renewals of its hold, whose generations tell them apart. No position is so high.
-const RenewalBit = 1 << 62
+// RescueBit turns a purchase's id into that of its requests for a new hold, whose generations tell them apart. No position is so high.
+const RescueBit = 1 << 61
+
+// IsPurchase reports whether a held call is sent after the commit, on a hold that expires.
+func (h *Held) IsPurchase() bool { return h.RequestMs != 0 }
 
 // MayHaveSentSince returns the earliest time at which the lost history may have sent an effect under its present key.
 // For one that may have been sent under another key, that is a time at which no key is of use.

@@ -3861,20 +3861,21 @@ func (x *Pointer) GetHome() uint32 {
 }
 
 type ServiceRow struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Withholding   bool                   `protobuf:"varint,310,opt,name=withholding,proto3" json:"withholding,omitempty"`                 // its inherited effects are parked instead of sent
-	ResendFrom    uint64                 `protobuf:"varint,870,opt,name=resend_from,json=resendFrom,proto3" json:"resend_from,omitempty"` // unless 0, a RESEND has yet to reach the parked effects from this id on
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Head          uint64                 `protobuf:"varint,2,opt,name=head,proto3" json:"head,omitempty"` // its queue of effects that are ready to go
-	Tail          uint64                 `protobuf:"varint,3,opt,name=tail,proto3" json:"tail,omitempty"`
-	Owed          uint64                 `protobuf:"varint,4,opt,name=owed,proto3" json:"owed,omitempty"`
-	Grants        uint64                 `protobuf:"varint,5,opt,name=grants,proto3" json:"grants,omitempty"`
-	PacedUs       int64                  `protobuf:"varint,6,opt,name=paced_us,json=pacedUs,proto3" json:"paced_us,omitempty"`       // by the log's clock, when the drain will have earned all that it has sent
-	QueuedUs      int64                  `protobuf:"varint,7,opt,name=queued_us,json=queuedUs,proto3" json:"queued_us,omitempty"`    // when its queue last began
-	FillRate      int64                  `protobuf:"varint,8,opt,name=fill_rate,json=fillRate,proto3" json:"fill_rate,omitempty"`    // the most that it has been owed since then, for each second
-	YieldedUs     int64                  `protobuf:"varint,9,opt,name=yielded_us,json=yieldedUs,proto3" json:"yielded_us,omitempty"` // when its drain last gave way to new work
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Withholding     bool                   `protobuf:"varint,310,opt,name=withholding,proto3" json:"withholding,omitempty"`                 // its inherited effects are parked instead of sent
+	ResendFrom      uint64                 `protobuf:"varint,870,opt,name=resend_from,json=resendFrom,proto3" json:"resend_from,omitempty"` // unless 0, a RESEND has yet to reach the parked effects from this id on
+	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Head            uint64                 `protobuf:"varint,2,opt,name=head,proto3" json:"head,omitempty"` // its queue of effects that are ready to go
+	Tail            uint64                 `protobuf:"varint,3,opt,name=tail,proto3" json:"tail,omitempty"`
+	Owed            uint64                 `protobuf:"varint,4,opt,name=owed,proto3" json:"owed,omitempty"`
+	Grants          uint64                 `protobuf:"varint,5,opt,name=grants,proto3" json:"grants,omitempty"`
+	PacedUs         int64                  `protobuf:"varint,6,opt,name=paced_us,json=pacedUs,proto3" json:"paced_us,omitempty"`                                // by the log's clock, when the drain will have earned all that it has sent
+	QueuedUs        int64                  `protobuf:"varint,7,opt,name=queued_us,json=queuedUs,proto3" json:"queued_us,omitempty"`                             // when its queue last began
+	FillRate        int64                  `protobuf:"varint,8,opt,name=fill_rate,json=fillRate,proto3" json:"fill_rate,omitempty"`                             // the most that it has been owed since then, for each second
+	YieldedUs       int64                  `protobuf:"varint,9,opt,name=yielded_us,json=yieldedUs,proto3" json:"yielded_us,omitempty"`                          // when its drain last gave way to new work
+	PurchasesInARow uint32                 `protobuf:"varint,1020,opt,name=purchases_in_a_row,json=purchasesInARow,proto3" json:"purchases_in_a_row,omitempty"` // that have gone ahead of its other effects
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ServiceRow) Reset() {
@@ -3980,6 +3981,13 @@ func (x *ServiceRow) GetFillRate() int64 {
 func (x *ServiceRow) GetYieldedUs() int64 {
 	if x != nil {
 		return x.YieldedUs
+	}
+	return 0
+}
+
+func (x *ServiceRow) GetPurchasesInARow() uint32 {
+	if x != nil {
+		return x.PurchasesInARow
 	}
 	return 0
 }
@@ -4827,7 +4835,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x04page\x18\b \x01(\fR\x04page\"5\n" +
 	"\aPointer\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\x12\x12\n" +
-	"\x04home\x18\x02 \x01(\rR\x04home\"\xad\x02\n" +
+	"\x04home\x18\x02 \x01(\rR\x04home\"\xdb\x02\n" +
 	"\n" +
 	"ServiceRow\x12!\n" +
 	"\vwithholding\x18\xb6\x02 \x01(\bR\vwithholding\x12 \n" +
@@ -4842,7 +4850,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\tqueued_us\x18\a \x01(\x03R\bqueuedUs\x12\x1b\n" +
 	"\tfill_rate\x18\b \x01(\x03R\bfillRate\x12\x1d\n" +
 	"\n" +
-	"yielded_us\x18\t \x01(\x03R\tyieldedUs\"\x9c\x01\n" +
+	"yielded_us\x18\t \x01(\x03R\tyieldedUs\x12,\n" +
+	"\x12purchases_in_a_row\x18\xfc\a \x01(\rR\x0fpurchasesInARow\"\x9c\x01\n" +
 	"\x06JobRow\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\x12\x14\n" +
 	"\x05grant\x18\x02 \x01(\x04R\x05grant\x12\x18\n" +

@@ -3666,6 +3666,13 @@ func (m *ServiceRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PurchasesInARow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PurchasesInARow))
+		i--
+		dAtA[i] = 0x3f
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.ResendFrom != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResendFrom))
 		i--
@@ -5647,6 +5654,9 @@ func (m *ServiceRow) SizeVT() (n int) {
 	}
 	if m.ResendFrom != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResendFrom))
+	}
+	if m.PurchasesInARow != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PurchasesInARow))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15352,6 +15362,25 @@ func (m *ServiceRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ResendFrom |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1020:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurchasesInARow", wireType)
+			}
+			m.PurchasesInARow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PurchasesInARow |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -31,6 +31,15 @@ func (c *Table) ServiceQueue(service string) (length, limit uint64) {
 // HasServiceQueue reports whether anybody waits for room at a service.
 func (c *Table) HasServiceQueue(service string) bool { return c.serviceQueues[service] != nil }
 
+// FirstInServiceQueue returns the oldest attempt that waits for room at a service, or nil.
+func (c *Table) FirstInServiceQueue(service string) *attempts.Attempt {
+	if !c.HasServiceQueue(service) {
+		return nil
+	}
+	first, _ := c.serviceQueues[service].Min()
+	return first.Attempt
+}
+
 // InServiceQueues counts the waits for room at any service.
 func (c *Table) InServiceQueues() (waits int) {
 	for _, waiting := range c.serviceQueues {
@@ -61,8 +70,7 @@ func (c *Table) WakeNextCall(hasRoom func(service string) bool) bool {
 	}
 	for _, service := range slices.Sorted(maps.Keys(c.serviceQueues)) {
 		if hasRoom(service) {
-			first, _ := c.serviceQueues[service].Min()
-			c.Wake(first.Attempt)
+			c.Wake(c.FirstInServiceQueue(service))
 			return true
 		}
 	}

@@ -97,7 +97,15 @@ type builtInOwner struct {
 	dispatcher *Dispatcher
 }
 
-func (o builtInOwner) Finished(e *wire.Effect, result *wire.Result) { o.dispatcher.finished(e, result) }
+func (o builtInOwner) Finished(e *wire.Effect, result *wire.Result) {
+	o.dispatcher.uncountPurchase(BuiltIn, e)
+	o.dispatcher.finished(e, result)
+}
+
+func (o builtInOwner) Parked(e *wire.Effect) {
+	o.dispatcher.uncountPurchase(BuiltIn, e)
+	o.Owner.Parked(e)
+}
 
 // StartEntry must be called before an entry of the log is applied.
 func (d *Dispatcher) StartEntry() { d.rows.Edit(0) }
@@ -150,9 +158,11 @@ func (d *Dispatcher) takeReturn(home uint32, item *wire.Item) {
 	switch item.Kind {
 	case wire.Item_FINISHED:
 		d.uncount(item.Effect)
+		d.uncountPurchase(home, item.Effect)
 		d.result.Kind = item.Result
 		d.finished(item.Effect, cmp.Or(item.Loaded, &d.result))
 	case wire.Item_PARKED:
+		d.uncountPurchase(home, item.Effect)
 		if !d.isResent(home, item.Effect) {
 			d.noteAwaited(item.Effect.Id, BuiltIn) // so that its proxy goes when it finishes
 			d.owner.Parked(d.Outbox.ParkProxy(item.Effect, home))

@@ -49,6 +49,12 @@ func (o builtInOwner) Limits(service string) *wire.ServiceLimits {
 	return &d.builtInLimits
 }
 
+// share returns each added home's part of a service's limits.
+func (d *Dispatcher) share(s *wire.ServiceLimits) (concurrency, drainRate uint32) {
+	homes := max(1, d.spread(s.Name))
+	return sharedConcurrency(s) / homes, max(min(1, s.DrainRate), s.DrainRate/homes)
+}
+
 // ShareSettings feeds each home its share of the present settings. Call it after each change of the configuration.
 // Every home has at least 1 of each limit, for what it was given under other settings.
 func (d *Dispatcher) ShareSettings() {
@@ -56,11 +62,8 @@ func (d *Dispatcher) ShareSettings() {
 	all := d.owner.Settings()
 	share := &wire.Settings{RelayLeaseUs: all.RelayLeaseUs, Level: all.Level}
 	for _, s := range all.Services {
-		homes := max(1, d.spread(s.Name))
-		limits := &wire.ServiceLimits{Name: s.Name, Concurrency: sharedConcurrency(s) / homes}
-		if s.DrainRate != 0 {
-			limits.DrainRate = max(1, s.DrainRate/homes)
-		}
+		limits := &wire.ServiceLimits{Name: s.Name}
+		limits.Concurrency, limits.DrainRate = d.share(s)
 		share.Services = append(share.Services, limits)
 	}
 	for _, f := range d.feeds {

@@ -37,6 +37,7 @@ func (d *Dispatcher) Add(e *wire.Effect, ancestor uint64, after ...Ref) {
 	for _, key := range e.Links.OrderingKeys {
 		d.follow(item, d.keys.replace(key, RefOf(e)))
 	}
+	d.countPurchase(e)
 	if home == BuiltIn {
 		d.Outbox.AddAwaiting(e, ancestor, item.After, item.Awaited)
 		return

@@ -250,7 +250,7 @@ func (m *Machine) answer(q *wire.Query) *wire.Reply {
 }
 
 func (m *Machine) status() *wire.Reply {
-	r := &wire.Reply{ClockUs: m.state.OrdererClockUs, Status: &api.Status{Services: m.outbox.Status()}}
+	r := &wire.Reply{ClockUs: m.state.OrdererClockUs, Status: &api.Status{Services: m.outbox.Status(), FinishingUpgrade: m.outbox.OwesRenewals()}}
 	if m.awaitsRestored() {
 		r.Error = api.Errorf(api.Error_UNAVAILABLE, "it has not heard from the orderer since a restore or a recovery")
 	}
@@ -310,6 +310,9 @@ var someWrite = []*wire.Write{{}}
 func (m owner) Finished(e *wire.Effect, result *wire.Result) {
 	m.links = wire.Links{OrderingKeys: e.Links.OrderingKeys, Resources: e.Links.Resources, Refusable: e.Links.Refusable, Tally: e.Links.Tally}
 	m.brief = wire.Effect{Id: e.Id, Record: e.Record, Links: &m.links}
+	if e.Links.Admitted {
+		m.brief.Service, m.links.Admitted = e.Service, true
+	}
 	if len(e.Writes) > 0 {
 		m.brief.Writes = someWrite
 	}
@@ -323,10 +326,6 @@ func (m owner) Finished(e *wire.Effect, result *wire.Result) {
 		m.item.Loaded = result
 	}
 	m.orderer.Send(&m.item)
-}
-
-func (m owner) TakeOver(undo *wire.Effect) {
-	m.orderer.Send(&wire.Item{Kind: wire.Item_SPARE, Effect: undo})
 }
 
 // maxReturnedAtOnce bounds the parked effects that the orderer applies together. A restore parks a whole backlog in one entry.

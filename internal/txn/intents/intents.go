@@ -57,6 +57,7 @@ type Table struct {
 	locks       frontier.Table
 	orderLocks  frontier.Table     // see orderLocksOf
 	escrow      map[string]*escrow // by record
+	purchases   map[string]int64   // by service
 	children    map[string]child   // by id
 	byTimestamp map[frontier.Timestamp]*attempts.Attempt
 	byLaneKey   map[string][]*attempts.Attempt // by the ordering keys of their statements in a lane
@@ -72,8 +73,8 @@ func Load(set *table.Set, log *cluster.State, owner Owner, parts Parts) *Table {
 		log: log, owner: owner, resources: parts.Resources, attempts: parts.Attempts, claims: parts.Claims,
 		accounts: parts.Accounts, outbox: parts.Outbox,
 		rows: table.Resident[uint64, wire.PendingIntent](set, 'i'), lanes: table.Resident[string, lane](set, 'n'),
-		children: map[string]child{},
-		escrow:   map[string]*escrow{}, byTimestamp: map[frontier.Timestamp]*attempts.Attempt{}, embeddedVersions: map[uint64]int{},
+		children: map[string]child{}, purchases: map[string]int64{},
+		escrow: map[string]*escrow{}, byTimestamp: map[frontier.Timestamp]*attempts.Attempt{}, embeddedVersions: map[uint64]int{},
 		byLaneKey: map[string][]*attempts.Attempt{},
 	}
 	byNumber := func(a, b *wire.PendingIntent) int { return cmp.Compare(a.Number, b.Number) }
@@ -187,6 +188,32 @@ func (in *Table) PinToo(t *attempts.Attempt, names []string) {
 	}
 }
 
+// PinHolds is PinToo for the resources of the holds whose purchases an intent would release, unless it has them already.
+func (in *Table) PinHolds(t *attempts.Attempt) {
+	for _, held := range t.Seal().Held {
+		hold := t.PendingCall(held.Hold).Message()
+		if held.Decided || hold.GetFreshForMs() == 0 {
+			continue
+		}
+		for _, name := range hold.Resources {
+			if !slices.Contains(in.rows.Get(t.Born).Owed, in.resources.UseForEffect(name).Name) {
+				in.PinToo(t, []string{name})
+			}
+		}
+	}
+}
+
+// Purchases counts those that the intents would release to a service.
+func (in *Table) Purchases(service string) int64 { return in.purchases[service] }
+
+func (in *Table) countPurchases(seal *wire.Seal, n int64) {
+	for _, held := range seal.Held {
+		if held.IsPurchase() {
+			in.purchases[held.Service] += n
+		}
+	}
+}
+
 // Unpin follows End.
 func (in *Table) Unpin(intent *wire.PendingIntent) {
 	for _, name := range intent.Owed {
@@ -222,10 +249,10 @@ func (in *Table) WithAgedHolds() (aged []*attempts.Attempt) {
 	return aged
 }
 
-// Withdraw aborts such an attempt if its intent is an effect that its decider cannot have seen, and reports whether it did.
+// Withdraw aborts such an attempt if its intent is an effect that its decider cannot have applied, and reports whether it did.
 func (in *Table) Withdraw(t *attempts.Attempt) bool {
 	effect := in.rows.Get(t.Born).Effect
-	if !in.outbox.IsUnsent(effect) {
+	if !in.outbox.HasHadNoEffect(effect) {
 		return false
 	}
 	in.Revoke(t, holdGrewOld(t))

@@ -102,17 +102,17 @@ func usesOf(t *attempts.Attempt, seal *wire.Seal) iter.Seq[use] {
 	}
 	for _, held := range seal.Held {
 		// Effects that are released at the verdict go out in epoch order, and need not wait for each other.
-		// A deciding call goes out before it has an epoch, so it must have its place to itself.
+		// A deciding call goes out before it has an epoch, so it must have its place to itself. So must a purchase, which may follow nobody (I28).
 		resources, key := frontier.Add, frontier.Add
 		if held.Decided && inLane {
 			add(frontier.LogCall, frontier.Write, held.Resources...)
 			continue // order.go sees to its ordering key
 		}
-		if held.Decided {
+		if held.Decided || held.IsPurchase() {
 			key = frontier.Write
 		}
-		if held.Decided && held.Ordered {
-			resources = frontier.Write
+		if held.Ordered {
+			resources = key
 		}
 		add(resources, resources, held.Resources...)
 		if held.OrderingKey != "" {
@@ -162,6 +162,7 @@ func (in *Table) lock(t *attempts.Attempt, seal *wire.Seal) {
 	in.countVersion(seal, +1)
 	in.lockLaneKeys(t, seal)
 	in.countChildren(seal, +1)
+	in.countPurchases(seal, +1)
 	for _, resource := range orderLocksOf(seal) {
 		in.orderLocks.Add(frontier.Claim{Timestamp: t.Age(), Resource: resource, Mode: frontier.Write})
 	}
@@ -197,6 +198,7 @@ func (in *Table) unlock(t *attempts.Attempt, seal *wire.Seal) {
 	in.countVersion(seal, -1)
 	in.unlockLaneKeys(t, seal)
 	in.countChildren(seal, -1)
+	in.countPurchases(seal, -1)
 	for _, resource := range orderLocksOf(seal) {
 		in.orderLocks.Remove(frontier.Claim{Timestamp: t.Age(), Resource: resource, Mode: frontier.Write})
 	}

@@ -18,6 +18,8 @@ import (
 //
 // And a seal whose effect has the key of such a statement waits for its verdict, or it would get the earlier epoch
 // and the later delivery. Seals of the same lane need not wait, since the lane orders their statements and verdicts.
+//
+// The seal of a purchase waits in the same way, since its hold might expire in the outbox (I28).
 
 // laneOf returns the database whose lane decides a seal, or "".
 func laneOf(seal *wire.Seal) string {
@@ -67,7 +69,8 @@ func (in *Table) AwaitOrder(t *attempts.Attempt, seal *wire.Seal, owed func(key 
 		}
 		resource, mode := OrderingResource(held.OrderingKey), frontier.Add
 		inLane := held.Decided && laneOf(seal) != ""
-		if inLane {
+		first := inLane || held.IsPurchase()
+		if first {
 			mode = frontier.Write
 		}
 		if o := in.claims.Blocker(t, resource, mode); o != nil {
@@ -79,10 +82,10 @@ func (in *Table) AwaitOrder(t *attempts.Attempt, seal *wire.Seal, owed func(key 
 				holder = other
 			}
 		}
-		if holder == nil && inLane { // an intent may have yet to release an effect with the key
+		if holder == nil && first { // an intent may have yet to release an effect with the key
 			holder = in.byTimestamp[in.locks.Blocker(frontier.Claim{Timestamp: frontier.Newest, Resource: resource, Mode: mode})]
 		}
-		if holder != nil || inLane && owed(held.OrderingKey) {
+		if holder != nil || first && owed(held.OrderingKey) {
 			in.claims.Claim(t, resource, mode)
 			return &claims.Blocker{Resource: resource, Holder: holder, AtGate: holder != nil}
 		}

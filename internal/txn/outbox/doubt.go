@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"sluice/internal/transport/wire"
+	"sluice/internal/txn/outbox/hold"
 )
 
 // Each visits every effect, in no order. It is slow, and visit must change nothing.
@@ -30,10 +31,8 @@ func (o *Outbox) Doubt(grants uint64, loss *wire.Loss) {
 		e.Grants, e.Sends, e.DeadlineWallNs = e.Grants+1, e.Sends+1, max(e.DeadlineWallNs, o.owner.WallMs()*1e6)
 		e.InheritedSend = e.Sends
 		e.Links.FirstClockUs = 0 // a restore moves the log's clock on by more than has passed
-		e.Links.HoldUnsent, e.Links.HoldWasUnsent = false, false
-		e.Links.HoldInherited = lifetimeMs(e) != 0
 		o.skipHoldRounds(e)
-		o.doubtHold(e)
+		o.doubtRenewals(e)
 		e.Links.InheritedEarlier = e.Links.InheritedEarlier || loss.Later && o.withholds(e)
 		e.Links.Inherited = e.Links.Inherited || e.Parked == nil
 		if e.Parked != nil {
@@ -48,19 +47,13 @@ func (o *Outbox) Doubt(grants uint64, loss *wire.Loss) {
 	o.doubtLingering()
 	slices.Sort(ids)
 	for _, id := range ids {
-		if e := o.edit(id); e != nil && e.Parked == nil && e.Links.Blockers == 0 {
+		e := o.edit(id)
+		if e == nil || o.isPurchase(e) && o.tell(e, hold.Restored, nil, nil) != hold.Withhold {
+			continue
+		}
+		if e.Parked == nil && e.Links.Blockers == 0 {
 			o.parkInherited(e)
 		}
-	}
-}
-
-// doubtHold has a purchase's hold count as expired if a lost history may have made it again, and so undone it. If that history
-// has not, the hold is in the way of the next until its real end.
-func (o *Outbox) doubtHold(e *wire.Effect) {
-	const clocksDifferUs = 1_000_000
-	if lifetime := lifetimeMs(e); lifetime != 0 && o.holdLeftUs(e) <= lifetime*1000/3+clocksDifferUs {
-		e.Links.HoldLastsUs = max(e.Links.HoldLastsUs, o.owner.ClockUs()+o.holdLeftUs(e))
-		e.HoldExpiresWallMs = min(e.HoldExpiresWallMs, max(1, o.owner.WallMs()))
 	}
 }
 

@@ -3,13 +3,16 @@ package outbox
 import "sluice/internal/transport/wire"
 
 // releaseFollowers lets go what waits for an effect that has ended. Its follower inJob is finished next, and needs no release.
-func (o *Outbox) releaseFollowers(e *wire.Effect, result wire.Result_Kind, inJob uint64) {
+func (o *Outbox) releaseFollowers(e *wire.Effect, result *wire.Result, inJob uint64) {
+	if e.Links.Successor != 0 {
+		o.passResult(e, result, o.edit(e.Links.Successor))
+	}
 	for _, id := range e.Links.Followers {
 		if id == inJob {
 			continue
 		}
 		follower := o.edit(id)
-		if result != wire.Result_DONE {
+		if result.Kind != wire.Result_DONE {
 			o.passGiveUp(e, follower)
 		}
 		o.unblock(follower)

@@ -54,6 +54,14 @@ func (o *Outbox) OfferedBy(service string) (gateways []uint64) {
 	return gateways
 }
 
+// Slots counts the jobs of a hosted service that its workers can run at once.
+func (o *Outbox) Slots(service string) (slots int) {
+	for _, h := range o.hosts.byService[service] {
+		slots += h.slots
+	}
+	return slots
+}
+
 // HasRelay reports whether a gateway has a relay's lease.
 func (o *Outbox) HasRelay(gateway uint64) bool { return o.relays.Get(gateway) != nil }
 

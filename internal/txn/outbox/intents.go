@@ -21,10 +21,10 @@ func (o *Outbox) RelayAfter(gateway uint64) uint64 {
 	return o.staying[i%len(o.staying)]
 }
 
-// IsUnsent reports whether an effect waits for its turn, and no request for it can have reached its service.
-func (o *Outbox) IsUnsent(id uint64) bool {
+// HasHadNoEffect reports whether an effect waits for its turn, and no request for it can have taken effect (I20).
+func (o *Outbox) HasHadNoEffect(id uint64) bool {
 	e := o.get(id)
-	return e != nil && e.Parked == nil && e.Grants == 0 && e.FirstWallMs == 0 && e.Generation == 0
+	return e != nil && e.Parked == nil && e.Grants == 0 && (e.FirstWallMs == 0 || !o.trustsOnlyUnsentIntents()) && e.Generation == 0
 }
 
 // Cancel ends an effect, if there is one with that id, without sending it again.

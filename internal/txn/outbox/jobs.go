@@ -43,13 +43,15 @@ func (o *Outbox) enqueue(e *wire.Effect, first bool) {
 		return
 	}
 	s := o.service(e.Service)
-	if (first || s.Head == s.Tail) && o.hasRoom(s) {
+	if (first || s.Head == s.Tail && o.line.count(s.Name) == 0) && o.hasRoom(s) {
 		o.push(e)
 		return
 	}
 	o.watchFill(s)
 	if isRenewal(e.Id) && !e.Links.Loose {
 		o.queueRenewal(e)
+	} else if goesFirst(e) {
+		o.joinLine(e)
 	} else if first {
 		s.Head-- // which may wrap around
 		o.queues.Insert(queueKey(s.Name, s.Head)).Effect = e.Id
@@ -74,7 +76,7 @@ func (o *Outbox) Dispatch() {
 			// While it queued, a late report may have finished it, or a resumed call taken it.
 			if e := o.preferPurchase(o.edit(id)); e != nil && o.awaitsRenewal(e) {
 				o.resume(e)
-			} else if e != nil && e.Parked == nil && o.jobs.Get(e.Id) == nil {
+			} else if e != nil && e.Parked == nil && o.jobs.Get(e.Id) == nil && phaseOf(e).MayGo() {
 				o.push(e)
 			}
 		}
@@ -216,7 +218,7 @@ func (o *Outbox) recall(id uint64) {
 }
 
 func (o *Outbox) noteRoom(s *service) {
-	if s.Head != s.Tail || o.firstDue(s.Name) != 0 {
+	if s.Head != s.Tail || o.firstDue(s.Name) != 0 || o.line.count(s.Name) > 0 {
 		o.dirty[s.Name] = true
 	}
 }
@@ -260,12 +262,13 @@ func (o *Outbox) describe(job *wire.Job, head *wire.Effect, grant uint64) *wire.
 			Id: e.Id, Workflow: e.Workflow, Service: e.Service, Payload: e.Payload, Writes: e.Writes, Steps: e.Steps,
 			Undo: e.Undo, References: e.References, Generation: e.Generation, FirstWallMs: e.FirstWallMs,
 			Sends: e.Sends, DeadlineWallNs: e.DeadlineWallNs, Grants: e.Grants, Detailed: e.Detailed,
-			Record: e.Record, Failing: e.Failing, HarmlessSends: e.HarmlessSends, HoldExpiresWallMs: e.HoldExpiresWallMs,
-			InheritedSend: e.InheritedSend, RenewedHold: e.RenewedHold, Purchase: o.purchaseOf(e), VersionAtCommit: e.VersionAtCommit,
-			HandBackWallMs: o.handBackTime(e), RenewableLifetimeMs: lifetimeMs(e), Reversible: e.VersionAtCommit != nil && isCall(e),
+			Record: e.Record, Failing: e.Failing, HarmlessSends: e.HarmlessSends,
+			InheritedSend: e.InheritedSend, RenewedHold: e.RenewedHold, VersionAtCommit: e.VersionAtCommit,
+			HandBackWallMs: e.HandBackWallMs, Reversible: e.VersionAtCommit != nil && isCall(e),
 			HoldOverByWallMs: o.overByWallMs(e), KeyId: e.KeyId, KeyGeneration: e.KeyGeneration, KeyLeadership: e.KeyLeadership,
 			PendingCall: isCall(e) && e.Record == "",
 		}
+		o.describeHold(job.Effects[i], e)
 	}
 	return job
 }
@@ -316,7 +319,7 @@ func (o *Outbox) LogSend(a *wire.Send) (granted bool) {
 // job's present relay, because that one may be about to deliver it.
 func (o *Outbox) Report(gateway uint64, r *wire.Report) {
 	e := o.edit(r.Effect)
-	if e == nil || e.Links.Proxy || e.Generation != r.Generation || !r.IsFor(e.Leadership) || e.Grants == 0 ||
+	if e == nil || e.Links.Proxy || phaseOf(e).HasEnded() || e.Generation != r.Generation || !r.IsFor(e.Leadership) || e.Grants == 0 ||
 		r.Result == nil && r.Postponement.GetFailing() == nil {
 		return
 	}
@@ -338,6 +341,8 @@ func (o *Outbox) Report(gateway uint64, r *wire.Report) {
 		o.postpone(e, r.Postponement)
 		o.renewIfDue(e)
 		o.yieldToPurchase(e)
+	case o.believesExpiry(e, r.Result):
+		o.takeExpired(e, r.Result)
 	case r.Result.HoldExpired && (o.mayRenew(e) || e.Links.HoldWaived):
 		o.renewExpired(e, r.Result)
 	case r.Result.HoldLeft:

@@ -14,8 +14,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/google/btree"
-
 	"sluice/api"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/table"
@@ -29,7 +27,7 @@ type Owner interface {
 	Finished(e *wire.Effect, result *wire.Result)
 	// Parked says that an effect now needs an operator.
 	Parked(e *wire.Effect)
-	// TakeOver has the orderer owe the undo of a spare hold, as an effect of its own: see spare.go.
+	// TakeOver has the orderer owe the undo of a spare hold, as an effect of its own: see level3_spares.go.
 	TakeOver(undo *wire.Effect)
 	// Limits returns a service's limits.
 	Limits(service string) *wire.ServiceLimits
@@ -52,25 +50,23 @@ type Outbox struct {
 	services  *table.Table[string, service, *service]
 	jobs      *table.Table[uint64, wire.JobRow, *wire.JobRow]
 	relays    *table.Table[uint64, wire.RelayRow, *wire.RelayRow]
-	postponed *table.Table[uint64, wire.PostponedRow, *wire.PostponedRow]
-	holds     *table.Table[uint64, wire.PostponedRow, *wire.PostponedRow] // when each purchase's hold is to be made again, and each spare hold's undo handed over
-	lingering *table.Table[uint64, wire.LingeringRow, *wire.LingeringRow] // by the id of their renewals
+	postponed schedule // the effects that have failed, until their next attempt
+	line      schedule // the purchases and rescues that wait for room
+	alarms    schedule // the purchases that sleep, all under the service ""
 	spans     *table.Table[uint64, wire.SpanRow, *wire.SpanRow]
 
-	due     map[string]*btree.BTreeG[dueEffect] // the postponed effects, by service
-	aging   *btree.BTreeG[dueEffect]            // the rows of holds
-	leaving *btree.BTreeG[dueEffect]            // the rows of lingering that have no renewal left
-	load    map[uint64]int                      // jobs by gateway
-	direct  map[string][]uint64                 // the effects of direct jobs, by workflow
-	dirty   map[string]bool                     // services that may have work and room for it
-	staying []uint64                            // the relays that take jobs, in order. There may be hundreds of others, on workers' machines
+	load    map[uint64]int      // jobs by gateway
+	direct  map[string][]uint64 // the effects of direct jobs, by workflow
+	dirty   map[string]bool     // services that may have work and room for it
+	staying []uint64            // the relays that take jobs, in order. There may be hundreds of others, on workers' machines
 	flow    Flow
 	hosts   hosts
+	renewals
 
 	given wire.Job // the job last given out, whose memory the next one uses
 }
 
-// Load opens the outbox's tables, whose prefixes are capital letters.
+// Load opens the outbox's tables, whose prefixes are capital letters, 7 and 8.
 func Load(set *table.Set, owner Owner) *Outbox {
 	o := &Outbox{
 		owner:     owner,
@@ -82,13 +78,10 @@ func Load(set *table.Set, owner Owner) *Outbox {
 		services:  table.Resident[string, service](set, 'S'),
 		jobs:      table.Resident[uint64, wire.JobRow](set, 'J'),
 		relays:    table.Resident[uint64, wire.RelayRow](set, 'C'),
-		postponed: table.Resident[uint64, wire.PostponedRow](set, 'W'),
+		postponed: loadSchedule(set, 'W'),
+		line:      loadSchedule(set, '7'),
+		alarms:    loadSchedule(set, '8'),
 		spans:     table.Resident[uint64, wire.SpanRow](set, 'N'),
-		holds:     table.Resident[uint64, wire.PostponedRow](set, 'H'),
-		lingering: table.Resident[uint64, wire.LingeringRow](set, 'Y'),
-		leaving:   btree.NewG(16, dueEffect.before),
-		aging:     btree.NewG(16, dueEffect.before),
-		due:       map[string]*btree.BTreeG[dueEffect]{},
 		load:      map[uint64]int{},
 		direct:    map[string][]uint64{},
 		dirty:     map[string]bool{},
@@ -96,15 +89,7 @@ func Load(set *table.Set, owner Owner) *Outbox {
 	for job := range o.jobs.All() {
 		o.index(o.peek(job.Service), job)
 	}
-	for row := range o.postponed.All() {
-		o.indexPostponed(row)
-	}
-	for row := range o.holds.All() {
-		o.aging.ReplaceOrInsert(dueEffect{row.DueUs, row.Effect})
-	}
-	for row := range o.lingering.All() {
-		o.indexLingering(row.Purchase)
-	}
+	o.loadRenewals(set)
 	o.listStaying()
 	return o
 }
@@ -138,9 +123,7 @@ func (o *Outbox) New(id uint64, service string) *wire.Effect { return &o.insert(
 func (o *Outbox) insert(id uint64, service string) *effect {
 	s := o.service(service)
 	s.Owed++
-	if !isRenewal(id) {
-		o.CountInSpan(id, +1)
-	}
+	o.CountInSpan(id, +1)
 	e := o.effects.Insert(id)
 	e.Id, e.Service, e.Links = id, s.Name, &e.links // all its effects share one copy of a service's name
 	return e
@@ -165,7 +148,7 @@ func (e *effect) overwrite(other *wire.Effect, s *service) {
 func (o *Outbox) Add(e *wire.Effect, ancestor uint64, after ...uint64) {
 	e.Detach()
 	o.earn(o.service(e.Service))
-	o.watchHold(e)
+	o.startHold(e)
 	if first := o.follow(e, ancestor); first != nil {
 		first.Links.Successor = e.Id
 	}
@@ -210,35 +193,34 @@ func (o *Outbox) finishJob(head *wire.Effect, result *wire.Result) {
 	o.finish(e, result, 0)
 }
 
-// finish removes one effect. Its follower inJob is finished next, and needs no release.
+// finish ends one effect. Its follower inJob is finished next, and needs no release.
 func (o *Outbox) finish(e *wire.Effect, result *wire.Result, inJob uint64) {
 	o.resume(e)
 	o.unlistOverdue(e)
-	if !isCall(e) && !isRenewal(e.Id) {
+	if !o.staysOwed(e, result) {
+		o.remove(e, result, inJob)
+	}
+}
+
+func (o *Outbox) remove(e *wire.Effect, result *wire.Result, inJob uint64) {
+	if !isCall(e) {
 		o.CountInSpan(e.Id, -1)
 	}
 	o.effects.Delete(e.Id)
 	o.service(e.Service).Owed--
-	if isRenewal(e.Id) {
-		o.cancelRenewal(e)
-		o.noteSpareHold(e, result)
-		o.finishRenewal(e, result)
-		o.endLingering(e.Id)
-		return
+	switch {
+	case isRescue(e.Id):
+		o.endRescue(e, result)
+	case isRenewal(e.Id):
+		o.endRenewal(e, result)
+	default:
+		o.flow.Count()
+		if !o.linger(e, result) {
+			o.owner.Finished(e, result)
+		}
+		o.releaseFollowers(e, result, inJob)
+		o.releaseNextUndo(e)
 	}
-	o.cancelRenewal(e)
-	if o.awaitsRenewal(e) { // a late report has shown that it was made
-		o.loosenRenewal(e)
-	}
-	o.flow.Count()
-	if !o.linger(e, result) {
-		o.owner.Finished(e, result)
-	}
-	if e.Links.Successor != 0 {
-		o.passResult(e, result, o.edit(e.Links.Successor))
-	}
-	o.releaseFollowers(e, result.Kind, inJob)
-	o.releaseNextUndo(e)
 }
 
 func (o *Outbox) service(name string) *service {
@@ -287,6 +269,7 @@ func (o *Outbox) Status() (services []*api.ServiceStatus) {
 // PassTime is called a few times a second, and followed by Dispatch.
 func (o *Outbox) PassTime() {
 	o.Expire(o.owner.ClockUs())
+	o.ringAlarms()
 	o.renewHolds()
 	o.sweepLingering()
 	o.continueResends()

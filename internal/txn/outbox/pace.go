@@ -19,7 +19,7 @@ const (
 // watchFill is called before an effect joins the queue.
 func (o *Outbox) watchFill(s *service) {
 	now := o.owner.ClockUs()
-	if s.Head == s.Tail {
+	if s.Head == s.Tail && o.line.count(s.Name) == 0 {
 		s.QueuedUs, s.FillRate = now, 0
 	}
 	s.FillRate = max(s.FillRate, int64(s.Owed)*1_000_000/(now-s.QueuedUs+burstUs))
@@ -50,7 +50,7 @@ func (o *Outbox) spend(s *service) bool {
 func (o *Outbox) SlowDrains() {
 	now := o.owner.ClockUs()
 	for _, name := range o.Services() {
-		if s := o.peek(name); s.Head == s.Tail && o.Postponed(name) == 0 || o.owner.Limits(name).DrainRate != 0 {
+		if s := o.peek(name); s.Head == s.Tail && o.Postponed(name)+o.line.count(name) == 0 || o.owner.Limits(name).DrainRate != 0 {
 			continue
 		}
 		s := o.service(name)

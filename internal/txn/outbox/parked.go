@@ -5,11 +5,12 @@ import (
 
 	"sluice/api"
 	"sluice/internal/transport/wire"
+	"sluice/internal/txn/outbox/hold"
 )
 
 // Park leaves an effect, which waits for no other, to an operator.
 func (o *Outbox) Park(e *wire.Effect, reason *wire.Result) {
-	if isRenewal(e.Id) { // its purchase is parked instead, if it ends up with no hold
+	if isRescue(e.Id) || isRenewal(e.Id) { // its purchase is parked instead, if it ends up with no hold
 		o.handOver(e, reason)
 		o.finishJob(e, reason)
 		return
@@ -25,6 +26,7 @@ func (o *Outbox) Park(e *wire.Effect, reason *wire.Result) {
 	o.parked.add(e.Id)
 	o.stall(e)
 	o.owner.Parked(e)
+	e.Links.Admitted = false // the owner has stopped counting it
 }
 
 // CountParked counts the effects that need an operator.
@@ -103,15 +105,22 @@ func (o *Outbox) Retry(id, configurationVersion uint64) {
 		e.VersionAtCommit = new(e.ConfigurationVersion)
 	}
 	e.ConfigurationVersion = configurationVersion
-	if e.Parked.HoldExpired { // the operator has been told so
-		waiveHold(e)
-	}
+	holdExpired := e.Parked.HoldExpired // the operator has been told so
 	e.InheritedSend = 0
 	e.Generation++
 	e.Links.Inherited, e.Links.InheritedEarlier = false, false
 	e.FirstWallMs = 0
 	e.Failing, e.HarmlessSends = nil, 0
 	e.Parked, e.Grants, e.Sends, e.DeadlineWallNs = nil, 0, 0, 0
+	switch {
+	case holdExpired && o.isPurchase(e):
+		o.tell(e, hold.Forced, nil, nil)
+		return
+	case holdExpired && lifetimeMs(e) == 0: // as for an undo that is late
+		e.HoldExpiresWallMs = 0
+	case holdExpired:
+		waiveHold(e)
+	}
 	o.ready(e)
 }
 

@@ -34,7 +34,8 @@ func (o *Outbox) Release(finished *wire.Effect, result wire.Result_Kind) {
 	o.effects.Delete(e.Id)
 	e.Links.Refusable = finished.Links.GetRefusable()
 	e.Workflow, e.Links.FollowersInRun = finished.Workflow, finished.Links.GetFollowersInRun()
-	o.releaseFollowers(e, result, 0)
+	e.Links.Successor = 0 // a parked proxy has that of its home
+	o.releaseFollowers(e, &wire.Result{Kind: result}, 0)
 }
 
 // ParkProxy lists an effect that a home has parked, and returns its proxy.

@@ -43,8 +43,8 @@ type effect struct {
 }
 
 type settings struct {
-	Noise        float64 // the share of requests that are lost, late, unanswered and so on
-	Down         []string
+	Noise        float64  // the share of requests that are lost, late, unanswered and so on
+	Down         []string // services, or single operations such as venue/book
 	HoldLifetime float64
 	OneHold      bool               // a seat that is held cannot be held again
 	SlowReads    float64            // the share of reads whose answer is about a second old when it arrives
@@ -134,7 +134,7 @@ func (w *world) serve(out http.ResponseWriter, r *http.Request) {
 	if rand.Float64() < w.Noise {
 		mishap = []string{"lost", "late", "unanswered", "busy", "broken", "slow", "stale"}[rand.IntN(7)]
 	}
-	if slices.Contains(w.Down, service) {
+	if slices.Contains(w.Down, service) || slices.Contains(w.Down, service+"/"+r.PathValue("op")) {
 		mishap = []string{"lost", "busy"}[rand.IntN(2)]
 	}
 	if memo, _ := body["memo"].(string); w.Failing[memo] != "" {
@@ -327,6 +327,7 @@ func (w *world) apply(tool string, args object, arrived float64) reply {
 		return reply{422, object{"why": "not now"}}
 	}
 	if last := w.byMemo[tool+memo]; w.OneHold && tool == "hold" && last != nil && !last.undone && now()-last.at < w.HoldLifetime {
+		w.note("held twice", object{"args": args})
 		return reply{422, object{"why": "the seat is held"}}
 	}
 	switch tool {

@@ -925,7 +925,7 @@ class GetStatusRequest(_message.Message):
     def __init__(self, members: bool = ..., may_be_owed: bool = ...) -> None: ...
 
 class Status(_message.Message):
-    __slots__ = ("leader", "epoch", "clock_us", "committed", "aborted", "repairs", "open", "waiting", "held_effects", "parked", "workers", "gateways", "services", "commands", "replicas", "connected", "approvals", "submissions", "parked_submissions", "unfit_submissions", "sole_writer_contradicted", "bounds_contradicted", "homes", "level")
+    __slots__ = ("leader", "epoch", "clock_us", "committed", "aborted", "repairs", "open", "waiting", "held_effects", "parked", "workers", "gateways", "services", "commands", "replicas", "connected", "approvals", "submissions", "parked_submissions", "unfit_submissions", "sole_writer_contradicted", "bounds_contradicted", "homes", "level", "finishing_upgrade")
     LEADER_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     CLOCK_US_FIELD_NUMBER: _ClassVar[int]
@@ -950,6 +950,7 @@ class Status(_message.Message):
     BOUNDS_CONTRADICTED_FIELD_NUMBER: _ClassVar[int]
     HOMES_FIELD_NUMBER: _ClassVar[int]
     LEVEL_FIELD_NUMBER: _ClassVar[int]
+    FINISHING_UPGRADE_FIELD_NUMBER: _ClassVar[int]
     leader: int
     epoch: int
     clock_us: int
@@ -974,10 +975,11 @@ class Status(_message.Message):
     bounds_contradicted: _containers.RepeatedScalarFieldContainer[str]
     homes: _containers.RepeatedCompositeFieldContainer[Home]
     level: int
-    def __init__(self, leader: _Optional[int] = ..., epoch: _Optional[int] = ..., clock_us: _Optional[int] = ..., committed: _Optional[int] = ..., aborted: _Optional[int] = ..., repairs: _Optional[int] = ..., open: _Optional[int] = ..., waiting: _Optional[int] = ..., held_effects: _Optional[int] = ..., parked: _Optional[int] = ..., workers: _Optional[int] = ..., gateways: _Optional[int] = ..., services: _Optional[_Iterable[_Union[ServiceStatus, _Mapping]]] = ..., commands: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., connected: _Optional[_Iterable[_Union[Gateway, _Mapping]]] = ..., approvals: _Optional[int] = ..., submissions: _Optional[int] = ..., parked_submissions: _Optional[int] = ..., unfit_submissions: _Optional[int] = ..., sole_writer_contradicted: _Optional[_Iterable[str]] = ..., bounds_contradicted: _Optional[_Iterable[str]] = ..., homes: _Optional[_Iterable[_Union[Home, _Mapping]]] = ..., level: _Optional[int] = ...) -> None: ...
+    finishing_upgrade: bool
+    def __init__(self, leader: _Optional[int] = ..., epoch: _Optional[int] = ..., clock_us: _Optional[int] = ..., committed: _Optional[int] = ..., aborted: _Optional[int] = ..., repairs: _Optional[int] = ..., open: _Optional[int] = ..., waiting: _Optional[int] = ..., held_effects: _Optional[int] = ..., parked: _Optional[int] = ..., workers: _Optional[int] = ..., gateways: _Optional[int] = ..., services: _Optional[_Iterable[_Union[ServiceStatus, _Mapping]]] = ..., commands: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., connected: _Optional[_Iterable[_Union[Gateway, _Mapping]]] = ..., approvals: _Optional[int] = ..., submissions: _Optional[int] = ..., parked_submissions: _Optional[int] = ..., unfit_submissions: _Optional[int] = ..., sole_writer_contradicted: _Optional[_Iterable[str]] = ..., bounds_contradicted: _Optional[_Iterable[str]] = ..., homes: _Optional[_Iterable[_Union[Home, _Mapping]]] = ..., level: _Optional[int] = ..., finishing_upgrade: bool = ...) -> None: ...
 
 class Home(_message.Message):
-    __slots__ = ("number", "in_use", "replicas", "answers", "lag_ms", "services", "feed_backlog", "trouble")
+    __slots__ = ("number", "in_use", "replicas", "answers", "lag_ms", "services", "feed_backlog", "trouble", "finishing_upgrade")
     NUMBER_FIELD_NUMBER: _ClassVar[int]
     IN_USE_FIELD_NUMBER: _ClassVar[int]
     REPLICAS_FIELD_NUMBER: _ClassVar[int]
@@ -986,6 +988,7 @@ class Home(_message.Message):
     SERVICES_FIELD_NUMBER: _ClassVar[int]
     FEED_BACKLOG_FIELD_NUMBER: _ClassVar[int]
     TROUBLE_FIELD_NUMBER: _ClassVar[int]
+    FINISHING_UPGRADE_FIELD_NUMBER: _ClassVar[int]
     number: int
     in_use: bool
     replicas: _containers.RepeatedCompositeFieldContainer[Replica]
@@ -994,7 +997,8 @@ class Home(_message.Message):
     services: _containers.RepeatedCompositeFieldContainer[ServiceStatus]
     feed_backlog: int
     trouble: str
-    def __init__(self, number: _Optional[int] = ..., in_use: bool = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., answers: bool = ..., lag_ms: _Optional[int] = ..., services: _Optional[_Iterable[_Union[ServiceStatus, _Mapping]]] = ..., feed_backlog: _Optional[int] = ..., trouble: _Optional[str] = ...) -> None: ...
+    finishing_upgrade: bool
+    def __init__(self, number: _Optional[int] = ..., in_use: bool = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., answers: bool = ..., lag_ms: _Optional[int] = ..., services: _Optional[_Iterable[_Union[ServiceStatus, _Mapping]]] = ..., feed_backlog: _Optional[int] = ..., trouble: _Optional[str] = ..., finishing_upgrade: bool = ...) -> None: ...
 
 class AddHomeRequest(_message.Message):
     __slots__ = ("number", "replicas")

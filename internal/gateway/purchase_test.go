@@ -1,11 +1,9 @@
 package gateway
 
 import (
+	"fmt"
 	"strings"
 	"testing"
-
-	"sluice/api"
-	"sluice/internal/lab/knownbug"
 )
 
 // The hold names a hall, and its purchase only a ticket.
@@ -16,7 +14,75 @@ close_sales = { service = "company", tier = "bufferable", resources = ["hall/{ke
 pause_sales = { service = "company", tier = "reversible", undo_leaves_trace = false, resources = ["hall/{key}"], request = { path = "/" }, undo = { path = "/" } }
 annotate = { service = "company", tier = "reversible", undo_leaves_trace = false, commutes_with = ["hold"], resources = ["hall/{key}"], request = { path = "/" }, undo = { path = "/" } }
 close_now = { service = "company", decides = true, resources = ["hall/{key}"], request = { path = "/" } }
+mail = { service = "company", order = "customer/{key}", request = { path = "/" } }
+note = { service = "company", tier = "bufferable", may_refuse = true, order = "customer/{key}", request = { path = "/" } }
+buy_for = { service = "company", hold = "hold", order = "customer/{key}", resources = ["pass/{key}/{n}"], request = { path = "/" } }
 `
+
+// sealedCalls lists the held calls of the last seal by index, each purchase with its lead and its own time, in seconds.
+func (r *rig) sealedCalls() (calls []string) {
+	for _, held := range r.seals[len(r.seals)-1].Held {
+		if held.IsPurchase() {
+			calls = append(calls, fmt.Sprintf("%d:%d+%d", held.Index, held.LeadMs/1000, held.RequestMs/1000))
+		} else {
+			calls = append(calls, fmt.Sprint(held.Index))
+		}
+	}
+	return calls
+}
+
+func TestAPurchaseGoesBeforeItsWorkflowsMailAndAfterAWriteThatMayBeRefused(t *testing.T) {
+	onRig(t, hallTools, func(r *rig) {
+		a, answered := r.begin("a"), make(chan struct{})
+		r.slow["buy_for 2 0"] = answered
+		a.call("mail", 1, 0)
+		a.call("buy", 1, 0)
+		a.call("note", 2, 0)
+		a.call("buy_for", 2, 0)
+		r.want("the commit", a.commit(), "COMMITTED")
+		r.want("the seal", r.sealedCalls(), "[2 1:10+10 3:20+10 0]")
+		r.want("before the last purchase", []int{r.count("note 2 0"), r.count("buy 1 0"), r.count("mail 1 0")}, []int{1, 1, 0})
+		close(answered)
+		r.want("the mail after it", r.count("mail 1 0"), 1)
+	})
+}
+
+func TestAPurchaseThatCannotGoFirstFailsBeforeItsHoldIsMade(t *testing.T) {
+	onRig(t, hallTools, func(r *rig) {
+		a := r.begin("a")
+		a.call("mail", 1, 0)
+		r.want("behind a mail with its order", a.call("buy_for", 1, 0), "FAILED INVALID")
+		r.want("its hold", r.count("hold 1 0"), 0)
+		r.want("with another order", a.call("buy_for", 2, 0), "HELD")
+		r.want("behind a purchase", a.call("buy_for", 2, 1), "HELD")
+		r.want("a mail behind them", a.call("mail", 2, 0), "HELD")
+		r.want("the commit", a.commit(), "COMMITTED")
+	})
+}
+
+// The company's time-out of 10 s counts as 5 s.
+func TestAWorkflowWithMorePurchasesThanFitIsRefusedBeforeItCommits(t *testing.T) {
+	onRig(t, strings.Replace(hallTools, `"1h"`, `"30s", late_undo = "send"`, 1), func(r *rig) {
+		for purchases, end := range map[int]string{2: "COMMITTED", 3: "ABORTED INVALID"} {
+			a := r.begin(fmt.Sprint(purchases))
+			for n := range purchases {
+				a.call("buy", purchases, n)
+			}
+			r.want("the end", a.commit(), end)
+		}
+		r.want("the purchases and undos", []int{r.count("buy 2 1"), r.count("buy 3 0"), r.count("undo hold 3 0")}, []int{1, 0, 1})
+	})
+}
+
+func TestAReversibleCallMayFollowAPurchaseOnItsHoldsResource(t *testing.T) {
+	onRig(t, hallTools, func(r *rig) {
+		a := r.begin("a")
+		a.call("buy", 1, 0)
+		r.want("the call on that hall", a.call("pause_sales", 1, 0), "null")
+		r.want("the commit", a.commit(), "COMMITTED")
+		r.want("the holds and purchases", []int{r.count("hold 1 0"), r.count("buy 1 0")}, []int{1, 1})
+	})
+}
 
 func TestAHeldCallFollowsItsWorkflowsPurchaseWhoseHoldMayBeMadeAgainThere(t *testing.T) {
 	onRig(t, hallTools, func(r *rig) {
@@ -32,53 +98,7 @@ func TestAHeldCallFollowsItsWorkflowsPurchaseWhoseHoldMayBeMadeAgainThere(t *tes
 	})
 }
 
-func TestADecidingCallCannotOvertakeAHoldThatMayBeMadeAgain(t *testing.T) {
-	onRig(t, hallTools, func(r *rig) {
-		a := r.begin("a")
-		a.call("buy", 1, 0)
-		r.want("the call on that hall", a.call("close_now", 1, 0), "FAILED INVALID")
-		a.call("close_now", 2, 0)
-		r.want("the commit with another hall", a.commit(), "COMMITTED")
-	})
-}
-
-func TestAReversibleCallCannotOvertakeItsWorkflowsHoldThatMayBeMadeAgain(t *testing.T) {
-	onRig(t, hallTools, func(r *rig) {
-		a := r.begin("a")
-		a.call("pause_sales", 3, 0)
-		a.call("buy", 3, 0)
-		a.call("buy", 1, 0)
-		r.want("the call on that hall", a.call("pause_sales", 1, 0), "FAILED INVALID")
-		a.call("pause_sales", 2, 0)
-		r.want("a call that commutes with the hold", a.call("annotate", 1, 0), "null")
-		a.call("buy", 1, 1)
-		r.want("the commit", a.commit(), "COMMITTED")
-		for call, want := range map[string]int{"pause_sales 1 0": 0, "pause_sales 2 0": 1, "annotate 1 0": 1, "buy 1 1": 1, "buy 3 0": 1} {
-			r.want(call, r.count(call), want)
-		}
-	})
-}
-
-func TestADecidingCallThatFitsInNoOrderIsToldHowToStayInItsWorkflow(t *testing.T) {
-	onRig(t, hallTools, func(r *rig) {
-		a := r.begin("a")
-		a.call("buy", 1, 0)
-		c, err := a.attempt.Accept(&api.CallRequest{Run: 1, Index: 1, Tool: "close_now", ArgumentsJson: arguments(1, 0)})
-		r.must(err)
-		response, err := a.attempt.Answer(t.Context(), c)
-		r.must(err)
-		for _, way := range []string{"make it reversible and call it first", "resources that do not overlap"} {
-			if got := response.GetAnswer().GetError().GetMessage(); !strings.Contains(got, way) {
-				t.Errorf("%q does not say %q", got, way)
-			}
-		}
-	})
-}
-
 func TestAPaymentWithNoUndoCommitsWithAPurchaseWhoseHoldItOverlaps(t *testing.T) {
-	if knownbug.Open(t, "buy-and-pay-fit-in-no-order") {
-		return
-	}
 	onRig(t, hallTools, func(r *rig) {
 		for hall, order := range [][]string{{"buy", "close_now"}, {"close_now", "buy"}} {
 			a := r.begin(order[0])

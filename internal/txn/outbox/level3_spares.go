@@ -16,11 +16,6 @@ import (
 // hear that it has finished, until its renewals have ended and every hold that they have not undone must have run out.
 // Only a follower that awaits spares is kept until then.
 
-// newHoldOverByUs returns when a hold that exists now has run out at the latest.
-func (o *Outbox) newHoldOverByUs(e *wire.Effect) int64 {
-	return o.owner.ClockUs() + max(2*e.Links.Hold.FreshForMs, e.Links.RaisedLifetimeMs)*1000
-}
-
 func leaveSpare(e *wire.Effect, overByUs int64) {
 	e.Links.SparesOverByUs = max(e.Links.SparesOverByUs, overByUs)
 }
@@ -51,12 +46,16 @@ func (o *Outbox) addSpareUndo(undo, purchase *wire.Effect) {
 }
 
 func (o *Outbox) mayHaveSpares(e *wire.Effect) bool {
-	return e.Links.HoldOverByUs != 0 && (e.Links.SparesOverByUs > o.owner.ClockUs() || o.Has(renewalID(e)))
+	return e.Links.HoldOverByUs != 0 && (e.Links.SparesOverByUs > o.owner.ClockUs() || o.hasRenewal(e))
 }
 
 // linger takes an effect that has just left the outbox, and reports whether it lingers.
 func (o *Outbox) linger(e *wire.Effect, result *wire.Result) bool {
-	if e.Links.OldHoldMaybeUsed && result.Kind == wire.Result_DONE && !e.Links.StandIn {
+	o.cancelRenewal(e)
+	if o.awaitsRenewal(e) { // a late report has shown that it was made
+		o.loosenRenewal(e)
+	}
+	if e.Links.OldHoldMaybeUsed && result.Kind == wire.Result_DONE && !e.Links.StandIn && !phaseOf(e).HasEnded() {
 		leaveSpare(e, e.Links.HoldOverByUs) // the answer does not say which of the two holds was used
 	}
 	if !o.mayHaveSpares(e) {
@@ -94,7 +93,8 @@ func (o *Outbox) endLingering(renewal uint64) {
 	o.lingering.Delete(renewal)
 	o.service(e.Service).Owed--
 	o.owner.Finished(e, result)
-	o.releaseFollowers(e, result.Kind, 0)
+	e.Links.Successor = 0 // which has had its result
+	o.releaseFollowers(e, result, 0)
 }
 
 // EachLingeringHold visits the hold of each purchase that lingers.
@@ -126,4 +126,62 @@ func (o *Outbox) doubtLingering() {
 		leaveSpare(e, o.newHoldOverByUs(e))
 		o.indexLingering(e)
 	}
+}
+
+// A purchase has one renewal at a time, which cannot be parked, and for which other workflows wait. So if a renewal is an undo
+// that needs an operator, or takes too long, the orderer takes it over as an effect of its own, for which nobody waits.
+
+// copyHoldEnd is LimitUndo for the present hold of a purchase or a stand-in.
+func (o *Outbox) copyHoldEnd(undo, e *wire.Effect) {
+	o.LimitUndo(undo, o.owner.WallMs()+o.holdLeftUs(e)/1000, e.Links.HoldOverByUs)
+}
+
+// stopAwaitingUndo hands over a loose undo that has not been answered. It counts as late, since the purchase's next hold may get its seat.
+func (o *Outbox) stopAwaitingUndo(r *wire.Effect) {
+	r.HoldExpiresWallMs = 1
+	o.handOver(r, nil)
+	o.finishJob(r, &wire.Result{Kind: wire.Result_IN_DOUBT})
+}
+
+// handOver takes a renewal that is about to end without success, and the reason for which it needs an operator, if it does.
+// An undo from before a restore is not kept, since the history that was lost may have made it.
+func (o *Outbox) handOver(r *wire.Effect, parked *wire.Result) {
+	if !r.Undo || r.Links.Inherited {
+		return
+	}
+	o.correctFirstSend(r)
+	o.correctHoldExpiry(r)
+	undo := wire.Copy(r)
+	undo.Parked, undo.Links = parked, &wire.Links{Purchase: purchaseID(r)}
+	o.owner.TakeOver(undo)
+}
+
+// Continue fills in a new effect with an undo that has been handed over. It keeps the key and the record of what has
+// been sent under that, so the hold is undone once.
+func (o *Outbox) Continue(e, handed *wire.Effect) {
+	old := wire.Copy(handed)
+	e.KeyId, e.KeyGeneration, e.KeyLeadership = old.Id, old.Generation, old.Leadership
+	e.Undo, e.Payload, e.ConfigurationVersion, e.Detailed = true, old.Payload, old.ConfigurationVersion, old.Detailed
+	e.References, e.RenewedHold = old.References, old.RenewedHold
+	e.Grants, e.FirstWallMs, e.Failing = old.Grants, old.FirstWallMs, old.Failing
+	e.Sends, e.HarmlessSends, e.DeadlineWallNs = old.Sends, old.HarmlessSends, old.DeadlineWallNs
+	o.LimitUndo(e, old.HoldExpiresWallMs, 0)
+}
+
+// undoUnsentHold takes an effect that a relay has reported as made. If no request has named its present hold, the report
+// is from a relay that had an older one, and slept through its lease.
+func (o *Outbox) undoUnsentHold(e *wire.Effect) {
+	if !e.Links.HoldUnsent || e.Links.Hold.Result == nil || !e.Links.OldHoldMaybeUsed || !o.renews(e) {
+		return
+	}
+	e.Links.HoldRound++ // the next round may be needed to undo what a renewal is making: see undoUnusedHold
+	undo := &wire.Effect{Id: renewalID(e), Service: e.Links.Hold.Service, Links: &wire.Links{}}
+	o.describeRenewal(undo, e, true)
+	undo.RenewedHold = append([]byte{}, e.Links.HoldMaybeUsed...)
+	o.handOver(undo, nil)
+}
+
+// newHoldOverByUs returns when a hold that exists now has run out at the latest.
+func (o *Outbox) newHoldOverByUs(e *wire.Effect) int64 {
+	return o.owner.ClockUs() + max(2*e.Links.Hold.FreshForMs, e.Links.RaisedLifetimeMs)*1000
 }

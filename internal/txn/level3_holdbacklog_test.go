@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 )
 
@@ -19,7 +18,7 @@ type slowVenue struct {
 }
 
 func newSlowVenue(t *testing.T, purchases int) *slowVenue {
-	v := &slowVenue{world: newWorld(t), purchases: purchases}
+	v := &slowVenue{world: newWorldAtLevel3(t), purchases: purchases}
 	for n := range purchases {
 		v.playSeam(fmt.Sprintf("w%d: has timeout=1h", n), fmt.Sprintf("w%d: call hold seat/%[1]d fresh=30s", n), fmt.Sprint("deliver e", n+1))
 	}
@@ -128,23 +127,4 @@ func TestAPurchaseThatFailsHasItsHoldMadeAgainBeforeYoungerOnes(t *testing.T) {
 		v.serve(time.Second)
 	}
 	t.Errorf("its renewal still waits after\n%s", &v.out)
-}
-
-// Here only a purchase takes a second, so the venue could make every hold again at once.
-func TestHoldsAreMadeAgainInABacklogOfPurchasesThatOutlastsThem(t *testing.T) {
-	if knownbug.Open(t, "purchase-takes-its-renewals-turn") {
-		return
-	}
-	v := newSlowVenue(t, 80)
-	v.commitPurchases("")
-	for v.count("w") < 80 {
-		i := v.given()
-		if head := v.effects[i].job.Effects[0]; head.Undo && head.RenewedHold == nil {
-			t.Fatalf("a hold has expired, after the venue got %v", v.requests)
-		} else if head.HoldExpiresWallMs == 0 {
-			v.step(fmt.Sprint("deliver e", i+1))
-		} else if v.serve(time.Second) {
-			t.Fatalf("a purchase has no hold, after the venue got %v", v.requests)
-		}
-	}
 }

@@ -21,7 +21,7 @@ func leavesItsFirstHold(e *wire.Effect) fate {
 
 // The call is not ordered, as when it commutes with the purchase. That says nothing of the hold.
 func TestAHeldCallWaitsOnAResourceThatAPurchaseSharesWithItsHold(t *testing.T) {
-	inEachHome(t, func(w *world, withHome bool) {
+	inEachHomeAtLevel3(t, func(w *world, withHome bool) {
 		v := sellSeat(w, false, withHome)
 		w.playSeam("b: has timeout=1h", "b: hold seat/1 is=irreversible", "b: seal")
 		v.pass(43*time.Second, leavesItsFirstHold)
@@ -36,7 +36,7 @@ func TestAHeldCallWaitsOnAResourceThatAPurchaseSharesWithItsHold(t *testing.T) {
 }
 
 func TestAHeldCallWaitsForTheSpareHoldOfItsOwnWorkflowsPurchase(t *testing.T) {
-	inEachHome(t, func(w *world, withHome bool) {
+	inEachHomeAtLevel3(t, func(w *world, withHome bool) {
 		w.playSeam("a: has timeout=1h", "a: call hold seat/1 fresh=30s", "deliver e1")
 		if withHome {
 			w.step("add-home")
@@ -58,7 +58,7 @@ func TestAHeldCallWaitsForTheSpareHoldOfItsOwnWorkflowsPurchase(t *testing.T) {
 }
 
 func TestAHoldsToolCannotChangeWhileItsPurchaseHasASpareHold(t *testing.T) {
-	w := newWorld(t)
+	w := newWorldAtLevel3(t)
 	w.playSeam("configure tools.hold=1", "hear-configuration", "a: has timeout=1h", "a: call hold seat/1 fresh=6s payload=encoded", "deliver e1",
 		"a: hold mail/a is=irreversible,chained", "a: hold seat/1 with=e1 is=irreversible,chained", "a: seal",
 		"tick 9s", "deliver e3", "refuse e3", "deliver e2", "deliver e4")
@@ -71,7 +71,7 @@ func TestAHoldsToolCannotChangeWhileItsPurchaseHasASpareHold(t *testing.T) {
 }
 
 func TestAHeldCallWaitsForTheSpareHoldOfARefusedIntent(t *testing.T) {
-	inEachHome(t, func(w *world, withHome bool) {
+	inEachHomeAtLevel3(t, func(w *world, withHome bool) {
 		v := intendToBuy(w, false, withHome)
 		v.pass(43*time.Second, leavesItsFirstHold)
 		v.pass(6*time.Second, only(isMail, denied))

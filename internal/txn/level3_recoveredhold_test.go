@@ -14,7 +14,7 @@ func TestHoldsThatAreMadeAfterAHomesRecoveryAreUndone(t *testing.T) {
 	t.Parallel()
 	for _, before := range []time.Duration{time.Second, 45 * time.Second, 70 * time.Second} {
 		t.Run(fmt.Sprint(before), func(t *testing.T) {
-			w := newWorld(t)
+			w := newWorldAtLevel3(t)
 			v := sellSeat(w, false, true)
 			v.pass(before, only(isMail, turnedAway))
 			earlier := v.live()
@@ -42,7 +42,7 @@ func TestAHoldThatAPurchaseMayHaveUsedIsNotUndoneThoughItIsARenewals(t *testing.
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			v := sellSeat(newWorld(t), false, true)
+			v := sellSeat(newWorldAtLevel3(t), false, true)
 			v.pass(45*time.Second, only(isMail, turnedAway))
 			renewed := v.live()[0]
 			doubt(v)

@@ -15,7 +15,7 @@ import (
 func TestHoldsAreRenewedUnderRandomFailures(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(150) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { playRenewals(newWorld(t), rand.New(rand.NewPCG(seed, 0)), seed%2 == 0) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { playRenewals(newWorldAtLevel3(t), rand.New(rand.NewPCG(seed, 0)), seed%2 == 0) })
 	}
 }
 
@@ -51,7 +51,7 @@ func playRenewals(w *world, r *rand.Rand, refusing bool) {
 		case !refusing && len(parked) > 0:
 			w.t.Fatalf("%v is parked after\n%s", parked[0], &w.out)
 		case len(parked) > 0 && r.IntN(4) == 0:
-			w.resolve(parked[0].Id, []api.ResolveRequest_Action{api.ResolveRequest_RETRY, api.ResolveRequest_GIVE_UP_AND_SEND_FOLLOWERS}[r.IntN(2)])
+			w.resolve(parked[0].Id, []api.ResolveRequest_Action{api.ResolveRequest_RETRY, api.ResolveRequest_GIVE_UP}[r.IntN(2)])
 		case refusing && !withHome && r.IntN(60) == 0:
 			w.restoreRenewals()
 		}
@@ -59,7 +59,7 @@ func playRenewals(w *world, r *rand.Rand, refusing bool) {
 	for range 20 {
 		w.playSeam("tick 1m", "drain")
 		for _, e := range w.machine.outbox.ListParked(0, purchases) {
-			w.resolve(e.Id, api.ResolveRequest_GIVE_UP_AND_SEND_FOLLOWERS)
+			w.resolve(e.Id, api.ResolveRequest_GIVE_UP)
 		}
 	}
 	if owed := w.machine.dispatch.Owed("seat") + w.machine.dispatch.Owed("mail"); owed > 0 {

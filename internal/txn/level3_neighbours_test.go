@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 )
 
@@ -125,30 +124,12 @@ func (h *hall) wantSold(count int) {
 	}
 }
 
-// The second buyer's renewal is due at 60 s, between the undo of the first one's hold and its next. Seven homes would part the two buyers.
-func TestARenewalDoesNotTakeTheSeatThatANeighbourHasJustReleased(t *testing.T) {
-	if knownbug.Open(t, "renewal-takes-a-neighbours-seat") {
-		return
-	}
-	for _, homes := range []int{0, 1, 7} {
-		t.Run(fmt.Sprint(homes, " homes"), func(t *testing.T) {
-			h := fillHall(newWorld(t), homes, 2, 20*time.Second)
-			h.byName = true
-			h.pass(45 * time.Second)
-			if h.wantSold(2); h.robbed {
-				t.Errorf("a buyer was left with no hold:\n%s", &h.out)
-			}
-			h.finish()
-		})
-	}
-}
-
 // The same, where it is enough that both buy in the end.
 func TestAPurchaseGetsBackTheSeatThatANeighboursRenewalTook(t *testing.T) {
 	t.Parallel()
 	for _, homes := range []int{0, 1, 7} {
 		t.Run(fmt.Sprint(homes, " homes"), func(t *testing.T) {
-			h := fillHall(newWorld(t), homes, 2, 20*time.Second)
+			h := fillHall(newWorldAtLevel3(t), homes, 2, 20*time.Second)
 			h.byName = true
 			h.pass(45 * time.Second)
 			h.wantSold(2)
@@ -160,7 +141,7 @@ func TestAPurchaseGetsBackTheSeatThatANeighboursRenewalTook(t *testing.T) {
 // The second buyer's renewal leaves at 50 s, before the first one's is refused, and arrives at 62 s.
 func TestAPurchaseGetsBackTheSeatThatANeighboursSlowRenewalTook(t *testing.T) {
 	for _, byName := range []bool{false, true} {
-		h := fillHall(newWorld(t), 0, 2, 10*time.Second)
+		h := fillHall(newWorldAtLevel3(t), 0, 2, 10*time.Second)
 		h.byName = byName
 		h.latency = func(e *wire.Effect) time.Duration {
 			switch {
@@ -179,30 +160,9 @@ func TestAPurchaseGetsBackTheSeatThatANeighboursSlowRenewalTook(t *testing.T) {
 	}
 }
 
-func TestAPurchaseWhoseSeatIsSoldDoesNotTakeANeighbours(t *testing.T) {
-	if knownbug.Open(t, "renewal-takes-a-neighbours-seat") {
-		return
-	}
-	h := fillHall(newWorld(t), 0, 2, 10*time.Second)
-	for h.taken("w0") > 0 {
-		h.pass(250 * time.Millisecond)
-	}
-	h.holds["another program's"] = place{"stranger", h.now() + time.Hour.Milliseconds()}
-	h.latency = func(e *wire.Effect) time.Duration {
-		if e.Workflow == "w0" {
-			return 0
-		}
-		return 3 * time.Second
-	}
-	h.pass(30 * time.Second)
-	if h.wantSold(1); !h.sold["w1"] {
-		t.Errorf("%v have bought after\n%s", h.sold, &h.out)
-	}
-}
-
 // With room for second holds, no first one is undone before the next is made.
 func TestNeighboursInAHallWithRoomAreNeverWithoutAHold(t *testing.T) {
-	h := fillHall(newWorld(t), 0, 5, time.Second)
+	h := fillHall(newWorldAtLevel3(t), 0, 5, time.Second)
 	h.places = 10
 	for range 600 {
 		h.pass(250 * time.Millisecond)
@@ -215,7 +175,7 @@ func TestNeighboursInAHallWithRoomAreNeverWithoutAHold(t *testing.T) {
 }
 
 func TestOneRefusedRenewalLeavesNoNeighbourWithoutAHold(t *testing.T) {
-	h := fillHall(newWorld(t), 0, 5, 5*time.Second)
+	h := fillHall(newWorldAtLevel3(t), 0, 5, 5*time.Second)
 	h.places, h.inTheBox = 10, "w0"
 	for range 600 {
 		h.pass(250 * time.Millisecond)
@@ -234,7 +194,7 @@ func TestEveryBuyerInAFullHallGetsAPlace(t *testing.T) {
 			t.Parallel()
 			r := rand.New(rand.NewPCG(seed, 2))
 			buyers := 2 + r.IntN(8)
-			h := fillHall(newWorld(t), 0, buyers, 27*time.Second/time.Duration(buyers))
+			h := fillHall(newWorldAtLevel3(t), 0, buyers, 27*time.Second/time.Duration(buyers))
 			h.step(fmt.Sprint("limit hall concurrency=", 2+r.IntN(8)))
 			h.byName = seed%2 == 0
 			h.latency = func(*wire.Effect) time.Duration { return time.Duration(r.IntN(2000)) * time.Millisecond }

@@ -3,9 +3,15 @@ package outbox
 import (
 	"cmp"
 
+	"github.com/google/btree"
+
 	"sluice/internal/transport/wire"
+	"sluice/internal/txn/table"
 )
 
+// This file and its neighbours are how level 3 keeps a hold alive. Once level 4 is in force no purchase starts a renewal. One that
+// has a renewal keeps these rules until that has ended, and is then Held like any other: see renews.
+//
 // A committed purchase may wait for longer than its hold lasts: behind a mail, in a backlog, or for its own service.
 // So the outbox makes the hold again for as long as the purchase is owed (I28). Otherwise:
 //
@@ -35,8 +41,6 @@ const (
 	maxRenewalsAtOnce = 1024
 	// maxLingerUs is how long after its end a hold may still be in the way of the next, by its service's clock and a slow first request.
 	maxLingerUs = 120_000_000
-	// lostHoldRounds is more renewals than a lost history can have made for one purchase.
-	lostHoldRounds = 1 << 20
 )
 
 func isRenewal(id uint64) bool { return id&renewalBit != 0 }
@@ -49,39 +53,59 @@ func purchaseID(renewal *wire.Effect) uint64 {
 	return cmp.Or(renewal.Links.Purchase, renewal.Id&^renewalBit)
 }
 
-// lifetimeMs is 0 unless an effect has a hold that can be made again.
-func lifetimeMs(e *wire.Effect) int64 {
-	if e.HoldExpiresWallMs == 0 {
-		return 0
+func (o *Outbox) renewsEveryHold() bool { return o.owner.Level() < 4 }
+
+// renews reports whether a purchase is under these rules.
+func (o *Outbox) renews(e *wire.Effect) bool {
+	return o.renewsEveryHold() || e.Links.StandIn || o.hasRenewal(e)
+}
+
+func (o *Outbox) hasRenewal(e *wire.Effect) bool {
+	return e.Links.HoldRound != 0 && o.Has(renewalID(e))
+}
+
+// OwesRenewals reports whether anything is left that needs these rules. From level 4 on, once nothing is, nothing ever is again.
+func (o *Outbox) OwesRenewals() bool {
+	switch {
+	case o.renewalsAreOver || o.owner.Level() == 0:
+		return false
+	case o.renewsEveryHold() || o.holds.Len()+o.lingering.Len() > 0: // which covers the loose renewals
+		return true
 	}
-	return 2 * e.Links.Hold.GetFreshForMs()
+	for job := range o.jobs.All() {
+		if isRenewal(job.Effect) {
+			return true
+		}
+	}
+	for row := range o.postponed.All() {
+		if isRenewal(row.Effect) {
+			return true
+		}
+	}
+	o.renewalsAreOver = true
+	return false
+}
+
+// stopRenewing takes a sweep's share of the purchases that have left these rules off the list of those to renew.
+func (o *Outbox) stopRenewing() {
+	var first []uint64
+	o.aging.Ascend(func(due dueEffect) bool {
+		first = append(first, due.effect)
+		return len(first) < maxRenewalsAtOnce
+	})
+	for _, id := range first {
+		if e := o.get(id); !isRenewal(id) && !o.renews(e) && !o.mayHaveSpares(e) {
+			o.cancelRenewal(e)
+		}
+	}
 }
 
 func (o *Outbox) awaitsRenewal(e *wire.Effect) bool {
-	if lifetimeMs(e) == 0 {
+	if lifetimeMs(e) == 0 || e.Links.HoldRound == 0 {
 		return false
 	}
 	r := o.get(renewalID(e))
 	return r != nil && !r.Links.Loose
-}
-
-// purchaseOf returns the payload of the effect for which a renewal makes a hold, and otherwise nil.
-func (o *Outbox) purchaseOf(r *wire.Effect) []byte {
-	if !isRenewal(r.Id) || r.Undo {
-		return nil
-	}
-	return o.get(purchaseID(r)).GetPayload()
-}
-
-// holdLeftUs goes by whichever clock leaves less. The log's stands still while there is no leader, and the time of day can be put back.
-func (o *Outbox) holdLeftUs(e *wire.Effect) int64 {
-	return min((e.HoldExpiresWallMs-o.owner.WallMs())*1000, e.Links.HoldEndsUs-o.owner.ClockUs())
-}
-
-func (o *Outbox) correctHoldExpiry(e *wire.Effect) {
-	if lifetimeMs(e) != 0 || e.Undo && e.HoldExpiresWallMs != 0 {
-		e.HoldExpiresWallMs = max(1, o.owner.WallMs()+o.holdLeftUs(e)/1000)
-	}
 }
 
 // watchHold takes a purchase whose hold is new.
@@ -116,6 +140,9 @@ func (o *Outbox) cancelRenewal(e *wire.Effect) {
 // renewHolds starts the renewals that are due. A purchase that is parked may have been made, and one that is
 // withheld may be a copy's, so neither reserves anything more until it is let go.
 func (o *Outbox) renewHolds() {
+	if !o.renewsEveryHold() {
+		o.stopRenewing()
+	}
 	now := o.owner.ClockUs()
 	for range maxRenewalsAtOnce {
 		first, found := o.aging.Min()
@@ -127,7 +154,7 @@ func (o *Outbox) renewHolds() {
 			o.stopAwaitingUndo(e)
 		case lifetimeMs(e) == 0:
 			o.cancelRenewal(e)
-		case e.Parked != nil || o.withholds(e):
+		case e.Parked != nil || o.withholds(e) || !o.renews(e):
 			o.renewAt(e, now+lifetimeMs(e)*1000/6)
 		case o.jobs.Get(e.Id) != nil || o.awaitsRenewal(e): // until a relay hands that back
 			o.renewAt(e, now+expiryMarginUs)
@@ -136,6 +163,65 @@ func (o *Outbox) renewHolds() {
 		}
 	}
 }
+
+// renewals is what an outbox keeps for these rules.
+type renewals struct {
+	holds     *table.Table[uint64, wire.PostponedRow, *wire.PostponedRow] // when each purchase's hold is to be made again, and each spare hold's undo handed over
+	lingering *table.Table[uint64, wire.LingeringRow, *wire.LingeringRow] // by the id of their renewals
+	aging     *btree.BTreeG[dueEffect]                                    // the rows of holds
+	leaving   *btree.BTreeG[dueEffect]                                    // the rows of lingering that have no renewal left
+
+	renewalsAreOver bool
+}
+
+func (o *Outbox) loadRenewals(set *table.Set) {
+	o.holds, o.lingering = table.Resident[uint64, wire.PostponedRow](set, 'H'), table.Resident[uint64, wire.LingeringRow](set, 'Y')
+	o.aging, o.leaving = btree.NewG(16, dueEffect.before), btree.NewG(16, dueEffect.before)
+	for row := range o.holds.All() {
+		o.aging.ReplaceOrInsert(dueEffect{row.DueUs, row.Effect})
+	}
+	for row := range o.lingering.All() {
+		o.indexLingering(row.Purchase)
+	}
+}
+
+// describeForRenewal adds to what a relay is told of an effect.
+func (o *Outbox) describeForRenewal(told, e *wire.Effect) {
+	told.HandBackWallMs = cmp.Or(told.HandBackWallMs, o.handBackTime(e))
+	if isRenewal(e.Id) && !e.Undo {
+		told.Purchase = o.get(purchaseID(e)).GetPayload()
+	}
+}
+
+// endRenewal takes one that has just left the outbox.
+func (o *Outbox) endRenewal(r *wire.Effect, result *wire.Result) {
+	o.cancelRenewal(r)
+	o.noteSpareHold(r, result)
+	o.finishRenewal(r, result)
+	o.endLingering(r.Id)
+}
+
+// doubtRenewals follows a restore.
+func (o *Outbox) doubtRenewals(e *wire.Effect) {
+	e.Links.HoldUnsent, e.Links.HoldWasUnsent = false, false
+	if o.renews(e) {
+		e.Links.HoldInherited = lifetimeMs(e) != 0
+		o.doubtHold(e)
+	}
+}
+
+// doubtHold has a purchase's hold count as expired if a lost history may have made it again, and so undone it. If that history
+// has not, the hold is in the way of the next until its real end.
+func (o *Outbox) doubtHold(e *wire.Effect) {
+	const clocksDifferUs = 1_000_000
+	if lifetime := lifetimeMs(e); lifetime != 0 && o.holdLeftUs(e) <= lifetime*1000/3+clocksDifferUs {
+		e.Links.HoldLastsUs = max(e.Links.HoldLastsUs, o.owner.ClockUs()+o.holdLeftUs(e))
+		e.HoldExpiresWallMs = min(e.HoldExpiresWallMs, max(1, o.owner.WallMs()))
+	}
+}
+
+// trustsOnlyUnsentIntents reports whether an intent stays once any request for it has left, even one that had no effect.
+func (o *Outbox) trustsOnlyUnsentIntents() bool { return o.renewsEveryHold() }
 
 // handBackTime returns from when a relay should not keep a job that it cannot deliver, or 0. A hold is not made again while a relay
 // has its purchase, nor is the purchase sent while one has the renewal. And a relay may keep a job for as long as its service is down.
@@ -155,7 +241,7 @@ func (o *Outbox) handBackTime(e *wire.Effect) (wallMs int64) {
 
 // renewIfDue takes an effect that has just been handed back, and might be given out again before the next sweep.
 func (o *Outbox) renewIfDue(e *wire.Effect) {
-	if row := o.holds.Get(e.Id); row != nil && row.DueUs <= o.owner.ClockUs()+expiryMarginUs && lifetimeMs(e) != 0 && !o.awaitsRenewal(e) {
+	if row := o.holds.Get(e.Id); row != nil && row.DueUs <= o.owner.ClockUs()+expiryMarginUs && lifetimeMs(e) != 0 && o.renews(e) && !o.awaitsRenewal(e) {
 		o.renew(e)
 	}
 }
@@ -164,7 +250,7 @@ func (o *Outbox) renewIfDue(e *wire.Effect) {
 // is still young, the relay's clock or clock_error is at fault, and the next hold would fare no better.
 func (o *Outbox) mayRenew(e *wire.Effect) bool {
 	lifetime := lifetimeMs(e)
-	return lifetime != 0 && !e.Links.HoldRefused && (e.RenewedHold == nil || o.holdLeftUs(e) < lifetime*1000*9/10)
+	return lifetime != 0 && o.renews(e) && !e.Links.HoldRefused && (e.RenewedHold == nil || o.holdLeftUs(e) < lifetime*1000*9/10)
 }
 
 // renewExpired takes such a purchase back from its relay.
@@ -185,11 +271,7 @@ func (o *Outbox) renewExpired(e *wire.Effect, result *wire.Result) {
 
 // waiveHold takes an operator's retry of a purchase whose hold has expired. It gets one more try at a hold, and then goes all the same.
 func waiveHold(e *wire.Effect) {
-	if lifetimeMs(e) == 0 {
-		e.HoldExpiresWallMs = 0
-	} else {
-		e.Links.HoldRefused, e.Links.HoldWaived = false, true
-	}
+	e.Links.HoldRefused, e.Links.HoldWaived = false, true
 }
 
 // renew has a purchase wait while its hold is made again. An expired hold is undone first, since its service may keep it for
@@ -232,12 +314,6 @@ func (o *Outbox) describeRenewal(r, e *wire.Effect, undo bool) {
 		r.References = []*wire.Reference{{Result: hold.Result.Value}}
 		o.copyHoldEnd(r, e)
 	}
-}
-
-// expiryOfNew counts from a renewal's first request, which may be the one that made the hold.
-func (o *Outbox) expiryOfNew(e, r *wire.Effect) int64 {
-	o.correctFirstSend(r)
-	return r.FirstWallMs + lifetimeMs(e)
 }
 
 // takeHold gives a purchase the hold that a renewal has made, and undoes its old one. It does so even if the purchase may have
@@ -306,7 +382,7 @@ func (o *Outbox) queueRenewal(r *wire.Effect) {
 	case o.holdLeftUs(e) > expiryMarginUs: // it keeps its place ahead of younger holds, even if its purchase has had a try since
 		dueUs = min(dueUs, firstDueUs(e))
 	}
-	o.awaitTurn(r, dueUs)
+	o.postponed.put(r.Id, r.Service, dueUs)
 }
 
 // preferPurchase takes the effect whose turn has come, which may be nil, and returns the one that should have that turn.
@@ -464,13 +540,5 @@ func (o *Outbox) undoUnusedHold(e, r *wire.Effect, result []byte) {
 		o.addSpareUndo(undo, purchase)
 	} else {
 		o.Add(undo, 0)
-	}
-}
-
-// skipHoldRounds follows a restore. Under a key that a lost history has used, a service would answer with a hold that has expired.
-// That history may itself have begun with a restore of the same backup, so each restore skips by another number.
-func (o *Outbox) skipHoldRounds(e *wire.Effect) {
-	if lifetimeMs(e) != 0 {
-		e.Links.HoldRound += lostHoldRounds + uint32(o.owner.WallMs()%(1<<31))
 	}
 }

@@ -1,0 +1,131 @@
+package txn
+
+import (
+	"cmp"
+	"iter"
+	"strconv"
+
+	"sluice/api"
+	"sluice/internal/transport/wire"
+	"sluice/internal/txn/attempts"
+	"sluice/internal/txn/claims"
+	"sluice/internal/txn/frontier"
+)
+
+// A purchase is a held call whose hold expires. No hold is renewed, so a purchase does all its waiting before the commit, where a
+// repair can make the hold again and an abort is still possible (I28). Otherwise:
+//
+//	fifty workflows commit, and their venue sells one seat at a time     the last holds expire in that backlog
+//	another program takes those seats                                    their customers are charged, and have none
+//
+// A seal is admitted only if its purchases would be answered in the first half of their holds' lifetimes, even if every request took
+// its whole time-out. The second half is the allowance for outages. Package outbox/hold takes over if that is not enough.
+
+// purchasesQueue starts the names of the queues in which seals wait for that.
+const purchasesQueue = "(purchases) "
+
+func purchasesOf(seal *wire.Seal) iter.Seq[*wire.Held] {
+	return func(yield func(*wire.Held) bool) {
+		for _, held := range seal.Held {
+			if held.IsPurchase() && !yield(held) {
+				return
+			}
+		}
+	}
+}
+
+// tooManyPurchases says why a seal could not be admitted even with new holds and no backlog.
+func tooManyPurchases(t *attempts.Attempt, seal *wire.Seal) *api.Error {
+	for held := range purchasesOf(seal) {
+		if hold, ms := t.PendingCall(held.Hold), held.LeadMs+held.RequestMs; hold != nil && ms >= hold.FreshForMs {
+			return api.Errorf(api.Error_INVALID, "workflow %q has too many purchases: call %d and those before it may take %d ms, and must be answered within "+
+				"%d ms, which is half of the lifetime of its hold, %s. Make fewer in one workflow, or lower their services' timeout",
+				t.Id.Workflow, held.Index, ms, hold.FreshForMs, hold.Tool)
+		}
+	}
+	return nil
+}
+
+// awaitPredecessors returns another run's effect that a purchase of the seal would have to follow. intents.AwaitOrder sees to
+// ordering keys. The seal claims what it waits for, or a stream of later commits could keep it waiting for ever.
+func (m *Machine) awaitPredecessors(t *attempts.Attempt, seal *wire.Seal) *claims.Blocker {
+	for held := range purchasesOf(seal) {
+		for _, resource := range held.Resources {
+			if !held.Ordered {
+				break
+			}
+			if o := waitFor(m.resources.Undelivered(resource)); o != nil {
+				m.claims.ClaimQuiet(t, held.Resources)
+				return o
+			}
+		}
+		for _, a := range seal.Records {
+			if !a.Refusable || !held.Irreversible {
+				continue
+			}
+			if r := m.resources.Get(a.Base.Resource); r != nil && r.LastWrite != 0 { // see refusableWrites
+				m.claims.Claim(t, r.Name, frontier.Read)
+				return &claims.Blocker{Resource: r.Name}
+			}
+		}
+	}
+	return nil
+}
+
+// admitPurchases returns the queue that a valid seal must join, or nil if it may now commit or become an intent.
+func (m *Machine) admitPurchases(t *attempts.Attempt, seal *wire.Seal) *claims.Blocker {
+	if queue := m.queueForPurchases(t, seal); queue != "" {
+		return &claims.Blocker{Resource: queue, InServiceQueue: true}
+	}
+	for held := range purchasesOf(seal) {
+		m.dispatch.Purchases(m.dispatch.HomeOfHeld(t.Id.Workflow, seal.Held), held.Service).AdmittedUs = m.log.ClockUs
+	}
+	return nil
+}
+
+// queueForPurchases returns "" if a seal need not wait: because it can be admitted, or because it needs a new hold first.
+func (m *Machine) queueForPurchases(t *attempts.Attempt, seal *wire.Seal) (queue string) {
+	var backlogMs int64
+	var service string
+	for held := range purchasesOf(seal) {
+		spareMs := t.SpareMs(held, m.log)
+		if spareMs <= 0 {
+			return ""
+		}
+		home := m.dispatch.HomeOfHeld(t.Id.Workflow, seal.Held)
+		owed := m.dispatch.Purchases(home, held.Service)
+		if held.Service != service { // otherwise the purchase before it has waited for the same backlog
+			service = held.Service
+			backlogMs += m.dispatch.BacklogMs(home, service, owed.Owed+m.intents.Purchases(service), held.RequestMs)
+		}
+		mustWait := backlogMs >= spareMs || m.isFailing(owed, held, 2*t.PendingCall(held.Hold).FreshForMs)
+		if queue != "" || !mustWait && m.claims.InServiceQueues() == 0 {
+			continue
+		}
+		name := purchasesQueue + service
+		if home != 0 {
+			name += " in home " + strconv.Itoa(int(home))
+		}
+		// A younger hold fits behind a longer backlog, so seals that did not take turns could keep an old one out for ever.
+		if first := m.claims.FirstInServiceQueue(name); mustWait || first != nil && first.Born < t.Born {
+			queue = name
+		}
+	}
+	return queue
+}
+
+// isFailing reports whether a service has ended no purchase for a tenth of a lifetime beyond the time that one may take. One purchase
+// is still admitted in each such span. Otherwise one that always fails would keep out all those that could show the service to be up.
+func (m *Machine) isFailing(owed *wire.Purchases, held *wire.Held, lifetimeMs int64) bool {
+	sinceUs := m.log.ClockUs - (lifetimeMs/10+held.LeadMs+held.RequestMs)*1000
+	return owed.UnansweredUs != 0 && owed.UnansweredUs < sinceUs && owed.AdmittedUs > sinceUs
+}
+
+// withdrawalTime returns the time of day from which a relay must hand back an intent that it cannot deliver, or 0: see tendHolds.
+func (m *Machine) withdrawalTime(t *attempts.Attempt, seal *wire.Seal) (wallMs int64) {
+	for held := range purchasesOf(seal) {
+		halfLife := t.HoldExpiry(held, m.log) - t.PendingCall(held.Hold).FreshForMs
+		wallMs = min(cmp.Or(wallMs, halfLife), halfLife)
+	}
+	return wallMs
+}

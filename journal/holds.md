@@ -1,0 +1,86 @@
+# Holds that expire
+
+## The problem
+
+At level 3 the log committed a purchase without knowing when it could be sent, and then tried to make a finite hold last for ever. A venue offers only "hold" and "undo",
+so a renewal either takes two seats or frees one. Over forty entries in [bugs](bugs) follow from that, and seven were still open. Each fix had added a flag.
+
+| | before the round of fixes | after it |
+| --- | --- | --- |
+| lines in the files for holds | 89 | 1,120 |
+| fields of `wire.Links` | 33 | 59, of which 21 were for holds |
+| words in rule I28 | 73 | 675 |
+
+The simulator reached 12% of the statements for stand-ins, and no fresh seed had a hold that expires. Two entries show that no more patches would do.
+[No order of requests keeps every seat in a backlog](bugs/purchase-takes-its-renewals-turn.md), and [no answer tells a new hold from the old one](bugs/same-hold-counts-as-renewed.md).
+
+## Options
+
+| option | what it gives |
+| --- | --- |
+| renew, with a better schedule | tried twice. The second kept all seats of a burst of 50, where 19 had been free at some time. But it left 313 of 371 free at 95% load, where none had been |
+| park a purchase whose hold has expired, as level 2 did | simple, but any long outage of a mail service leaves a workflow half-done, even with no other buyer |
+| make every purchase its workflow's decider | no risk at all, and a user can choose it with `decides`. But a workflow has one decider, and PostgreSQL uses that up |
+| **wait before the commit, never renew, and rescue** | chosen: rule I28 of [the protocol](../docs/protocol.md) |
+
+No rule can do it all. Let the venue be unreachable for longer than the lifetime. In one execution it sells the seat, in another it does not, and nothing differs at the commit.
+So a purchase can still be parked. That now takes outages of over half a lifetime *and* another buyer, and the mails behind it are unsent.
+
+**What users lose.** A decider that stays in doubt for that long, at a venue that grants second holds, used to keep its seat. A venue that keeps a hold until it is undone used to get that undo.
+A purchase can no longer follow a mail. And with a `timeout` of a sixth of the lifetime or more, only two purchases fit in a workflow, or one beside a decider.
+
+## Where the code differs from the first design
+
+| the design | the code | why |
+| --- | --- | --- |
+| each request counts as its `timeout` | as a sixth of the lifetime at most. The decider and the writes share one such sixth | with the default of 10 s, no hold of 20 s or less could ever have committed |
+| purchases always go ahead of their service's other effects | they get seven turns in eight, and admission counts the eighth | admission keeps the line full in an overload, so refunds and the undos of aged holds would wait for as long as that lasted |
+| a seal waits while the service is failing | while it has ended no purchase for a tenth of a lifetime, with one probe in each such span | "some effect is postponed" is always true under Tidewater's injected failures. And without a probe, one purchase that always fails would close the hall, since nothing could show the service to be up |
+| one rescue | one hold at a time | a rescue that is answered after a long silence has a hold of unknown age. It is left to run out, and another is asked for |
+| the purchase stays owed | so it does, but its mail goes | only a follower on the hold's resource can miss the spare hold's seat |
+
+The estimate leaves out one request of another kind that is already in flight, and a backlog at a store under `may_refuse` ahead of the run's own write. Both come out of the allowance for outages.
+
+A parked purchase is no longer counted. Otherwise two of them would close a venue that has room for two. The orderer keeps no row for a purchase in a home, so the mark is on the effect, and is cleared when it is first parked.
+
+An intent is now withdrawn after answers that are declared to mean "no effect", such as 429. Level 3 [did not trust those there](bugs/hold-expires-in-an-intent.md), since a proxy may send a request twice.
+But it already aborted on them after `retry_for`, and without stand-ins the other choice is to commit on an expired hold. So the simulator's proxy does not repeat such a deciding call, as it already did not repeat a purchase.
+
+## The upgrade
+
+To raise the level only once no renewal is owed could never end under load, unless a third set of rules stopped new ones first. To keep renewing the old purchases would hold the upgrade for as long as a mail is parked.
+So the level is raised at once. No purchase starts a renewal from then on, one that has a renewal keeps the old rules until that ends, and `upgrade finish` waits for those. A stored purchase needs no migration, since its phase is 0, which is `Held`.
+
+With the level pinned at 3, 60 of the simulator's old seeds with holds gave the same trace before and after this change, and the same stored rows after every entry.
+
+## Evidence
+
+- `models/holds.pml` has three purchases. Nothing is parked within the allowance (256,152 states) or with no other buyer (1,880,893), and no purchase is sent without a live hold in any outage (2,265,208). Its three mutants fail.
+- `TestEveryHistoryKeepsToOneHold` takes `hold.Next` through every history of eight facts.
+- The simulator's carrier checks the rule's promises, with outages, lost answers, a rival buyer, backlogs and a restore. Level 3 fails 175 of 200 such seeds. Level 4 passed 1,500 new ones at the first try, of which 842 had a rescue and 551 a restore.
+  Its restore loses deliveries and rescues, but no commit, since no promise survives that.
+- Two mutants survived at first. The test of restores took its backup so early that the old hold outlasted the lost one. And the simulator's purchases never formed a backlog, since one tool that no seed called did not commute with them, which made them ordered.
+
+`BenchmarkSteadyState`, in microseconds of the orderer's thread for each workflow. The builds ran in turn on a machine with a load of 50 on 32 cores, so differences of a tenth are noise. Allocations are the same.
+
+| stream | before | after |
+| --- | --- | --- |
+| `growth`, which has no holds | 29.5, 32.7, 27.6 | 34.0, 30.7, 28.4 |
+| `holds`, with three homes | 33.7, 36.2, 32.6 | 35.9, 33.7, 37.0 |
+| `holds-built-in` | 83.7, 77.4, 74.1 | 69.5, 66.4, 74.4 |
+
+Tidewater's holds last an hour, with a `timeout` of 2.5 s. Even a backlog of `max_backlog` fits in half of that (`TestNoBacklogMakesTidewatersSealsWait`). Its seals wait only if the carrier makes holds and ends no booking for six minutes.
+
+## Tests that changed
+
+| test | now |
+| --- | --- |
+| the seven tests of open bugs in `internal/txn` | replaced in `purchase_test.go`. Each bug's entry names its new test. The outage is now the venue's, since no purchase waits for a mail |
+| the other tests and nine scripts of renewals, stand-ins and spare holds, in `txn`, `gateway`, `relay` and `catalog` | unchanged but for their level, in files whose names start with `level3_`. Fifteen in `txn` that hold under both rules run at level 4 |
+| `TestScriptsTellTheSameStoryWithAnAddedHome` | ignores the home in the name of a queue of purchases |
+| the simulator's checks of options | stricter: no second option, no undo after the commit, none standing at the end. Purchases must come first in their run |
+| `TestAPurchaseBehindAMailGetsANewHoldAndTheOldIsCancelled` | `TestAPurchaseDoesNotWaitForAMailThatWasCalledBeforeIt` |
+| `TestAPurchaseWhoseHoldHasExpiredWaitsForAnOperator`, `TestOthersWaitForASpareHoldInTheSameCart` | the same checks. The hold expires in an outage of the sales, and the spare comes from a lost answer |
+| `TestKnownLimitAPurchaseIsNeverSentIfItsHoldExpiresInAnOutage` | it failed, since its shop kept a hold of 6 s until that was undone. The shop now ends the hold, and the limits are the same. `TestAPurchaseIsParkedAfterAnOutageIfItsServiceNeverEndsItsHold` has the old shop, and shows what is withdrawn |
+| the bench's checker | a booking that has a hold must come before its run's mails |
+| the outside check | `renewals` is `rescues`. It, `resent` and `holds` have the venue's sales go down. Purchases must come first in their workflow, and `rescues` fails on a second hold |
