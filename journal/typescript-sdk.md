@@ -64,6 +64,12 @@ Replacing that queue showed it. The adapter now has a marked frame of its own.
   If one is returned all the same, or is too large, the undo gets the rest of it. A lost part throws when it is read, because `cancel(undefined)` would count as done.
 - **A put carries `expect` only where its function can no longer be dropped,** as after a statement. Such a put must be sent at once, and anywhere else that would make a caught error end the workflow.
 
+## What was checked
+
+Ten checks were removed from the build in turn, at least one for each of rules 2 to 6, repeated calls and the fit of an input. Each made between one and sixteen tests fail.
+The tests of the rules also passed against a cluster of 0.2.0. Only the 100 writes with a call after each do not, since that needs `expect`.
+The outside check's trial `wild`, with seed 11 and 12 faults, had no violation in 10,477 workflows, of which the TypeScript worker started about 780. No real model was tried.
+
 ## Tests that changed
 
 `ts_cases.mjs` has gone from internal/lab/repro, with the tests there that played nothing else. Its cases are in sdk/typescript/test, each named for its bug.

@@ -195,6 +195,12 @@ test("values-change: an argument or a result that would come back as another val
   for (const value of [{ at: new Date() }, [undefined], 7n]) await assert.rejects(app.run((tx) => echo(tx, value)), /would come back from JSON as/);
 });
 
+test("a result keeps its type, even a recursive one or a tuple", async () => {
+  type Json = string | Json[] | { [name: string]: Json };
+  const tree = new App().recorded("tree", z.void(), (): [Json, number] => [[{ leaf: "a" }], 1]);
+  assert.deepEqual((await app.run((tx) => tree(tx))).value satisfies [Json, number], [[{ leaf: "a" }], 1]);
+});
+
 test("bytes reach a caller, an undo and a later run as base64", async (t) => {
   const [own, bytes] = [makeApp(t), Buffer.from("89504efbff", "hex")];
   const make = () => ({ number: "B-17", label: bytes, pages: [new Uint8Array(bytes).subarray(3)] });

@@ -5,12 +5,15 @@ import type { Schema } from "./schema.js";
 
 /** What a function's caller is given: its result as it comes back from JSON, in which bytes are a string of base64. */
 export type Returned<R> = FromJson<Awaited<R>>;
-type FromJson<T> = 0 extends 1 & T ? T : T extends Uint8Array ? string : T extends Scalar ? T : T extends object ? { [K in keyof T]: FromJson<T[K]> } : T;
+type FromJson<T> = 0 extends 1 & T ? T : T extends Uint8Array ? string : T extends Scalar ? T : T extends object ? MembersFromJson<T> : T;
+// The compiler maps an array at once, so one that holds itself, as a type for any JSON does, must be spelled as an array.
+type MembersFromJson<T> = T extends readonly (infer Item)[] ? (Item[] extends T ? FromJson<Item>[] : { [K in keyof T]: FromJson<T[K]> }) : { [K in keyof T]: FromJson<T[K]> };
 type Scalar = string | number | boolean | bigint | ExactNumber;
 
 /** Makes the compiler refuse a function whose result JSON would lose, such as a Date, a Map or anything else that has methods. */
 export type Sendable<R> = [Awaited<R>] extends [Plain<Awaited<R>>] ? unknown : "a result must be made of plain objects, arrays, strings, numbers and bytes";
-type Plain<T> = T extends Uint8Array | Scalar ? T : T extends (...args: never[]) => unknown ? never : T extends object ? { [K in keyof T]: Plain<T[K]> } : T;
+type Plain<T> = T extends Uint8Array | Scalar ? T : T extends (...args: never[]) => unknown ? never : T extends object ? PlainMembers<T> : T;
+type PlainMembers<T> = T extends readonly (infer Item)[] ? readonly Plain<Item>[] : { [K in keyof T]: Plain<T[K]> };
 
 /**
  * Describes the first part of a value that has not come back as it was given. Defaults may have been added. A string may
