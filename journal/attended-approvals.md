@@ -41,6 +41,11 @@ The yes is used once, so that a workflow which aborts after it cannot go on usin
 That only narrows [approvals-in-series](bugs/approvals-in-series.md). The simulator puts the attempt's number in every reversible call, so no late yes fits that plan, and its test is still expected to fail.
 `TestALateYesCountsOnceForTheSameEffectsOfItsID` covers the rule, and so do the seeds that write only embedded records.
 
+## Evidence
+
+With these rules and those for declines, failed reads and traces, 3,900 fresh seeds settled. Each of their 15 mutants fails a test of the gateway.
+The design expected its rules to delete more than they add. These added about 800 lines outside the files for level 3, mostly for turns, late yeses, the storage of traces and the commit's balances.
+
 ## Tests that changed
 
 These pinned "blocks nobody" or "no refusal is kept" for a repeated wait. Each now lets `idle` pass in that wait, and expects what it did:

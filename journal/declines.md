@@ -56,6 +56,7 @@ Four tests of open bugs expected a repair. They now expect the function's own er
 | `TestADeclineDoesNotJoinAReadToALaterReversibleCallOnItsResource` | `TestADeclineNamesAReadAndALaterCallOnItsResourceAsUnchecked` |
 
 The random test above replaces `TestEveryAcceptedDeclineSawOneMoment`, and no longer allows `OVERLOADED`. The outside check's probe `declines` leaves out the unchecked tools, and checks that list too.
+The reproduction `stale_reason_of_a_decline` expected a repair, and now expects the function's error with both reads unchecked.
 
 These pinned the withdrawn passes. They run unchanged on a cluster at level 3, in `gateway/level3_decline_test.go`:
 
