@@ -250,6 +250,15 @@ def describe(error):
     }
 
 
+async def result_of(client, id):
+    """Also waits while the workflow is parked, since the operator may retry it."""
+    while True:
+        try:
+            return await client.result(id)
+        except sluice.ParkedError:
+            await asyncio.sleep(0.5)
+
+
 async def play(client, job):
     names = {"id": job["id"], "call": secrets.token_hex(6)}
     log("begin", **names, salt=job["salt"], submit=job.get("submit"), scope=job.get("scope"), delay=job.get("delay"))
@@ -268,7 +277,7 @@ async def play(client, job):
                 delay=job.get("delay", 0) / 1000,
             )
             log("submitted", **names)
-            return log("end", **names, nonce=(await client.result(job["id"]))["nonce"])
+            return log("end", **names, nonce=(await result_of(client, job["id"]))["nonce"])
         if job.get("app"):
             result = await app.run_async(lambda tx: interpret(ThroughApp(tx), job, names["call"]), **options)
         else:
