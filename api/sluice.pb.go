@@ -4520,7 +4520,7 @@ type Take struct {
 	// The highest grant that the worker has heard of. It is told again of those above, so an answer can be lost.
 	After         uint64   `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"`
 	ReadsUnset    bool     `protobuf:"varint,5,opt,name=reads_unset,json=readsUnset,proto3" json:"reads_unset,omitempty"` // as in Register
-	Offers        []*Offer `protobuf:"bytes,1040,rep,name=offers,proto3" json:"offers,omitempty"`                         // one for each of names, in the same order. From level 4, a Take without them is INVALID
+	Offers        []*Offer `protobuf:"bytes,1040,rep,name=offers,proto3" json:"offers,omitempty"`                         // one for each of names, in the same order. From level 4, a Take with slots and without them is INVALID
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4712,8 +4712,9 @@ type Assignment struct {
 	Grant         uint64                 `protobuf:"varint,4,opt,name=grant,proto3" json:"grant,omitempty"`     // a fencing token: requests that name an earlier one change nothing
 	Attempt       uint32                 `protobuf:"varint,5,opt,name=attempt,proto3" json:"attempt,omitempty"` // unless 0, an attempt that is still open, to be begun with BeginRequest.adopts
 	Steps         []*RecordedStep        `protobuf:"bytes,6,rep,name=steps,proto3" json:"steps,omitempty"`
-	Start         uint32                 `protobuf:"varint,7,opt,name=start,proto3" json:"start,omitempty"`                            // 1 for the first worker that is given it, and one more for each that follows
-	UnsetJson     string                 `protobuf:"bytes,1040,opt,name=unset_json,json=unsetJson,proto3" json:"unset_json,omitempty"` // of input_json: see "Unset fields". BeginRequest takes input_json without it
+	Start         uint32                 `protobuf:"varint,7,opt,name=start,proto3" json:"start,omitempty"`                                    // 1 for the first worker that is given it, and one more for each that follows
+	UnsetJson     string                 `protobuf:"bytes,1040,opt,name=unset_json,json=unsetJson,proto3" json:"unset_json,omitempty"`         // of input_json: see "Unset fields". BeginRequest takes input_json without it
+	InputDigest   uint64                 `protobuf:"fixed64,1041,opt,name=input_digest,json=inputDigest,proto3" json:"input_digest,omitempty"` // as in BeginResponse
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4802,6 +4803,13 @@ func (x *Assignment) GetUnsetJson() string {
 		return x.UnsetJson
 	}
 	return ""
+}
+
+func (x *Assignment) GetInputDigest() uint64 {
+	if x != nil {
+		return x.InputDigest
+	}
+	return 0
 }
 
 type RecordedStep struct {
@@ -5525,6 +5533,7 @@ type Status struct {
 	Homes              []*Home  `protobuf:"bytes,300,rep,name=homes,proto3" json:"homes,omitempty"`                                                 // those that have been added; only with members
 	Level              uint32   `protobuf:"varint,700,opt,name=level,proto3" json:"level,omitempty"`                                                // of the protocol, which Upgrade raises
 	FinishingUpgrade   bool     `protobuf:"varint,1020,opt,name=finishing_upgrade,json=finishingUpgrade,proto3" json:"finishing_upgrade,omitempty"` // the orderer still has work that it began under the rules of the level before
+	OutdatedWorkers    []string `protobuf:"bytes,1041,rep,name=outdated_workers,json=outdatedWorkers,proto3" json:"outdated_workers,omitempty"`     // up to 20 whose SDKs are too old for the next level, so that Upgrade is refused
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -5732,6 +5741,13 @@ func (x *Status) GetFinishingUpgrade() bool {
 		return x.FinishingUpgrade
 	}
 	return false
+}
+
+func (x *Status) GetOutdatedWorkers() []string {
+	if x != nil {
+		return x.OutdatedWorkers
+	}
+	return nil
 }
 
 // Home is a group of replicas that keeps a share of the outcomes, and has a share of the committed effects delivered.
@@ -9532,7 +9548,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x05tries\x18\x02 \x01(\rR\x05tries\x12\x1a\n" +
 	"\bbranches\x18\x03 \x01(\rR\bbranches\"F\n" +
 	"\vAssignments\x127\n" +
-	"\vassignments\x18\x01 \x03(\v2\x15.sluice.v1.AssignmentR\vassignments\"\xf0\x01\n" +
+	"\vassignments\x18\x01 \x03(\v2\x15.sluice.v1.AssignmentR\vassignments\"\x94\x02\n" +
 	"\n" +
 	"Assignment\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x12\n" +
@@ -9544,7 +9560,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x05steps\x18\x06 \x03(\v2\x17.sluice.v1.RecordedStepR\x05steps\x12\x14\n" +
 	"\x05start\x18\a \x01(\rR\x05start\x12\x1e\n" +
 	"\n" +
-	"unset_json\x18\x90\b \x01(\tR\tunsetJson\"A\n" +
+	"unset_json\x18\x90\b \x01(\tR\tunsetJson\x12\"\n" +
+	"\finput_digest\x18\x91\b \x01(\x06R\vinputDigest\"A\n" +
 	"\fRecordedStep\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1f\n" +
 	"\vresult_json\x18\x02 \x01(\tR\n" +
@@ -9632,7 +9649,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x06hosted\x18\x9a! \x01(\bR\x06hosted\"M\n" +
 	"\x10GetStatusRequest\x12\x18\n" +
 	"\amembers\x18\x01 \x01(\bR\amembers\x12\x1f\n" +
-	"\vmay_be_owed\x18\x8e\a \x01(\bR\tmayBeOwed\"\xef\x06\n" +
+	"\vmay_be_owed\x18\x8e\a \x01(\bR\tmayBeOwed\"\x9b\a\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\x04R\x06leader\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x19\n" +
@@ -9659,7 +9676,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x13bounds_contradicted\x18\xe7\x01 \x03(\tR\x12boundsContradicted\x12&\n" +
 	"\x05homes\x18\xac\x02 \x03(\v2\x0f.sluice.v1.HomeR\x05homes\x12\x15\n" +
 	"\x05level\x18\xbc\x05 \x01(\rR\x05level\x12,\n" +
-	"\x11finishing_upgrade\x18\xfc\a \x01(\bR\x10finishingUpgrade\"\xb7\x02\n" +
+	"\x11finishing_upgrade\x18\xfc\a \x01(\bR\x10finishingUpgrade\x12*\n" +
+	"\x10outdated_workers\x18\x91\b \x03(\tR\x0foutdatedWorkers\"\xb7\x02\n" +
 	"\x04Home\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x15\n" +
 	"\x06in_use\x18\x02 \x01(\bR\x05inUse\x12.\n" +

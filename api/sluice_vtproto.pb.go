@@ -3664,6 +3664,14 @@ func (m *Assignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InputDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.InputDigest))
+		i--
+		dAtA[i] = 0x41
+		i--
+		dAtA[i] = 0x89
+	}
 	if len(m.UnsetJson) > 0 {
 		i -= len(m.UnsetJson)
 		copy(dAtA[i:], m.UnsetJson)
@@ -4392,6 +4400,17 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.OutdatedWorkers) > 0 {
+		for iNdEx := len(m.OutdatedWorkers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OutdatedWorkers[iNdEx])
+			copy(dAtA[i:], m.OutdatedWorkers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OutdatedWorkers[iNdEx])))
+			i--
+			dAtA[i] = 0x41
+			i--
+			dAtA[i] = 0x8a
+		}
 	}
 	if m.UnfitSubmissions != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnfitSubmissions))
@@ -9285,6 +9304,9 @@ func (m *Assignment) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.InputDigest != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9623,6 +9645,12 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.UnfitSubmissions != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnfitSubmissions))
+	}
+	if len(m.OutdatedWorkers) > 0 {
+		for _, s := range m.OutdatedWorkers {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -20059,6 +20087,16 @@ func (m *Assignment) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnsetJson = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 1041:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InputDigest", wireType)
+			}
+			m.InputDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InputDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22115,6 +22153,38 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1041:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutdatedWorkers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OutdatedWorkers = append(m.OutdatedWorkers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -35,7 +35,7 @@ func TestHostileAdoptingAnAttemptThatHasAnIntentDoesNotStopEveryReplica(t *testi
 	l := r.line(0, token)
 	lease := l.ask(&api.Request{Body: &api.Request_Heartbeat{Heartbeat: &api.Heartbeat{Worker: "w"}}}).GetLease().GetId()
 	take := func(slots uint32) []*api.Assignment {
-		return l.ask(&api.Request{Body: &api.Request_Take{Take: &api.Take{Lease: lease, Names: []string{"job"}, Slots: slots}}}).GetAssignments().GetAssignments()
+		return l.ask(&api.Request{Body: &api.Request_Take{Take: &api.Take{Lease: lease, Names: []string{"job"}, Offers: []*api.Offer{{}}, Slots: slots}}}).GetAssignments().GetAssignments()
 	}
 	take(0)
 	l.ask(&api.Request{Body: &api.Request_Submit{Submit: &api.SubmitRequest{Workflow: "w", Name: "job"}}})

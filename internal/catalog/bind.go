@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -94,17 +93,9 @@ func (t *Tool) bind(arguments string) (_ *Call, err error) {
 // validate checks arguments against the schema, which says nothing of a function's list of unset fields (F7).
 func (t *Tool) validate(arguments string) error {
 	if t.Request != nil && t.Request.Hosted {
-		arguments = unset.Without(arguments)
+		arguments, _ = unset.Split(arguments)
 	}
 	return t.schema.validate(arguments)
-}
-
-// HasStrayList reports whether a tool that is no function would be given a list of unset fields (F7).
-func (c *Call) HasStrayList() bool {
-	if c.Tool.Request != nil && c.Tool.Request.Hosted || !bytes.Contains(c.Arguments, []byte(unset.Member)) {
-		return false
-	}
-	return len(unset.Without(string(c.Arguments))) < len(c.Arguments)
 }
 
 // compactObject refuses duplicate names, invalid UTF-8 and lone surrogates, on

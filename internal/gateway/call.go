@@ -9,6 +9,7 @@ import (
 
 	"sluice/api"
 	"sluice/internal/catalog"
+	"sluice/internal/catalog/unset"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/overlap"
 )
@@ -21,7 +22,7 @@ type Call struct {
 	completed     []byte // the reversible call's arguments with its function's defaults, once a worker has been asked
 	index         int
 	version       uint64 // of the catalog that it is bound to
-	asked         struct{ tool, arguments string }
+	asked         request
 	abridged      bool              // it was too large, so asked has only digests, and it stays invalid
 	digest        [sha256.Size]byte // of its arguments and its tool's name and terms, if it is an opaque read or is reversible
 	name          callName          // valid while named: see Attempt.name
@@ -40,6 +41,9 @@ type Call struct {
 	// Only in an attempt with details: the answer that the workflow was told, and the last that it was reviewed with.
 	shown, latest *api.Answer
 }
+
+// request is a call as its workflow made it.
+type request struct{ tool, arguments, unset string }
 
 // Accept gives a call its place in its run. It does not block, so that calls can
 // be accepted in the order they came, and then answered side by side.
@@ -69,7 +73,7 @@ func (t *Attempt) accept(r *api.CallRequest) (*Call, *api.Error) {
 		return nil, api.Errorf(api.Error_INVALID, "a call without a run is the next call, which is %d and not %d. "+
 			"To send a call again, give both its run and its index", index, r.Index)
 	}
-	c, err := t.place(index, r.Tool, r.ArgumentsJson, 0)
+	c, err := t.place(index, request{r.Tool, r.ArgumentsJson, r.UnsetJson}, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -124,14 +128,14 @@ func (t *Attempt) enterRun(run uint32, made []*api.MadeCall) *api.Error {
 		t.run, t.previous, t.calls, t.repair = run, t.calls, nil, nil
 	}
 	for _, m := range made {
-		if _, err := t.place(m.Index, m.Tool, m.ArgumentsJson, tag(m.Tag)); err != nil {
+		if _, err := t.place(m.Index, request{m.Tool, m.ArgumentsJson, m.UnsetJson}, tag(m.Tag)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (t *Attempt) place(index uint32, tool, arguments string, told tag) (*Call, *api.Error) {
+func (t *Attempt) place(index uint32, asked request, told tag) (*Call, *api.Error) {
 	if limit := t.gateway.Catalog().Runtime.MaxCalls; index >= uint32(limit) {
 		return nil, api.Errorf(api.Error_TOO_LARGE, "a run may make %d calls at most", limit)
 	}
@@ -144,13 +148,11 @@ func (t *Attempt) place(index uint32, tool, arguments string, told tag) (*Call, 
 	if old := t.calls[index]; old != nil && old.done != nil {
 		return nil, api.Errorf(api.Error_INVALID, "call %d is in flight already", index)
 	}
-	c := &Call{index: int(index), told: told}
-	c.asked.tool, c.asked.arguments = tool, arguments
+	c := &Call{index: int(index), told: told, asked: asked}
 	tools := t.gateway.Catalog()
 	t.bind(c, tools)
 	c.abridge(tools.Runtime.MaxArguments)
-	if old := t.calls[index]; old != nil && old.stands() && old.asked != c.asked &&
-		(old.asked.tool != tool || old.asked.arguments != arguments) {
+	if old := t.calls[index]; old != nil && old.stands() && old.asked != c.asked && old.asked != asked {
 		return nil, api.Errorf(api.Error_INVALID, "call %d of run %d was another call, which this one would drop. "+
 			"Give a new call the next index", index, t.run)
 	}
@@ -173,6 +175,7 @@ func (c *Call) abridge(maxArguments int) {
 	}
 	cut(&c.asked.tool, maxNameBytes)
 	cut(&c.asked.arguments, maxArguments)
+	cut(&c.asked.unset, maxArguments)
 }
 
 func (t *Attempt) bind(c *Call, tools *catalog.Catalog) {
@@ -181,10 +184,6 @@ func (t *Attempt) bind(c *Call, tools *catalog.Catalog) {
 		return
 	}
 	c.invalid = c.bind(tools.Offer(c.asked.tool, t.permits), c.asked.tool, c.asked.arguments)
-	if c.invalid == nil && c.HasStrayList() {
-		c.invalid = api.Errorf(api.Error_INVALID, "tool %s: its caller takes it for a function, and it is now in the configuration file: "+
-			"remove the function, and call the tool by its name", c.Tool.Name)
-	}
 	if c.invalid != nil {
 		c.Call, c.reversible = nil, nil
 	}
@@ -193,6 +192,12 @@ func (t *Attempt) bind(c *Call, tools *catalog.Catalog) {
 func (c *Call) bind(tool *catalog.Tool, name, arguments string) (err *api.Error) {
 	if tool == nil {
 		return api.Errorf(api.Error_UNKNOWN_TOOL, "there is no tool named %.100q that this caller may use", name)
+	}
+	if tool.Request != nil && tool.Request.Hosted {
+		if err := checkUnset(arguments, c.asked.unset); err != nil {
+			return err
+		}
+		arguments = unset.Join(arguments, c.asked.unset)
 	}
 	if c.Call, err = tool.Bind(arguments); err != nil {
 		return err

@@ -83,6 +83,8 @@ type Gateway struct {
 
 	mu     sync.Mutex
 	unsent []*wire.Command // LogCalls whose jobs came after StopNonIdempotent
+
+	outdated outdatedLeases
 }
 
 // Join announces a gateway to the cluster, and returns once that is logged. The gateway works until life ends.
@@ -140,6 +142,7 @@ type Renewals func(int) (*api.Lease, error)
 // With tokens, owners says who sent each heartbeat. done and wait are as in LeaderClient.Start.
 func (g *Gateway) HeartbeatBatch(ctx context.Context, heartbeats []*api.Heartbeat, owners []string, done func(Renewals)) (wait func()) {
 	heartbeatBatch := &wire.HeartbeatBatch{Owners: owners, Offers: g.offersToLog(), Level: wire.Level, Digest: g.digest.Load()}
+	heartbeatBatch.OutdatedLeases = g.outdated.take()
 	for _, h := range heartbeats {
 		heartbeatBatch.Leases, heartbeatBatch.ClocksUs = append(heartbeatBatch.Leases, h.Lease), append(heartbeatBatch.ClocksUs, h.ClockUs)
 	}

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"sluice/api"
-	"sluice/internal/catalog/unset"
 )
 
 // Four things are compared by a short signature: receipts, calls, answers and a workflow's input.
@@ -138,7 +137,7 @@ func (g *Gateway) inputDigest(workflow, name, input string) uint64 {
 	if name == "" {
 		text = canonical(input)
 	} else {
-		text = append(append(canonical(unset.Without(input)), 0), name...) // no JSON has that byte
+		text = append(append(canonical(input), 0), name...) // no JSON has that byte
 	}
 	sum := g.sign(forInput, workflow, 0, text)
 	return binary.BigEndian.Uint64(sum[:]) | 1

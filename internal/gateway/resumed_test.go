@@ -28,7 +28,7 @@ var question = &api.Question{Key: []byte("0123456789abcdef"), ValueJson: `"keep 
 func (r *rig) take() *agent {
 	lease, err := r.gateway.Grant(r.Context(), "worker", "")
 	r.must(err)
-	take := &api.Take{Lease: lease.Id, Names: []string{"job"}}
+	take := &api.Take{Lease: lease.Id, Names: []string{"job"}, Offers: []*api.Offer{{}}}
 	_, err = r.gateway.Take(r.Context(), take, "")
 	r.must(err)
 	_, err = r.gateway.Submit(r.Context(), &api.SubmitRequest{Workflow: "a", Name: "job"})

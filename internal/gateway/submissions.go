@@ -58,7 +58,19 @@ func (g *Gateway) prepare(r *api.SubmitRequest) (*wire.Submit, *api.Error) {
 	if r.AtMs > maxAtMs {
 		return nil, api.Errorf(api.Error_INVALID, "at_ms is after the year 9999: give a Unix time in milliseconds")
 	}
-	return &wire.Submit{Request: r, Digest: g.inputDigest(r.Workflow, r.Name, r.InputJson), DigestOmitsUnset: true}, nil
+	if err := cmp.Or(g.checkJSON("unset", r.UnsetJson), checkUnset(r.InputJson, r.UnsetJson)); err != nil {
+		return nil, err
+	}
+	stored := proto.CloneOf(r)
+	stored.InputJson, stored.UnsetJson = unset.Join(r.InputJson, r.UnsetJson), ""
+	return forLevel3(&wire.Submit{Request: stored, Digest: g.inputDigest(r.Workflow, r.Name, r.InputJson)}), nil
+}
+
+func checkUnset(text, list string) *api.Error {
+	if !unset.Valid(text, list) {
+		return api.Errorf(api.Error_INVALID, "unset must be a list of [paths, names], and goes only with a JSON object")
+	}
+	return nil
 }
 
 // takeSubmissions notes what a run submits if it commits.
@@ -254,9 +266,12 @@ func (g *Gateway) Take(ctx context.Context, r *api.Take, owner string) ([]*api.A
 	if reply.GetError() != nil {
 		return nil, reply.Error
 	}
-	if !r.ReadsUnset {
-		for _, a := range reply.GetAssignments() {
-			a.InputJson = unset.Without(a.InputJson)
+	for _, a := range reply.GetAssignments() {
+		if input, list := unset.Split(a.InputJson); input != a.InputJson && !g.isCallersOwn(a) {
+			a.InputJson, a.UnsetJson = input, list
+		}
+		if !r.ReadsUnset {
+			a.UnsetJson = ""
 		}
 	}
 	return reply.GetAssignments(), err

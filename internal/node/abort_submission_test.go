@@ -16,7 +16,7 @@ func (c *cluster) chargeUnderAGrant() (w attempt, grant uint64) {
 	l := c.line()
 	lease := l.ask(heartbeat(0)).GetLease().GetId()
 	take := func(slots uint32) []*api.Assignment {
-		return l.ask(&api.Request{Body: &api.Request_Take{Take: &api.Take{Lease: lease, Names: []string{"job"}, Slots: slots}}}).GetAssignments().GetAssignments()
+		return l.ask(&api.Request{Body: &api.Request_Take{Take: &api.Take{Lease: lease, Names: []string{"job"}, Offers: []*api.Offer{{}}, Slots: slots}}}).GetAssignments().GetAssignments()
 	}
 	take(0)
 	c.curl("Submit", "{'workflow':'w','name':'job'}").has("state", "WAITING")

@@ -43,6 +43,8 @@ type cluster struct {
 	text   string // the configuration
 	config node.GatewayConfig
 	token  string // what requests show
+
+	beforeGateways func() // is called, if set, once launch has started the replicas
 }
 
 // start takes lines for the configuration's [runtime]. Its leases outlast any busy machine.
@@ -87,6 +89,9 @@ func (c *cluster) launch(common replica.Config, first vfs.FS) (stopReplicas []fu
 		stopReplicas = append(stopReplicas, c.serve(func(ctx context.Context) error { return node.RunReplica(ctx, config) }))
 	}
 	c.config.Replicas, c.gateways, c.stops = replicas, nil, nil
+	if c.beforeGateways != nil {
+		c.beforeGateways()
+	}
 	c.addGateway()
 	c.addGateway()
 	return stopReplicas

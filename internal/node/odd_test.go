@@ -153,7 +153,7 @@ func (o *oddCaller) declareAndCall() {
 	if oneIn(r, 3) {
 		mutate(r, tool.ProtoReflect())
 	}
-	register := &api.Register{Declarations: []*api.Declaration{{Kind: &api.Declaration_Tool{Tool: tool}}}, Slots: 4, First: true}
+	register := &api.Register{Declarations: []*api.Declaration{{Kind: &api.Declaration_Tool{Tool: tool}}}, Slots: 4, First: true, Completes: true}
 	if o.ask(&api.Request{Body: &api.Request_Register{Register: register}}, 500).GetRegistered() == nil {
 		return
 	}

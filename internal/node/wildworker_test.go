@@ -177,7 +177,7 @@ func (k *wildWorker) register() {
 		collection := &api.CollectionDeclaration{Name: anyOf(r, "docs", "more", "counts"), Index: []string{anyOf(r, "by", "x", "y")}}
 		declarations = append(declarations, &api.Declaration{Kind: &api.Declaration_Collection{Collection: collection}})
 	}
-	k.ask(&api.Request{Body: &api.Request_Register{Register: &api.Register{Declarations: declarations, Slots: 8, First: true}}}, 300)
+	k.ask(&api.Request{Body: &api.Request_Register{Register: &api.Register{Declarations: declarations, Slots: 8, First: true, Completes: true}}}, 300)
 }
 
 func (k *wildWorker) post(request *api.Request) <-chan *api.Response {
@@ -288,7 +288,7 @@ func awkward(r *rand.Rand, kind protoreflect.Kind) any {
 // take runs submitted workflows, also without their grants, before them and after them.
 func (k *wildWorker) take(ctx context.Context) {
 	r := k.r
-	take := &api.Take{Lease: k.lease.Load(), Names: []string{"job", "job2"}, Slots: anyOf[uint32](r, 1, 2, 4), After: k.lastGrant}
+	take := &api.Take{Lease: k.lease.Load(), Names: []string{"job", "job2"}, Offers: []*api.Offer{{Branches: 2}, {Tries: 1}}, Slots: anyOf[uint32](r, 1, 2, 4), After: k.lastGrant}
 	for i, given := range k.ask(&api.Request{Body: &api.Request_Take{Take: take}}, 30).GetAssignments().GetAssignments() {
 		if i > 4 || ctx.Err() != nil {
 			k.lease.Store(0)

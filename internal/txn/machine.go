@@ -45,6 +45,7 @@ type Machine struct {
 	givenUp        *table.Table[string, wire.GivenUpRow, *wire.GivenUpRow]       // by workflow
 
 	recentWrites recentWrites
+	outdated     outdatedLeases
 
 	reply   func(gateway uint64, r *wire.Reply)
 	scratch scratch
@@ -80,7 +81,7 @@ func Load(store table.Store) *Machine {
 	m := &Machine{Set: set, log: cluster.Load(set), configurations: table.Resident[uint64, wire.Configuration](set, 'f')}
 	m.givenUp = table.Resident[string, wire.GivenUpRow](set, '!')
 	m.undoCounts = table.Resident[string, wire.UndoCountRow](set, 'U')
-	m.leases = leases.Load(set, m.log)
+	m.leases, m.outdated = leases.Load(set, m.log), outdatedLeases{}
 	m.submissions = submissions.Load(set, m.log, owner{m})
 	m.waitingLists = waitinglists.Load(set, m.log, m.noteRefusal)
 	m.embedded = embedded.Load(set, m.log)

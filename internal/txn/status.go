@@ -73,6 +73,7 @@ func (m *Machine) summary() *api.Status {
 func (m *Machine) status() *api.Status {
 	s := m.summary()
 	s.FinishingUpgrade = m.stillRenews()
+	s.OutdatedWorkers = m.outdatedWorkers()
 	s.SoleWriterContradicted = m.accounts.OtherWriters()
 	s.BoundsContradicted = m.accounts.FalseBounds()
 	for _, service := range s.Services {

@@ -3,7 +3,6 @@ package txn
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"sluice/api"
 	"sluice/internal/transport/wire"
@@ -119,40 +118,12 @@ func (m *Machine) submittedWithOtherInput(id *wire.Attempt) bool {
 		outcome.Differ(m.intents.Submits(id.Workflow), id.Digest)
 }
 
-// A gateway of level 2 counts the list of unset fields in an input's digest (F7). One that was cut off at the switch to level 3
-// serves for a moment when it is back, so what it says of such an input is refused with an error that passes. Otherwise:
-//
-//	a workflow is submitted with a list, through that gateway     a worker begins it through another, which has another digest
-//	the worker is told ID_REUSED                                  the workflow fails for good
-
-// checkDigest refuses a submission whose digest may count a list.
-func (m *Machine) checkDigest(submit *wire.Submit) *api.Error {
-	if submit.DigestOmitsUnset {
-		return nil
-	}
-	return m.refuseUnsetList(submit.Request.Workflow, submit.Request.InputJson)
-}
-
-// otherInput is the reply to an attempt whose digest is not its submission's. If it has the grant, it was given the right input.
-func (m *Machine) otherInput(id *wire.Attempt) *wire.Reply {
-	if row := m.submissions.Holds(id.Workflow, id.Grant); row != nil {
-		if err := m.refuseUnsetList(id.Workflow, m.submissions.Input(row)); err != nil {
-			return &wire.Reply{Error: err}
-		}
-	}
-	return outcome.Reused(id)
-}
-
-func (m *Machine) refuseUnsetList(workflow, input string) *api.Error {
-	if !strings.Contains(input, `"$unset"`) {
-		return nil
-	}
-	return api.Errorf(api.Error_UNAVAILABLE, "the input of workflow %q has a member \"$unset\", and its gateway is not at protocol level 3: try again", workflow)
-}
-
 func (m *Machine) take(take *wire.Take, waiter *wire.Waiter) *wire.Reply {
 	if lease := take.Request.Lease; lease == 0 || !m.leases.Admits(&wire.Attempt{Lease: lease, Workflow: take.Owner}) {
 		return &wire.Reply{Error: leases.Lost(lease)}
+	}
+	if take.Request.LacksOffers() && m.parksWhatItGivesUp() {
+		return cluster.Failure(api.Error_INVALID, "this worker gives no schemas for its workflows' inputs, and might drop a field of one: upgrade its SDK")
 	}
 	return m.submissions.Take(take, waiter)
 }

@@ -18,7 +18,7 @@ func TestAFloodOfTakesIsBoundedInEachEntry(t *testing.T) {
 	holder := func(owner string) (take func() *wire.Command) {
 		lease := do(&wire.Command{Body: &wire.Command_Grant{Grant: &wire.Grant{Worker: "w", Owner: owner}}}).Lease
 		take = func() *wire.Command {
-			request := &api.Take{Lease: lease, Names: []string{owner + "a"}, Slots: 1}
+			request := &api.Take{Lease: lease, Names: []string{owner + "a"}, Offers: []*api.Offer{{}}, Slots: 1}
 			return &wire.Command{Body: &wire.Command_Take{Take: &wire.Take{Owner: owner, Request: request}}}
 		}
 		record := &api.RecordSteps{Workflow: owner + "w"}

@@ -22,7 +22,7 @@ func manyPaused(t *testing.T, count int, call func(i int) *wire.PendingCall) (m 
 	settings := &wire.Settings{LeaseUs: 60e6, RelayLeaseUs: 60e6, IdleUs: 1, BudgetUs: 60e6, RecordMemoryUs: 60e6, OutcomeMemoryUs: 60e6, MaxOpen: 1 << 20}
 	apply(&wire.Command{Body: &wire.Command_Join{Join: &wire.Join{Level: wire.Level, Settings: settings, Identity: &wire.Identity{}}}})
 	apply(&wire.Command{Body: &wire.Command_Grant{Grant: &wire.Grant{Worker: "w"}}})
-	take := &api.Take{Lease: last.Lease, Names: []string{"job"}, Slots: 1}
+	take := &api.Take{Lease: last.Lease, Names: []string{"job"}, Offers: []*api.Offer{{}}, Slots: 1}
 	for i := range count {
 		id := fmt.Sprint("w", i)
 		apply(&wire.Command{Body: &wire.Command_Take{Take: &wire.Take{Request: take, TimeoutUs: 60e6}}})

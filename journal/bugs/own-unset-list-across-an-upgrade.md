@@ -1,5 +1,7 @@
 # An input in the shape of the list of unset fields cannot run after an upgrade
 
+**Closed by rule F7:** the list is a field of its own, and a stored input's digest shows whose member it has. See [the list of unset fields](../unset-and-old-workers.md). The rest is as it stood at level 3.
+
 ## How it showed
 
 A developer saw it while fixing [old-gateway-counts-the-unset-list](old-gateway-counts-the-unset-list.md), and confirmed it with a test. A caller writes a top-level member such as `"$unset": [[["patch"], ["active"]]]` by hand,

@@ -1,5 +1,7 @@
 # unchecked-by-an-old-worker: a worker of the last release cannot check a held call
 
+**Closed by rule F6:** level 4 refuses such an offer, and `upgrade finish` waits until there is none. See [old workers](../unset-and-old-workers.md#old-workers). The rest is as it stood at level 3.
+
 ## How it showed
 
 A tester of the SDKs' values found it. **It is open,** and is what remains of [unchecked-without-a-worker](unchecked-without-a-worker.md). The check of a held call falls to a worker with the last release's SDK, and passes unasked.

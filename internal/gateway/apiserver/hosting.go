@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"sluice/api"
@@ -59,6 +60,10 @@ func (st *stream) register(host *workerdriver.Host, r *api.Register) error {
 		host.Offer(nil, 0)
 		return nil
 	}
+	if err := st.mayHold(r); err != nil {
+		return err
+	}
+	host.SetOld(!st.old.isCurrent.Load())
 	host.Completes(r.Completes)
 	host.ReadsUnset(r.ReadsUnset)
 	// Another worker may replace a contract between its declaration and its offer. Then this one is the newcomer.
@@ -73,6 +78,19 @@ func (st *stream) register(host *workerdriver.Host, r *api.Register) error {
 		}
 		host.Offer(nil, 0)
 	}
+}
+
+// mayHold refuses an irreversible function whose worker cannot check a call's arguments before the commit (F6).
+func (st *stream) mayHold(r *api.Register) error {
+	i := slices.IndexFunc(r.Declarations, func(d *api.Declaration) bool { return d.GetTool().GetTier() == catalog.Irreversible.String() })
+	if i < 0 || r.Completes {
+		return nil
+	}
+	if tolerates, err := st.toleratesUnchecked(); tolerates || err != nil {
+		return err
+	}
+	return api.Errorf(api.Error_INVALID, "%s is irreversible, and this worker cannot check a call's arguments before the commit: upgrade its SDK",
+		r.Declarations[i].GetTool().Name)
 }
 
 func (st *stream) declare(r *api.Register) error {

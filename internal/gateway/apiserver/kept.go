@@ -52,11 +52,11 @@ func (c *caller) keep(bytes int64) int64 {
 }
 
 // sizeOfCall counts arguments twice, since a call has them as they were asked and in their compact form.
-func sizeOfCall(arguments string) int { return keptPerCall + 2*len(arguments) }
+func sizeOfCall(arguments, unset string) int { return keptPerCall + 2*(len(arguments)+len(unset)) }
 
 func sizeOfCalls(made []*api.MadeCall) (size int) {
 	for _, m := range made {
-		size += sizeOfCall(m.ArgumentsJson)
+		size += sizeOfCall(m.ArgumentsJson, m.UnsetJson)
 	}
 	return size
 }

@@ -232,7 +232,7 @@ func (d *session) accept(r *api.CallRequest, respond responder) (answer func(), 
 			respond(&api.CallResponse{Outcome: outcome}, err)
 		}, false
 	}
-	if !t.kept.add(d.caller, sizeOfCall(r.ArgumentsJson)+sizeOfCalls(r.Made)) {
+	if !t.kept.add(d.caller, sizeOfCall(r.ArgumentsJson, r.UnsetJson)+sizeOfCalls(r.Made)) {
 		return func() {
 			outcome, err := d.shed(key, t)
 			respond(&api.CallResponse{Outcome: outcome}, err)

@@ -38,6 +38,7 @@ type stream struct {
 	room    chan struct{} // a token for each unanswered request
 
 	hosting hosting
+	old     oldWorker
 	// These count requests that are not answered yet.
 	takes, heartbeats atomic.Int32
 
@@ -131,6 +132,7 @@ func (st *stream) serve(request *api.Request) {
 	if st.turnsAway(request) {
 		return
 	}
+	st.translate(request)
 	id := request.Id
 	switch body := request.Body.(type) {
 	case *api.Request_Heartbeat:

@@ -130,6 +130,7 @@ func (st *stream) take(r *api.Take) ([]*api.Assignment, error) {
 	assignments, err := st.gateway.Take(st.ctx, r, owner)
 	for _, a := range assignments {
 		a.Workflow, a.Name = strings.TrimPrefix(a.Workflow, owner), strings.TrimPrefix(a.Name, owner)
+		st.translateBack(a)
 	}
 	return assignments, err
 }

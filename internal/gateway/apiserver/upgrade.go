@@ -20,6 +20,9 @@ func (a admin) Upgrade(ctx context.Context, _ *api.UpgradeRequest) (*api.Upgrade
 	if unready := status.UnreadyFor(wire.Level); len(unready) > 0 {
 		return nil, api.Errorf(api.Error_INVALID, "level %d is not known to %s", wire.Level, strings.Join(unready, ", "))
 	}
+	if err := checkWorkers(status); err != nil {
+		return nil, err
+	}
 	reply, err := a.gateway.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_RaiseLevel{RaiseLevel: wire.Level}})
 	if err == nil && reply.Error != nil {
 		err = reply.Error

@@ -10,6 +10,7 @@ import (
 	"sluice/api"
 	"sluice/internal/transport/codec"
 	"sluice/internal/transport/httpjson"
+	"sluice/internal/transport/wire"
 	"sluice/internal/transport/workstream"
 )
 
@@ -94,7 +95,7 @@ func (s *server) welcome(ctx context.Context) *api.Welcome {
 	c := s.gateway.Catalog()
 	welcome := &api.Welcome{
 		Tools: c.ListFor(callerOf(ctx).permits), Shortcuts: map[string]*api.Shortcut{},
-		MaxCalls: uint32(c.Runtime.MaxCalls), ClaimsAtBegin: c.Runtime.Claims == "begin",
+		MaxCalls: uint32(c.Runtime.MaxCalls), ClaimsAtBegin: c.Runtime.Claims == "begin", Level: wire.Level,
 	}
 	for _, tool := range welcome.Tools {
 		welcome.Shortcuts[tool.Name] = c.Tools[tool.Name].Shortcut()

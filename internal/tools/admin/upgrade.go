@@ -30,6 +30,9 @@ func (o *Operator) Levels(ctx context.Context) error {
 		for _, g := range s.Connected {
 			p.row("gateway "+g.Name, g.Level, "connected")
 		}
+		for _, name := range s.OutdatedWorkers {
+			p.row("worker "+visible(name), s.Level, "needs a newer SDK")
+		}
 	})
 }
 

@@ -7118,16 +7118,17 @@ func (x *ServiceLimits) GetMixed() bool {
 // HeartbeatBatch renews the sender's relay lease and its workers' leases. The reply has
 // the leases that are lost, and the status.
 type HeartbeatBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Leases        []uint64               `protobuf:"varint,1,rep,packed,name=leases,proto3" json:"leases,omitempty"`
-	ClocksUs      []int64                `protobuf:"varint,2,rep,packed,name=clocks_us,json=clocksUs,proto3" json:"clocks_us,omitempty"`          // Heartbeat.clock_us of each
-	Owners        []string               `protobuf:"bytes,3,rep,name=owners,proto3" json:"owners,omitempty"`                                      // who sent each; empty without tokens
-	Offers        *Offers                `protobuf:"bytes,260,opt,name=offers,proto3" json:"offers,omitempty"`                                    // left out if it is the same as lately
-	Level         uint32                 `protobuf:"varint,700,opt,name=level,proto3" json:"level,omitempty"`                                     // as in Join
-	Digest        *Digest                `protobuf:"bytes,701,opt,name=digest,proto3" json:"digest,omitempty"`                                    // the last that the gateway was told
-	NoRelayLease  bool                   `protobuf:"varint,910,opt,name=no_relay_lease,json=noRelayLease,proto3" json:"no_relay_lease,omitempty"` // for a home that is unaware_of_restore, and would give out what it must park
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Leases         []uint64               `protobuf:"varint,1,rep,packed,name=leases,proto3" json:"leases,omitempty"`
+	ClocksUs       []int64                `protobuf:"varint,2,rep,packed,name=clocks_us,json=clocksUs,proto3" json:"clocks_us,omitempty"`                      // Heartbeat.clock_us of each
+	Owners         []string               `protobuf:"bytes,3,rep,name=owners,proto3" json:"owners,omitempty"`                                                  // who sent each; empty without tokens
+	Offers         *Offers                `protobuf:"bytes,260,opt,name=offers,proto3" json:"offers,omitempty"`                                                // left out if it is the same as lately
+	Level          uint32                 `protobuf:"varint,700,opt,name=level,proto3" json:"level,omitempty"`                                                 // as in Join
+	Digest         *Digest                `protobuf:"bytes,701,opt,name=digest,proto3" json:"digest,omitempty"`                                                // the last that the gateway was told
+	OutdatedLeases []uint64               `protobuf:"varint,1040,rep,packed,name=outdated_leases,json=outdatedLeases,proto3" json:"outdated_leases,omitempty"` // at level 3: see Status.outdated_workers
+	NoRelayLease   bool                   `protobuf:"varint,910,opt,name=no_relay_lease,json=noRelayLease,proto3" json:"no_relay_lease,omitempty"`             // for a home that is unaware_of_restore, and would give out what it must park
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HeartbeatBatch) Reset() {
@@ -7198,6 +7199,13 @@ func (x *HeartbeatBatch) GetLevel() uint32 {
 func (x *HeartbeatBatch) GetDigest() *Digest {
 	if x != nil {
 		return x.Digest
+	}
+	return nil
+}
+
+func (x *HeartbeatBatch) GetOutdatedLeases() []uint64 {
+	if x != nil {
+		return x.OutdatedLeases
 	}
 	return nil
 }
@@ -10114,14 +10122,15 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"drain_rate\x18\x04 \x01(\rR\tdrainRate\x12'\n" +
 	"\x0fkey_lifetime_ms\x18\xcd\x01 \x01(\x03R\rkeyLifetimeMs\x12\x15\n" +
-	"\x05mixed\x18\xac\x02 \x01(\bR\x05mixed\"\xf7\x01\n" +
+	"\x05mixed\x18\xac\x02 \x01(\bR\x05mixed\"\xa1\x02\n" +
 	"\x0eHeartbeatBatch\x12\x16\n" +
 	"\x06leases\x18\x01 \x03(\x04R\x06leases\x12\x1b\n" +
 	"\tclocks_us\x18\x02 \x03(\x03R\bclocksUs\x12\x16\n" +
 	"\x06owners\x18\x03 \x03(\tR\x06owners\x12,\n" +
 	"\x06offers\x18\x84\x02 \x01(\v2\x13.sluice.wire.OffersR\x06offers\x12\x15\n" +
 	"\x05level\x18\xbc\x05 \x01(\rR\x05level\x12,\n" +
-	"\x06digest\x18\xbd\x05 \x01(\v2\x13.sluice.wire.DigestR\x06digest\x12%\n" +
+	"\x06digest\x18\xbd\x05 \x01(\v2\x13.sluice.wire.DigestR\x06digest\x12(\n" +
+	"\x0foutdated_leases\x18\x90\b \x03(\x04R\x0eoutdatedLeases\x12%\n" +
 	"\x0eno_relay_lease\x18\x8e\a \x01(\bR\fnoRelayLease\"L\n" +
 	"\x06Offers\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12*\n" +

@@ -3,6 +3,7 @@ package workerdriver
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -45,8 +46,9 @@ type Host struct {
 	lastID  uint64
 	silent  int // ticks
 
-	completes  bool // its worker answers Invocation.complete
-	readsUnset bool // its worker is given the list of unset fields
+	completes  bool        // its worker answers Invocation.complete
+	readsUnset atomic.Bool // its worker is given the list of unset fields
+	old        atomic.Bool
 }
 
 // slots counts one worker's invocations of one function. Jobs and calls are counted apart, so that
@@ -152,11 +154,7 @@ func (h *Host) Completes(can bool) {
 }
 
 // ReadsUnset says whether the worker is given the list of unset fields that a call may have.
-func (h *Host) ReadsUnset(does bool) {
-	h.workers.mu.Lock()
-	defer h.workers.mu.Unlock()
-	h.readsUnset = does
-}
+func (h *Host) ReadsUnset(does bool) { h.readsUnset.Store(does) }
 
 // skipsCompletion gives back the slot of a completion that its worker cannot answer.
 func (h *Host) skipsCompletion(r *request) bool {
@@ -168,22 +166,18 @@ func (h *Host) skipsCompletion(r *request) bool {
 	return !h.completes
 }
 
-// understood returns an invocation as the worker can take it. One of the last release would refuse the list of unset
-// fields, so the undo of a newer worker's call would be parked. One in another language could take it for an argument.
-func (h *Host) understood(invocation *api.Invocation) *api.Invocation {
-	h.workers.mu.Lock()
-	readsUnset, completes := h.readsUnset, h.completes
-	h.workers.mu.Unlock()
-	if readsUnset || completes && unset.HasEarlierForm(invocation.ArgumentsJson) {
-		return invocation
+// understood returns an invocation as the worker takes it, with its list of unset fields apart.
+func (h *Host) understood(stored *api.Invocation) *api.Invocation {
+	arguments, list := unset.Split(stored.ArgumentsJson)
+	if arguments == stored.ArgumentsJson || h.usesStoredForm() {
+		return stored
 	}
-	arguments := unset.Without(invocation.ArgumentsJson)
-	if arguments == invocation.ArgumentsJson {
-		return invocation
+	invocation := proto.CloneOf(stored)
+	invocation.ArgumentsJson = arguments
+	if h.readsUnset.Load() {
+		invocation.UnsetJson = list
 	}
-	bare := proto.Clone(invocation).(*api.Invocation)
-	bare.ArgumentsJson = arguments
-	return bare
+	return invocation
 }
 
 func (h *Host) isOutdated(tools *catalog.Catalog) bool {
@@ -243,6 +237,9 @@ func (h *Host) Return(returned *api.Return) (finished bool) {
 	}
 	h.release(returned.Invocation)
 	r.slots.avoidUntil = time.Time{}
+	if r.invocation.Complete && !h.usesStoredForm() && unset.Valid(returned.ValueJson, returned.UnsetJson) {
+		returned.ValueJson, returned.UnsetJson = unset.Join(returned.ValueJson, returned.UnsetJson), ""
+	}
 	r.returned <- returned
 	return !r.unkeyed && !r.abandoned
 }

@@ -11,7 +11,6 @@ import (
 	"sluice/api"
 	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
-	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 )
 
@@ -257,29 +256,6 @@ func TestACheckWaitsWhileItsOnlyWorkerIsPaused(t *testing.T) {
 	})
 }
 
-func TestAHeldCallDoesNotPassUncheckedByAWorkerOfTheLastRelease(t *testing.T) {
-	if knownbug.Open(t, "unchecked-by-an-old-worker") {
-		return
-	}
-	play(t, func(t *testing.T, r *rig) {
-		if r.check(t).Kind == driver.Done && len(r.invoked) == 0 {
-			t.Error("the arguments pass, and no worker has seen them")
-		}
-	})
-}
-
-func TestAWorkerOfAnEarlierBuildGetsItsOwnListOfUnsetFieldsBack(t *testing.T) {
-	const earlier, present = `{"$unset":[[["seat"],["meal"]]],"seat":{}}`, `{"$unset":[[[["seat"]],["meal"]]],"seat":{}}`
-	for logged, want := range map[string]string{earlier: earlier, present: `{"seat":{}}`} {
-		play(t, func(t *testing.T, r *rig) {
-			r.host.Completes(true)
-			if given := r.host.understood(&api.Invocation{ArgumentsJson: logged}).ArgumentsJson; given != want {
-				t.Errorf("the worker is given %s, and not %s", given, want)
-			}
-		})
-	}
-}
-
 func TestAnOlderWorkerIsNotGivenTheListOfUnsetFields(t *testing.T) {
 	const filled, own = `{"$unset":[[["seat"],["meal"]]],"seat":{"row":12345678901234567890}}`, `{"$unset":{"meal":1}}`
 	for _, c := range []struct {
@@ -287,6 +263,7 @@ func TestAnOlderWorkerIsNotGivenTheListOfUnsetFields(t *testing.T) {
 		logged, want string
 	}{{false, filled, `{"seat":{"row":12345678901234567890}}`}, {true, filled, filled}, {false, own, own}} {
 		play(t, func(t *testing.T, r *rig) {
+			r.host.SetOld(true)
 			r.host.ReadsUnset(c.reads)
 			undo := &api.Invocation{Name: "post", Undo: true, ArgumentsJson: c.logged}
 			go r.run(t.Context(), &request{function: function{r.tool.Service.Name, r.tool.Service.Contract}, invocation: undo})

@@ -731,7 +731,7 @@ class Assignments(_message.Message):
     def __init__(self, assignments: _Optional[_Iterable[_Union[Assignment, _Mapping]]] = ...) -> None: ...
 
 class Assignment(_message.Message):
-    __slots__ = ("workflow", "name", "input_json", "grant", "attempt", "steps", "start", "unset_json")
+    __slots__ = ("workflow", "name", "input_json", "grant", "attempt", "steps", "start", "unset_json", "input_digest")
     WORKFLOW_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     INPUT_JSON_FIELD_NUMBER: _ClassVar[int]
@@ -740,6 +740,7 @@ class Assignment(_message.Message):
     STEPS_FIELD_NUMBER: _ClassVar[int]
     START_FIELD_NUMBER: _ClassVar[int]
     UNSET_JSON_FIELD_NUMBER: _ClassVar[int]
+    INPUT_DIGEST_FIELD_NUMBER: _ClassVar[int]
     workflow: str
     name: str
     input_json: str
@@ -748,7 +749,8 @@ class Assignment(_message.Message):
     steps: _containers.RepeatedCompositeFieldContainer[RecordedStep]
     start: int
     unset_json: str
-    def __init__(self, workflow: _Optional[str] = ..., name: _Optional[str] = ..., input_json: _Optional[str] = ..., grant: _Optional[int] = ..., attempt: _Optional[int] = ..., steps: _Optional[_Iterable[_Union[RecordedStep, _Mapping]]] = ..., start: _Optional[int] = ..., unset_json: _Optional[str] = ...) -> None: ...
+    input_digest: int
+    def __init__(self, workflow: _Optional[str] = ..., name: _Optional[str] = ..., input_json: _Optional[str] = ..., grant: _Optional[int] = ..., attempt: _Optional[int] = ..., steps: _Optional[_Iterable[_Union[RecordedStep, _Mapping]]] = ..., start: _Optional[int] = ..., unset_json: _Optional[str] = ..., input_digest: _Optional[int] = ...) -> None: ...
 
 class RecordedStep(_message.Message):
     __slots__ = ("key", "result_json")
@@ -925,7 +927,7 @@ class GetStatusRequest(_message.Message):
     def __init__(self, members: bool = ..., may_be_owed: bool = ...) -> None: ...
 
 class Status(_message.Message):
-    __slots__ = ("leader", "epoch", "clock_us", "committed", "aborted", "repairs", "open", "waiting", "held_effects", "parked", "workers", "gateways", "services", "commands", "replicas", "connected", "approvals", "submissions", "parked_submissions", "unfit_submissions", "sole_writer_contradicted", "bounds_contradicted", "homes", "level", "finishing_upgrade")
+    __slots__ = ("leader", "epoch", "clock_us", "committed", "aborted", "repairs", "open", "waiting", "held_effects", "parked", "workers", "gateways", "services", "commands", "replicas", "connected", "approvals", "submissions", "parked_submissions", "unfit_submissions", "sole_writer_contradicted", "bounds_contradicted", "homes", "level", "finishing_upgrade", "outdated_workers")
     LEADER_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     CLOCK_US_FIELD_NUMBER: _ClassVar[int]
@@ -951,6 +953,7 @@ class Status(_message.Message):
     HOMES_FIELD_NUMBER: _ClassVar[int]
     LEVEL_FIELD_NUMBER: _ClassVar[int]
     FINISHING_UPGRADE_FIELD_NUMBER: _ClassVar[int]
+    OUTDATED_WORKERS_FIELD_NUMBER: _ClassVar[int]
     leader: int
     epoch: int
     clock_us: int
@@ -976,7 +979,8 @@ class Status(_message.Message):
     homes: _containers.RepeatedCompositeFieldContainer[Home]
     level: int
     finishing_upgrade: bool
-    def __init__(self, leader: _Optional[int] = ..., epoch: _Optional[int] = ..., clock_us: _Optional[int] = ..., committed: _Optional[int] = ..., aborted: _Optional[int] = ..., repairs: _Optional[int] = ..., open: _Optional[int] = ..., waiting: _Optional[int] = ..., held_effects: _Optional[int] = ..., parked: _Optional[int] = ..., workers: _Optional[int] = ..., gateways: _Optional[int] = ..., services: _Optional[_Iterable[_Union[ServiceStatus, _Mapping]]] = ..., commands: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., connected: _Optional[_Iterable[_Union[Gateway, _Mapping]]] = ..., approvals: _Optional[int] = ..., submissions: _Optional[int] = ..., parked_submissions: _Optional[int] = ..., unfit_submissions: _Optional[int] = ..., sole_writer_contradicted: _Optional[_Iterable[str]] = ..., bounds_contradicted: _Optional[_Iterable[str]] = ..., homes: _Optional[_Iterable[_Union[Home, _Mapping]]] = ..., level: _Optional[int] = ..., finishing_upgrade: bool = ...) -> None: ...
+    outdated_workers: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, leader: _Optional[int] = ..., epoch: _Optional[int] = ..., clock_us: _Optional[int] = ..., committed: _Optional[int] = ..., aborted: _Optional[int] = ..., repairs: _Optional[int] = ..., open: _Optional[int] = ..., waiting: _Optional[int] = ..., held_effects: _Optional[int] = ..., parked: _Optional[int] = ..., workers: _Optional[int] = ..., gateways: _Optional[int] = ..., services: _Optional[_Iterable[_Union[ServiceStatus, _Mapping]]] = ..., commands: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., connected: _Optional[_Iterable[_Union[Gateway, _Mapping]]] = ..., approvals: _Optional[int] = ..., submissions: _Optional[int] = ..., parked_submissions: _Optional[int] = ..., unfit_submissions: _Optional[int] = ..., sole_writer_contradicted: _Optional[_Iterable[str]] = ..., bounds_contradicted: _Optional[_Iterable[str]] = ..., homes: _Optional[_Iterable[_Union[Home, _Mapping]]] = ..., level: _Optional[int] = ..., finishing_upgrade: bool = ..., outdated_workers: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Home(_message.Message):
     __slots__ = ("number", "in_use", "replicas", "answers", "lag_ms", "services", "feed_backlog", "trouble", "finishing_upgrade")

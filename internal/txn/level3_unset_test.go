@@ -7,7 +7,7 @@ import (
 	"sluice/internal/transport/wire"
 )
 
-// A gateway of the last release counts the list in the digest, and may be cut off at the switch to level 3.
+// A gateway of level 2 counts the list in the digest, and may be cut off at the switch to level 3.
 const listedInput, bareInput = `{"$unset":[[[["patch"]],["active"]]],"patch":{"active":true}}`, `{"patch":{"active":true}}`
 
 func TestAnOldGatewayCannotSubmitAListOfUnsetFields(t *testing.T) {
@@ -36,7 +36,7 @@ func TestAnOldGatewaysDigestOfAListOfUnsetFieldsDoesNotFailASubmission(t *testin
 		w := newWorld(t)
 		submit := w.submission("a", arguments{named: map[string]string{"input": "1"}})
 		submit.Request.InputJson, submit.DigestOmitsUnset = input, true
-		w.playSeam("grant w", "take w")
+		w.playSeam("start-at-level 3", "grant w", "take w")
 		f := w.flow("a.0")
 		f.id.Digest = submit.Digest
 		f.do(&wire.Command{Body: &wire.Command_Submit{Submit: submit}}, func(*wire.Reply) {})

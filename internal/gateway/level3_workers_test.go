@@ -5,26 +5,22 @@ import (
 	"testing"
 
 	"sluice/api"
-	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 )
 
 func TestAnInputInTheShapeOfTheUnsetListOutlivesAnUpgrade(t *testing.T) {
-	if knownbug.Open(t, "own-unset-list-across-an-upgrade") {
-		return
-	}
 	const input = `{"$unset":[[["patch"],["active"]]],"patch":{"active":true}}`
 	onRig(t, "", func(r *rig) {
 		lease, err := r.gateway.Grant(r.Context(), "worker", "")
 		r.must(err)
-		take := &api.Take{Lease: lease.Id, Names: []string{"job"}, ReadsUnset: true}
+		take := &api.Take{Lease: lease.Id, Names: []string{"job"}, Offers: []*api.Offer{{}}, ReadsUnset: true}
 		_, err = r.gateway.Take(r.Context(), take, "")
 		r.must(err)
 
-		// This leaves in the log what a gateway of the last release left there at level 2: a digest of the whole input.
+		// This leaves in the log what a gateway left there at level 2: the input as it was given, and a digest of all of it.
 		sum := r.gateway.sign(forInput, "a", 0, append(append(canonical(input), 0), "job"...))
 		submit, _ := r.gateway.prepare(&api.SubmitRequest{Workflow: "a", Name: "job", InputJson: input})
-		submit.Digest = binary.BigEndian.Uint64(sum[:]) | 1
+		submit.Request.InputJson, submit.Digest = input, binary.BigEndian.Uint64(sum[:])|1
 		id := &wire.Attempt{Workflow: "a", Digest: submit.Digest}
 		_, err = r.gateway.logForSubmission(r.Context(), "a", &wire.Command{Attempt: id, Body: &wire.Command_Submit{Submit: submit}})
 		r.must(err)
@@ -33,6 +29,7 @@ func TestAnInputInTheShapeOfTheUnsetListOutlivesAnUpgrade(t *testing.T) {
 		assignments, err := r.gateway.Take(r.Context(), take, "")
 		r.must(err)
 		given := assignments[0]
+		r.want("the input", given.InputJson+given.UnsetJson, input)
 		a := &agent{rig: r, run: 1, request: &api.BeginRequest{
 			Workflow: "a", Name: "job", InputJson: given.InputJson, Attempt: given.Start, Lease: lease.Id, Grant: given.Grant,
 		}}
