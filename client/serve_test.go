@@ -141,6 +141,14 @@ func TestTheBranchesOfASubmittedWorkflowEndInOneRelease(t *testing.T) {
 	bug := func(context.Context, *client.Tx) (bool, error) { return false, errors.New("a bug") }
 	ask := func(ctx context.Context, tx *client.Tx) (bool, error) { return client.Pause[bool](ctx, tx, "?") }
 	wait := func(ctx context.Context, _ *client.Tx) (bool, error) { <-ctx.Done(); return false, ctx.Err() }
+	deadlocked := false
+	victim := func(ctx context.Context, tx *client.Tx) (bool, error) {
+		if deadlocked {
+			return no(ctx, tx)
+		}
+		deadlocked = true
+		return false, api.Errorf(api.Error_DEADLOCK, "it was the youngest")
+	}
 	for name, row := range map[string]struct {
 		level      uint32
 		assignment string
@@ -152,6 +160,7 @@ func TestTheBranchesOfASubmittedWorkflowEndInOneRelease(t *testing.T) {
 		"an error outweighs a no":   {4, "", []branch{no, bug, no}, 3, api.Release_RAISED, []uint32{1}},
 		"a pause stops the others":  {4, "", []branch{wait, ask, ask}, 3, api.Release_PAUSE, []uint32{1, 2}},
 		"an adopted one runs alone": {4, "attempt:8", []branch{bug, bug, no}, 1, api.Release_FAIL, []uint32{2}},
+		"a victim runs again alone": {4, "", []branch{no, victim, no}, 4, api.Release_FAIL, []uint32{0, 1, 2}},
 		"level 3 has only one":      {0, "", []branch{no, bug, bug}, 1, api.Release_FAIL, []uint32{0}},
 	} {
 		play(t, func(s *script) {

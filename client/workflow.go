@@ -202,18 +202,25 @@ func (w *workflow) race(ctx context.Context) ending {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	endings := make([]ending, len(branches))
+	run := func(i int) {
+		endings[i].err = errNoReturn
+		if endings[i] = w.runBranch(ctx, branches[i]); endings[i].err == nil {
+			cancel(&superseded{w, endings[i].outcome})
+		} else if w.assignment != nil && codeOf(endings[i].err) == api.Error_SUSPENDED {
+			cancel(errOtherBranchWaits)
+		}
+	}
 	var wg sync.WaitGroup
-	for i, branch := range branches {
-		wg.Go(func() {
-			endings[i].err = errNoReturn
-			if endings[i] = w.runBranch(ctx, branch); endings[i].err == nil {
-				cancel(&superseded{w, endings[i].outcome})
-			} else if w.assignment != nil && codeOf(endings[i].err) == api.Error_SUSPENDED {
-				cancel(errOtherBranchWaits)
-			}
-		})
+	for i := range branches {
+		wg.Go(func() { run(i) })
 	}
 	wg.Wait()
+	for i, end := range endings {
+		// Another branch may have been the cause, and would be under every grant.
+		if code := codeOf(end.err); w.assignment != nil && ctx.Err() == nil && (code == api.Error_DEADLOCK || code == api.Error_OVERLOADED) {
+			run(i)
+		}
+	}
 	return w.merge(endings)
 }
 

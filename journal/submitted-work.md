@@ -38,6 +38,16 @@ So the switch ends every waiting Take, and the workers' next ones bring the offe
 The simulator did not settle in 8 of its first 400 seeds with branches. In each, hung branches were aborted as idle, long before their own deadlines, and nothing was left to time the grant out.
 Branches share one time-out, so the grant now lasts until 10 s after the deadline of the branch that ended last. The next 500 seeds, which include those, all settled.
 
+**Two branches could keep each other from ending.** In 9 of 2,000 further seeds they deadlocked under every grant, and the survivor said no. A workflow fails only if every branch says no,
+so each was retried for ever, with up to 128 attempts in two minutes, and their charges and refunds.
+
+| option | why not |
+| --- | --- |
+| let one branch's no be final | the other might have committed, which is why it was there |
+| count such a race as a lost attempt | it parks a workflow whose right end is a no, or a commit |
+| have the log narrow the next grant to the branches that have not said no | the log cannot tell a branch's `Fail` from its bug |
+| **the worker runs such a branch once more, alone** | chosen, for `DEADLOCK` and `OVERLOADED`. A workflow that is run directly retries its branches too. All 2,000 then settled |
+
 ## Tests that were replaced
 
 | before | now |

@@ -30,6 +30,7 @@ type attempt struct {
 	question   *api.Question   // set once it pauses
 	hung       bool
 	raises     bool // at its end
+	endedWith  api.Error_Code
 
 	incarnations uint32
 	on           *stream // where it is open, and
@@ -117,6 +118,7 @@ func (t *attempt) play() (final bool) {
 		t.world.count("worker: an attempt hung")
 		return false
 	}
+	t.endedWith = cmp.Or(r.outcome.GetError(), r.err).GetCode()
 	if r.outcome == nil {
 		r = t.abort(r.err)
 	}

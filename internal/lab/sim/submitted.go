@@ -232,32 +232,48 @@ func (k *worker) work(a *api.Assignment, schema uint64) {
 		k.release(a, &api.Release{Kind: api.Release_UNFIT})
 		return
 	}
-	branches := 1
-	var ends []*api.Release
-	branch := func() {
-		end := k.runBranch(flow, a)
-		if end == nil {
-			return
-		}
-		ends = append(ends, end)
-		if end.Kind == api.Release_PAUSE || len(ends) == branches {
-			k.release(a, slices.MinFunc(ends, func(a, b *api.Release) int {
-				return slices.Index(releaseOrder, a.Kind) - slices.Index(releaseOrder, b.Kind)
-			}))
-		}
+	if !flow.submitted.races || a.Attempt != 0 {
+		k.release(a, k.runBranch(flow, a).Release)
+		return
 	}
-	if flow.submitted.races && a.Attempt == 0 {
-		k.world.count("submission: raced")
-		branches++
-		k.world.spawn(k.process, branch)
+	k.world.count("submission: raced")
+	var ends []branchEnd
+	for range 2 {
+		k.world.spawn(k.process, func() {
+			end := k.runBranch(flow, a)
+			if end.settlesRace() {
+				k.release(a, end.Release)
+			} else if ends = append(ends, end); len(ends) == 2 {
+				k.release(a, k.finishRace(flow, a, ends))
+			}
+		})
 	}
-	branch()
 }
 
-var releaseOrder = []api.Release_Kind{api.Release_PAUSE, api.Release_RETRY, api.Release_RAISED, api.Release_FAIL}
+// branchEnd has no Release if its branch has committed or hangs.
+type branchEnd struct {
+	*api.Release
+	code api.Error_Code
+}
 
-// runBranch runs one attempt, and returns nil if it has committed or hangs.
-func (k *worker) runBranch(flow *workflow, a *api.Assignment) *api.Release {
+func (end branchEnd) settlesRace() bool { return end.Release == nil || end.Kind == api.Release_PAUSE }
+
+// finishRace runs a branch again if the other may have been in its way.
+func (k *worker) finishRace(flow *workflow, a *api.Assignment, ends []branchEnd) *api.Release {
+	for i, end := range ends {
+		if end.code != api.Error_DEADLOCK && end.code != api.Error_OVERLOADED {
+			continue
+		}
+		k.world.count("submission: a branch ran again alone")
+		if ends[i] = k.runBranch(flow, a); ends[i].settlesRace() {
+			return ends[i].Release
+		}
+	}
+	order := []api.Release_Kind{api.Release_RETRY, api.Release_RAISED, api.Release_FAIL}
+	return slices.MinFunc(ends, func(a, b branchEnd) int { return slices.Index(order, a.Kind) - slices.Index(order, b.Kind) }).Release
+}
+
+func (k *worker) runBranch(flow *workflow, a *api.Assignment) branchEnd {
 	t := k.newAttempt(flow)
 	if t.assignment = a; a.Attempt != 0 {
 		t.adopt(k.world.attempts[a.Attempt-1])
@@ -267,7 +283,7 @@ func (k *worker) runBranch(flow *workflow, a *api.Assignment) *api.Release {
 	release := &api.Release{Attempt: t.number}
 	switch final := t.play(); {
 	case t.hung || flow.committed != nil:
-		return nil
+		return branchEnd{}
 	case t.question != nil:
 		release.Kind, release.Question, t.consent.asked = api.Release_PAUSE, t.question, true
 	case final && t.raises:
@@ -275,10 +291,13 @@ func (k *worker) runBranch(flow *workflow, a *api.Assignment) *api.Release {
 	case final:
 		release.Kind = api.Release_FAIL
 	}
-	return release
+	return branchEnd{release, t.endedWith}
 }
 
 func (k *worker) release(a *api.Assignment, r *api.Release) {
+	if r == nil {
+		return
+	}
 	r.Workflow, r.Grant = a.Workflow, a.Grant
 	if r.Kind == api.Release_FAIL {
 		k.world.workflowNamed(a.Workflow).submitted.mayFail = true

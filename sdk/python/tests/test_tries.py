@@ -143,3 +143,30 @@ def test_it_fails_only_if_every_branch_says_no(app, other, state):
         raise other if tx.branch else sluice.Fail("no")
 
     assert decide.start().status(MAX_WAIT_SECONDS).state == state
+
+
+def test_a_branch_that_loses_a_deadlock_runs_again_alone(app):
+    entered = []
+
+    @app.workflow(name=unique(), branches=2)
+    def decide(tx) -> None:
+        entered.append((tx.attempt.number, tx.branch))
+        if tx.branch and entered.count((1, 1)) == 1 and tx.attempt.number == 1:
+            raise sluice.SluiceError("it was the youngest", sluice.Code.DEADLOCK, retryable=True)
+        raise sluice.Fail("no")
+
+    assert decide.start().status(MAX_WAIT_SECONDS).state == "FAILED"
+    assert sorted(entered) == [(1, 0), (1, 1), (1, 1)]
+
+
+def test_a_refund_that_a_new_argument_has_parked_runs_after_the_rollback():
+    old, new, name = new_app(), new_app(), unique()
+    old.workflow(name=name)(lambda tx, ref: "refunded")
+    new.workflow(name=name)(lambda tx, ref, site: "never")
+    with new:
+        id = new.client.submit(name, {"ref": 7})
+        parked = new.status(id, MAX_WAIT_SECONDS)
+        assert parked.state == "PARKED" and "site" in parked.reason
+    with old:
+        until(lambda: old.status(id).state == "COMMITTED")
+        assert old.result(id) == "refunded"

@@ -96,6 +96,8 @@ class Workflow:
     async def run(self) -> Result[Any]:
         branches = [self._run_branch(branch) for branch in self._branches]
         endings = await self._style.gather(branches, self._stop) if len(branches) > 1 else [await branches[0]]
+        if self._assignment and len(endings) > 1:
+            endings = [await self._run_again_if_hindered(self._assignment, ending) for ending in endings]
         best, *others = sorted(endings, key=Ending.release_rank if self._assignment else Ending.rank, reverse=True)
         if self._assignment and self._assignment.question is None:
             self._assignment.attempt = best.info.id
@@ -113,6 +115,15 @@ class Workflow:
         except Exception as error:
             raise CommittedError(self._begin.workflow, result, error) from error
         return result
+
+    async def _run_again_if_hindered(self, assignment: Assignment, ending: Ending) -> Ending:
+        """Runs a branch alone if another may have been in its way, and would be under every grant."""
+        error, branch = ending.error, ending.info.branch
+        hindered = isinstance(error, SluiceError) and error.code in (Code.DEADLOCK, Code.OVERLOADED)
+        if not hindered or self._stopped.is_set:
+            return ending
+        self._branches[branch] = assignment.attempts(len(self._branches))[branch]
+        return await self._run_branch(branch)
 
     def _stop(self, cause: BaseException) -> None:
         with self._link.lock:
