@@ -24,16 +24,19 @@ var (
 const verdictMark = "FAILED: "
 
 func TestFixedSeeds(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, 1, 12)
 	runSeeds(t, firstSeedWithHomes, 6)
 }
 
 func TestFixedSeedsWithSubmittedWorkflows(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, 1, 5, "-submitted")
 	runSeeds(t, firstSeedWithHomes, 3, "-submitted")
 }
 
 func TestAnySeeds(t *testing.T) {
+	t.Parallel()
 	seeds.Run(t, firstSeedWithHomes+5e11, 4, func(t *testing.T, seed uint64) { runInChild(t, seed) })
 }
 

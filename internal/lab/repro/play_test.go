@@ -44,19 +44,22 @@ func check(err error) {
 	}
 }
 
-// play runs shell commands at the root of the checkout, one after another, and fails for each that does.
+// play runs shell commands at the root of the checkout, each as a parallel subtest.
 func play(t *testing.T, commands ...string) {
 	t.Parallel()
-	for _, command := range commands {
-		ctx, cancel := context.WithTimeout(t.Context(), 8*time.Minute)
-		shell := exec.CommandContext(ctx, "sh", "-c", command)
-		shell.Dir = checkout
-		shell.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-		shell.Cancel = func() error { return syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) }
-		shell.WaitDelay = 10 * time.Second
-		if output, err := shell.CombinedOutput(); err != nil {
-			t.Errorf("%s: %v\n%s", command, err, output)
-		}
-		cancel()
+	for i, command := range commands {
+		t.Run(fmt.Sprint(i+1), func(t *testing.T) {
+			t.Parallel()
+			ctx, cancel := context.WithTimeout(t.Context(), 8*time.Minute)
+			defer cancel()
+			shell := exec.CommandContext(ctx, "sh", "-c", command)
+			shell.Dir = checkout
+			shell.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+			shell.Cancel = func() error { return syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) }
+			shell.WaitDelay = 10 * time.Second
+			if output, err := shell.CombinedOutput(); err != nil {
+				t.Errorf("%s: %v\n%s", command, err, output)
+			}
+		})
 	}
 }
