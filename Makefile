@@ -78,17 +78,16 @@ mutants:
 	go run ./internal/lab/mutants $(ARGS)
 
 FUZZTIME = 60s
+FUZZERS = 1
 
 fuzz:
-	@git grep -o '^func Fuzz[A-Za-z]*' -- '*_test.go' | { failed=; while IFS=': ' read -r file _ target; do \
-		echo "$$file: $$target"; \
-		go test "./$${file%/*}" -run '^$$' -fuzz "^$$target\$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 1s $(ARGS) || failed=1; \
-	done; test -z "$$failed"; }
+	@git grep -o '^func Fuzz[A-Za-z]*' -- '*_test.go' | sed 's,/[^/]*:func,,' | sort -r | xargs -n 2 -P $(FUZZERS) \
+		sh -c 'echo "$$0: $$1"; go test "./$$0" -run "^$$" -fuzz "^$$1$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 1s $(ARGS)'
 
 # The same 300 inputs for each target every time: one worker, one seed, and no corpus of earlier runs.
 fuzz-fixed:
-	@corpus=$$(mktemp -d); trap 'rm -rf "$$corpus"' EXIT; \
-	GODEBUG=fuzzseed=1 $(MAKE) --no-print-directory fuzz FUZZTIME=300x ARGS="-vet=off -parallel 1 -test.fuzzcachedir=$$corpus/\$$\$$file"
+	@corpus=$$(mktemp -d); trap 'rm -rf "$$corpus"' EXIT; GODEBUG=fuzzseed=1 $(MAKE) --no-print-directory fuzz \
+		FUZZERS=3 FUZZTIME=300x ARGS="-vet=off -parallel 1 -test.fuzzcachedir=$$corpus/\$$\$$0"
 
 lint: lint-go lint-shell
 

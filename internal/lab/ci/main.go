@@ -35,6 +35,8 @@ func main() {
 	check(err)
 	check(os.Setenv(testbuild.Variable, binary))
 	check(os.Setenv("RAPID_SEED", "1")) // of the property tests
+	check(os.Unsetenv("MAKEFLAGS"))     // or each stage's make would take ARGS for its own
+	check(os.Unsetenv("ARGS"))
 	check(os.MkdirAll(logs, 0o777))
 
 	began := time.Now()

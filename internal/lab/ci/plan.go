@@ -73,7 +73,7 @@ func (s stage) shard(tests suite, flags []string, cores int) (jobs []*job) {
 	for i, hand := range hands {
 		j := &job{stage: s, name: s.name, command: []string{
 			"go", "test", tags, cmp.Or(s.instrument, "-race"), "-vet=off", "-count=1", "-timeout=45m",
-			fmt.Sprint("-p=", max(1, cores/2)), fmt.Sprint("-parallel=", cmp.Or(s.parallel, cores)),
+			fmt.Sprint("-p=", (cores+1)/2), fmt.Sprint("-parallel=", cmp.Or(s.parallel, cores)),
 		}}
 		if i > 0 || s.alone {
 			j.command = append(j.command, "-run="+anyOf(hand))
