@@ -33,6 +33,10 @@ func TestMain(m *testing.M) {
 	scripts, err := filepath.Abs("scripts")
 	check(err)
 	check(os.Setenv("SCRIPTS", scripts))
+	sdk, err := filepath.Abs(checkout + "/sdk/python")
+	check(err)
+	check(os.Setenv("PYTHON", sdk+"/.venv/bin/python")) // for the scripts that use the SDK
+	check(os.Setenv("PYTHONPATH", sdk+"/src"))
 	check(os.Setenv("PYTHONDONTWRITEBYTECODE", "1"))
 	m.Run()
 }

@@ -11,7 +11,7 @@ func TestRefusalAfterCommit(t *testing.T) {
 }
 
 func TestRepairNeverEnds(t *testing.T) {
-	play(t, "$SCRIPTS/with_sdk.sh $SCRIPTS/repair_never_ends.py $SLUICE")
+	play(t, "$PYTHON $SCRIPTS/repair_never_ends.py $SLUICE")
 }
 
 func TestClockStep(t *testing.T) {
@@ -47,13 +47,13 @@ func TestRewindNotStopped(t *testing.T) {
 
 func TestStaleRefusalReason(t *testing.T) {
 	play(t,
-		"$SCRIPTS/run.sh $SLUICE py_functions.py stale_reason_of_a_refusal",
-		"$SCRIPTS/run.sh $SLUICE py_functions.py stale_reason_over_mcp",
+		"$PYTHON $SCRIPTS/cases.py $SLUICE py_functions.py stale_reason_of_a_refusal",
+		"$PYTHON $SCRIPTS/cases.py $SLUICE py_functions.py stale_reason_over_mcp",
 	)
 }
 
 func TestStubRuns(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py stub_without_source_runs")
+	play(t, "$PYTHON $SCRIPTS/cases.py $SLUICE py_functions.py stub_without_source_runs")
 }
 
 func TestALifetimeThatIsRaisedAndLowered(t *testing.T) {
@@ -61,39 +61,39 @@ func TestALifetimeThatIsRaisedAndLowered(t *testing.T) {
 }
 
 func TestMcpSaysStartOver(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py mcp_begins_an_id_that_an_sdk_committed")
+	play(t, "$PYTHON $SCRIPTS/cases.py $SLUICE py_functions.py mcp_begins_an_id_that_an_sdk_committed")
 }
 
 func TestAWorkerRunsNoWorkflowBeforeItsFunctionsAreAccepted(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py worker_takes_work_before_it_is_refused")
+	play(t, "$PYTHON $SCRIPTS/cases.py $SLUICE py_functions.py worker_takes_work_before_it_is_refused")
 }
 
 func TestARefusalsReasonIsComparedWhenItsReadIsRepeated(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py stale_reason_after_an_approval stale_reason_after_a_pause stale_reason_of_a_decline")
+	play(t, "$PYTHON $SCRIPTS/cases.py $SLUICE py_functions.py stale_reason_after_an_approval stale_reason_after_a_pause stale_reason_of_a_decline")
 }
 
 func TestRefusedWorkerTakesWork(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py refused_worker_fails_submissions")
+	play(t, "$PYTHON $SCRIPTS/cases.py $SLUICE py_functions.py refused_worker_fails_submissions")
 }
 
 func TestUndoWaitsForAThread(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py undo_waits_for_a_thread")
+	play(t, "$PYTHON $SCRIPTS/cases.py $SLUICE py_functions.py undo_waits_for_a_thread")
 }
 
 func TestStopInAForkedChild(t *testing.T) {
-	play(t, "$SCRIPTS/run.sh $SLUICE py_functions.py stop_in_a_forked_child restart_in_a_forked_child")
+	play(t, "$PYTHON $SCRIPTS/cases.py $SLUICE py_functions.py stop_in_a_forked_child restart_in_a_forked_child")
 }
 
 func TestReplyOverflow(t *testing.T) {
-	play(t, "$SCRIPTS/with_sdk.sh $SCRIPTS/outcome_flood.py $SLUICE")
+	play(t, "$PYTHON $SCRIPTS/outcome_flood.py $SLUICE")
 }
 
 func TestDeclineNeverEnds(t *testing.T) {
-	play(t, "$SCRIPTS/with_sdk.sh $SCRIPTS/decline_never_ends.py $SLUICE")
+	play(t, "$PYTHON $SCRIPTS/decline_never_ends.py $SLUICE")
 }
 
 func TestOutageFailsSubmission(t *testing.T) {
-	play(t, "$SCRIPTS/with_sdk.sh $SCRIPTS/outage_fails_submission.py $SLUICE")
+	play(t, "$PYTHON $SCRIPTS/outage_fails_submission.py $SLUICE")
 }
 
 func TestFalseIdle(t *testing.T) {
@@ -106,8 +106,8 @@ func TestStuckAdmission(t *testing.T) {
 
 func TestInvalidUtf8(t *testing.T) {
 	play(t,
-		"$SCRIPTS/with_sdk.sh $SCRIPTS/invalid_text.py $SLUICE description",
-		"$SCRIPTS/with_sdk.sh $SCRIPTS/invalid_text.py $SLUICE abort",
+		"$PYTHON $SCRIPTS/invalid_text.py $SLUICE description",
+		"$PYTHON $SCRIPTS/invalid_text.py $SLUICE abort",
 	)
 }
 

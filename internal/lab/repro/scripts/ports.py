@@ -1,4 +1,4 @@
-"""Ports for the processes that a script starts. When this file is run, it prints one."""
+"""Ports for the processes that a script starts."""
 
 import random
 import socket
@@ -22,7 +22,3 @@ def free_port():
         else:
             _twins.append(twin)
             return address[1]
-
-
-if __name__ == "__main__":
-    print(free_port())
