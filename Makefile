@@ -99,11 +99,11 @@ lint-go: bin/staticcheck
 	for module in $(dir $(shell git ls-files '*go.mod')); do \
 		(cd $$module && go vet $(all_tags) ./... && $(CURDIR)/bin/staticcheck $(all_tags) ./...) || exit 1; \
 	done
-	for platform in darwin/arm64 windows/amd64 linux/riscv64; do export GOOS=$${platform%/*} GOARCH=$${platform#*/}; \
-		go vet $(platform_packages) && bin/staticcheck $(platform_packages) || exit 1; \
-	done
+	export GOOS=darwin GOARCH=arm64; go vet $(by_system) && bin/staticcheck $(by_system)
+	export GOOS=windows GOARCH=386; go vet $(by_default) && bin/staticcheck $(by_default)
 
-platform_packages = $(call packages_with,-E '^//go:build.*(linux|unix|amd64|cgo)')
+by_system = $(call packages_with,'^//go:build.*linux')
+by_default = $(call packages_with,-E '^//go:build !(unix|amd64)')
 
 lint-shell: shellcheck
 	shellcheck $$(git grep -lE '^#!.*[/ ](ba)?sh$$' -- ':!*.md')

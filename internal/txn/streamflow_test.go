@@ -23,12 +23,6 @@ type fakeWorkflow struct {
 	unread  bool                // its opaque read must be made through the log
 }
 
-// payload has 120 bytes.
-func payload(tool string) []byte {
-	encoded, _ := (&wire.Payload{Tool: tool, Arguments: bytes.Repeat([]byte("x"), 116-len(tool))}).MarshalVT()
-	return encoded
-}
-
 // key draws from about the Zipf distribution of workloads/growth.toml, which has count keys for each unit of scale.
 func (r *traffic) key(prefix string, count, zipf float64) string {
 	first, last := math.Pow(0.5, 1-zipf), math.Pow(count*float64(r.scale)+0.5, 1-zipf)

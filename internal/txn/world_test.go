@@ -86,6 +86,12 @@ func newWorld(t testing.TB) *world {
 	return w
 }
 
+// payload has 120 bytes.
+func payload(tool string) []byte {
+	encoded, _ := (&wire.Payload{Tool: tool, Arguments: bytes.Repeat([]byte("x"), 116-len(tool))}).MarshalVT()
+	return encoded
+}
+
 func (w *world) printf(format string, args ...any) { fmt.Fprintf(&w.out, format+"\n", args...) }
 
 // join also puts the world's settings in force, without the new version that would send waiting seals back.

@@ -3,7 +3,7 @@
 
 PYTHON ?= python3
 venv = sdk/python/.venv
-python_sources = sdk/python examples/dbos examples/langgraph examples/stock
+all_python = --config ruff.toml --no-cache --force-exclude $$(git ls-files '*.py')
 
 lint: lint-python
 generate: generate-python
@@ -16,8 +16,8 @@ test-python: lint-python
 	@go run ./internal/lab/ci sdk guides -run '^TestPython' $(ARGS)
 
 lint-python: $(venv)/installed
-	$(venv)/bin/ruff format --config sdk/python/pyproject.toml --no-cache --check $(python_sources)
-	$(venv)/bin/ruff check --config sdk/python/pyproject.toml --no-cache $(python_sources)
+	$(venv)/bin/ruff format --check $(all_python)
+	$(venv)/bin/ruff check $(all_python)
 	$(venv)/bin/mypy --config-file sdk/python/pyproject.toml --cache-dir $(venv)/mypy sdk/python/src sdk/python/tests/typed.py
 
 $(venv)/installed: sdk/python/requirements-test.txt

@@ -1,4 +1,5 @@
 """The operators, who approve, deny, answer, cancel and settle what is parked, while the faults go on."""
+
 import random
 import threading
 import time
@@ -41,7 +42,16 @@ class People:
             id, digest = approval["workflow"], approval["digest"]
             kind = self.words.setdefault(digest, self.rng.choice(["APPROVE"] * 4 + ["DENY"]))
             effects = [[effect["tool"], effect["arguments"]] for effect in approval["preview"]["effects"]]
-            self.tell("judge", "Judge", {"id": id, "word": kind, "effects": effects}, workflow=id, digest=digest, kind=kind, reason="no")
+            self.tell(
+                "judge",
+                "Judge",
+                {"id": id, "word": kind, "effects": effects},
+                workflow=id,
+                digest=digest,
+                kind=kind,
+                reason="no",
+            )
+
         list(self.pool.map(judge, self.c.ask("ListApprovals").get("pending", [])))
 
     def answer(self):
@@ -49,8 +59,17 @@ class People:
             id, key = paused["workflow"], paused["question"]["key"]
             word = self.words.setdefault((id, key), f"{id}/{self.rng.random()}")
             if self.cancelling and self.rng.random() < 0.1:
-                self.pool.submit(self.tell, "cancel", "Steer", {"id": id}, workflow=id, action="CANCEL", reason="cancelled on purpose")
+                self.pool.submit(
+                    self.tell,
+                    "cancel",
+                    "Steer",
+                    {"id": id},
+                    workflow=id,
+                    action="CANCEL",
+                    reason="cancelled on purpose",
+                )
             self.tell("answer", "Steer", {"id": id, "word": word}, workflow=id, action="ANSWER", key=key, answer=word)
+
         list(self.pool.map(answer, self.c.ask("ListSubmissions", state="PAUSED").get("submissions", [])))
 
     def cancel(self):
@@ -66,7 +85,9 @@ class People:
 
     def resolve(self):
         def resolve(parked):
-            if "still being resent" in parked["reason"]:  # every failure here is an outage, so it must go away with nobody's help
+            if (
+                "still being resent" in parked["reason"]
+            ):  # every failure here is an outage, so it must go away with nobody's help
                 if (name := (parked["effect"], "resent")) not in self.words:
                     self.words[name] = True
                     self.c.log("resent", **parked)
@@ -85,5 +106,6 @@ class People:
             self.c.ask("Resolve", effect=parked["effect"], round=parked["round"], **word)
             if word["action"] == "GIVE_UP" and not undo:  # the call does not stand, so its workflow may make it again
                 self.c.insist("Steer", workflow=parked["workflow"], action="RETRY")
+
         with self.desk:
             list(self.pool.map(resolve, self.c.ask("ListParked").get("parked", [])))
