@@ -1,18 +1,20 @@
 // Package knownbug marks a test that shows a bug which is still open. Such a test runs, and is expected to fail:
 //
 //	func TestARefundIsSentOnce(t *testing.T) {
-//		if knownbug.Open(t, "double-refund") {
+//		if knownbug.Open(t, "double-refund", "it was refunded 2 times") {
 //			return
 //		}
 //		...
 //
-// The name is that of the bug in the README's known issues, and of its file in journal/bugs. With SLUICE_KNOWN_BUGS=fail
-// the mark has no effect, so the test fails plainly.
+// The name is that of the bug in the README's known issues, and of its file in journal/bugs. The text is a part of the
+// message with which the bug fails the test, so that a broken harness does not pass for the bug.
+// With SLUICE_KNOWN_BUGS=fail the mark has no effect, so the test fails plainly.
 package knownbug
 
 import (
-	"bytes"
 	"os"
+	"regexp"
+	"strings"
 	"testing"
 
 	"sluice/internal/lab/testbuild"
@@ -20,20 +22,20 @@ import (
 
 const plainly = "SLUICE_KNOWN_BUGS"
 
-// Open runs the calling test in a child process, which the bug may crash, and fails if the test passes there.
-// It reports whether it has done so, in which case the caller must return.
-func Open(t *testing.T, bug string) bool {
+// Open runs the calling test in a child process, which the bug may crash. It fails unless the test fails there, and says
+// failure once for each subtest that fails. It reports whether it has run the test, in which case the caller must return.
+func Open(t *testing.T, bug, failure string) bool {
 	t.Helper()
-	return expectFailure(t, bug, t.Errorf)
+	return expectFailure(t, bug, failure, t.Errorf)
 }
 
 // Sometimes is Open for a bug that depends on timing, so that its test may also pass.
-func Sometimes(t *testing.T, bug string) bool {
+func Sometimes(t *testing.T, bug, failure string) bool {
 	t.Helper()
-	return expectFailure(t, bug, t.Logf)
+	return expectFailure(t, bug, failure, t.Logf)
 }
 
-func expectFailure(t *testing.T, bug string, onPass func(format string, args ...any)) bool {
+func expectFailure(t *testing.T, bug, failure string, onPass func(format string, args ...any)) bool {
 	t.Helper()
 	if os.Getenv(plainly) == "fail" {
 		return false
@@ -41,12 +43,27 @@ func expectFailure(t *testing.T, bug string, onPass func(format string, args ...
 	t.Parallel()
 	output, err := testbuild.Again(t, plainly+"=fail").CombinedOutput()
 	switch {
-	case !bytes.Contains(output, []byte("=== RUN   "+t.Name())):
+	case !strings.Contains(string(output), "=== RUN   "+t.Name()):
 		t.Errorf("the test of the open bug %s did not start: %v\n%s", bug, err, output)
 	case err == nil:
 		onPass("the test of the open bug %s has passed: if the bug is fixed, remove its mark and its known issue", bug)
+	case !explains(failure, string(output)):
+		t.Errorf("the test of the open bug %s has a failure other than %q:\n%s", bug, failure, output)
 	default:
 		t.Logf("it fails as expected, because %s is open", bug)
 	}
 	return true
+}
+
+var failedTest = regexp.MustCompile(`--- FAIL: \S+`)
+
+// explains reports whether the output has the expected failure for each test that has failed, and not for its subtests' sake.
+func explains(failure, output string) bool {
+	failed := 0
+	for _, line := range failedTest.FindAllString(output, -1) {
+		if !strings.Contains(output, line+"/") {
+			failed++
+		}
+	}
+	return failure != "" && strings.Count(output, failure) >= max(failed, 1) && !strings.Contains(output, "WARNING: DATA RACE")
 }

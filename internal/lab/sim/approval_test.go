@@ -10,7 +10,7 @@ import (
 // In this seed's plan, 24 workflows each need one resource to themselves, and a person takes up to 3 s over requests
 // that expire after 1 s. The plan is played with other dice, and with so many that no change can make it pass by sending it another way.
 func TestApprovalsInSeriesSettleThoughRequestsExpire(t *testing.T) {
-	if knownbug.Open(t, "approvals-in-series") {
+	if knownbug.Open(t, "approvals-in-series", "after the storm, it has not settled") {
 		return
 	}
 	var drawn plan

@@ -116,7 +116,7 @@ func withoutCanceller(privilege, object string) func(*lab) {
 }
 
 func TestABusyRowStarvesNobody(t *testing.T) {
-	if knownbug.Sometimes(t, "busy-row-starves") {
+	if knownbug.Sometimes(t, "busy-row-starves", "it never had its turn") {
 		return
 	}
 	runAll(t, map[string]func(*lab){
@@ -129,7 +129,7 @@ func TestABusyRowStarvesNobody(t *testing.T) {
 }
 
 func TestOneSessionsTransactionsStarveNobody(t *testing.T) {
-	if knownbug.Sometimes(t, "busy-row-starves") {
+	if knownbug.Sometimes(t, "busy-row-starves", `LIKE 'DO %': got "0"`) {
 		return
 	}
 	l := newLab(t, pgtest.Start(t))
