@@ -34,6 +34,7 @@ A purchase can no longer follow a mail. And with a `timeout` of a sixth of the l
 | the design | the code | why |
 | --- | --- | --- |
 | each request counts as its `timeout` | as a sixth of the lifetime at most. The decider and the writes share one such sixth | with the default of 10 s, no hold of 20 s or less could ever have committed |
+| a seal passes only if its purchase would be answered in the first half | that holds behind a backlog. With none, a seal passes at any time in that half, as at level 3 | the outside check found it, with seed 934625. Holds lasted 6 s, and a run with a decider took 1.65 s after its hold. That left it 1 s, so it made and undid its hold 110 times, and never committed. The price is that a run's own requests can come out of the allowance for outages |
 | purchases always go ahead of their service's other effects | they get seven turns in eight, and admission counts the eighth | admission keeps the line full in an overload, so refunds and the undos of aged holds would wait for as long as that lasted |
 | a seal waits while the service is failing | while it has ended no purchase for a tenth of a lifetime, with one probe in each such span | "some effect is postponed" is always true under Tidewater's injected failures. And without a probe, one purchase that always fails would close the hall, since nothing could show the service to be up |
 | one rescue | one hold at a time | a rescue that is answered after a long silence has a hold of unknown age. It is left to run out, and another is asked for |
@@ -83,4 +84,4 @@ Tidewater's holds last an hour, with a `timeout` of 2.5 s. Even a backlog of `ma
 | `TestAPurchaseWhoseHoldHasExpiredWaitsForAnOperator`, `TestOthersWaitForASpareHoldInTheSameCart` | the same checks. The hold expires in an outage of the sales, and the spare comes from a lost answer |
 | `TestKnownLimitAPurchaseIsNeverSentIfItsHoldExpiresInAnOutage` | it failed, since its shop kept a hold of 6 s until that was undone. The shop now ends the hold, and the limits are the same. `TestAPurchaseIsParkedAfterAnOutageIfItsServiceNeverEndsItsHold` has the old shop, and shows what is withdrawn |
 | the bench's checker | a booking that has a hold must come before its run's mails |
-| the outside check | `renewals` is `rescues`. It, `resent` and `holds` have the venue's sales go down. Purchases must come first in their workflow, and `rescues` fails on a second hold |
+| the outside check | `renewals` is `rescues`. It, `resent` and `holds` have the venue's sales go down. Purchases must come first in their workflow, and `rescues` fails on a second hold. A committed purchase's other holds need not be undone, if each had run out before the next was made. That includes a rescue's hold after a sale whose answer was cut off |

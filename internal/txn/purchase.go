@@ -18,8 +18,9 @@ import (
 //	fifty workflows commit, and their venue sells one seat at a time     the last holds expire in that backlog
 //	another program takes those seats                                    their customers are charged, and have none
 //
-// A seal is admitted only if its purchases would be answered in the first half of their holds' lifetimes, even if every request took
-// its whole time-out. The second half is the allowance for outages. Package outbox/hold takes over if that is not enough.
+// A seal joins a backlog only if its purchases would be answered in the first half of their holds' lifetimes, even if every request took
+// its whole time-out. With no backlog it has nothing to wait for, and passes at any time in that half: a repair would only take as long again.
+// The rest of the lifetime is the allowance for outages. Package outbox/hold takes over if that is not enough.
 
 // purchasesQueue starts the names of the queues in which seals wait for that.
 const purchasesQueue = "(purchases) "
@@ -34,7 +35,7 @@ func purchasesOf(seal *wire.Seal) iter.Seq[*wire.Held] {
 	}
 }
 
-// tooManyPurchases says why a seal could not be admitted even with new holds and no backlog.
+// tooManyPurchases says why a seal could outlast a hold by its own requests alone.
 func tooManyPurchases(t *attempts.Attempt, seal *wire.Seal) *api.Error {
 	for held := range purchasesOf(seal) {
 		if hold, ms := t.PendingCall(held.Hold), held.LeadMs+held.RequestMs; hold != nil && ms >= hold.FreshForMs {
@@ -88,8 +89,8 @@ func (m *Machine) queueForPurchases(t *attempts.Attempt, seal *wire.Seal) (queue
 	var backlogMs int64
 	var service string
 	for held := range purchasesOf(seal) {
-		spareMs := t.SpareMs(held, m.log)
-		if spareMs <= 0 {
+		freshMs := t.FreshMs(held, m.log)
+		if freshMs <= 0 {
 			return ""
 		}
 		home := m.dispatch.HomeOfHeld(t.Id.Workflow, seal.Held)
@@ -98,6 +99,7 @@ func (m *Machine) queueForPurchases(t *attempts.Attempt, seal *wire.Seal) (queue
 			service = held.Service
 			backlogMs += m.dispatch.BacklogMs(home, service, owed.Owed+m.intents.Purchases(service), held.RequestMs)
 		}
+		spareMs := max(1, freshMs-held.LeadMs-held.RequestMs)
 		mustWait := backlogMs >= spareMs || m.isFailing(owed, held, 2*t.PendingCall(held.Hold).FreshForMs)
 		if queue != "" || !mustWait && m.claims.InServiceQueues() == 0 {
 			continue

@@ -17,7 +17,7 @@ import (
 // It relies on no claim.
 func (m *Machine) validate(t *attempts.Attempt, seal *wire.Seal) (repair *wire.Reply, valid bool) {
 	repair, stale := m.blank(), &m.scratch.stale
-	*stale = wire.Stale{Undone: approvals.Undone(t, seal), Aged: t.HoldsTooOldFor(seal, m.log)}
+	*stale = wire.Stale{Undone: approvals.Undone(t, seal), Aged: t.AgedHolds(seal, m.log)}
 	repair.Stale, repair.ConfigurationVersion = stale, m.configurationVersion()
 	// A gateway that has not heard of a new configuration would leave out an approval or an order that it adds.
 	valid = seal.ConfigurationVersion == repair.ConfigurationVersion && len(stale.Aged) == 0

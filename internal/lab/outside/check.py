@@ -546,6 +546,11 @@ class Check:
                 if tool == "book":
                     booked = effect["id"]
                     owned.add(hold := effect["args"]["hold"])
+                    # None of its holds is undone after the commit, but each must have run out before the next was made.
+                    left = [other for other in made["hold", args["memo"]] if other["id"] not in undos]
+                    pairs = zip(left, left[1:], strict=False)
+                    if all(new["t"] - old["t"] >= old.get("lifetime", float("inf")) for old, new in pairs):
+                        owned.update(other["id"] for other in left)
                     self.rule(
                         "each effect of a commit appears once",
                         hold not in undos and effects[hold]["args"]["memo"] == args["memo"],

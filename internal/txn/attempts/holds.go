@@ -1,8 +1,6 @@
 package attempts
 
 import (
-	"slices"
-
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/cluster"
 )
@@ -21,24 +19,13 @@ func (t *Attempt) AgedHolds(seal *wire.Seal, log *cluster.State) (effects []uint
 	return effects
 }
 
-// HoldsTooOldFor is AgedHolds for a seal that has yet to be admitted, whose purchases need time too.
-func (t *Attempt) HoldsTooOldFor(seal *wire.Seal, log *cluster.State) []uint64 {
-	effects := t.AgedHolds(seal, log)
-	for _, held := range seal.Held {
-		if held.IsPurchase() && t.SpareMs(held, log) <= 0 && !slices.Contains(effects, held.Hold) {
-			effects = append(effects, held.Hold)
-		}
-	}
-	return effects
-}
-
-// SpareMs returns for how long a purchase could wait, and still be answered in the first half of its hold's lifetime.
-func (t *Attempt) SpareMs(purchase *wire.Held, log *cluster.State) int64 {
+// FreshMs returns what is left of the first half of the lifetime of a purchase's hold.
+func (t *Attempt) FreshMs(purchase *wire.Held, log *cluster.State) int64 {
 	hold := t.PendingCall(purchase.Hold).Message()
 	if hold == nil {
 		return 0
 	}
-	return hold.FreshForMs - ageMs(hold, log) - purchase.LeadMs - purchase.RequestMs
+	return hold.FreshForMs - ageMs(hold, log)
 }
 
 // ageMs goes by whichever clock says more. The log's stands still while there is no leader, and the time of day can be put back.

@@ -361,7 +361,11 @@ func (w *world) apply(tool string, args object, arrived float64) reply {
 	}
 	made := &effect{id: len(w.effects), tool: tool, args: args, answer: answer, at: now()}
 	w.effects, w.byMemo[tool+memo] = append(w.effects, made), made
-	w.note("effect", object{"id": made.id, "tool": tool, "args": args, "arrived": arrived})
+	event := object{"id": made.id, "tool": tool, "args": args, "arrived": arrived}
+	if tool == "hold" && w.HoldLifetime > 0 {
+		event["lifetime"] = w.HoldLifetime
+	}
+	w.note("effect", event)
 	return reply{200, answer}
 }
 

@@ -1,6 +1,6 @@
 // Package hold says what becomes of a committed purchase whose hold expires (I28).
 //
-// A seal commits only if its purchase will be answered in the first half of its hold's lifetime (txn/purchase.go), so nearly
+// A seal commits only if its purchase has its turn in the first half of its hold's lifetime (txn/purchase.go), so nearly
 // every purchase goes from Held straight to its end. All the other phases follow an outage that has outlasted the hold:
 //
 //	Held ──Expired──► Lapsed ──Alarm──► Asking ──Refused for a lifetime──► Lost ──Forced──► LastAsking ──Refused──► Waived
