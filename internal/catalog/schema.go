@@ -59,6 +59,13 @@ func compileSchema(written any) (*schema, error) {
 	return compileSchemaText(text)
 }
 
+// CheckSchema returns an error if a tool could not have this schema.
+func CheckSchema(text string) (err error) {
+	defer survive(&err)
+	_, err = compileSchemaText(text)
+	return err
+}
+
 func compileSchemaText(text string) (*schema, error) {
 	compact, err := compactObject(text)
 	if err != nil {

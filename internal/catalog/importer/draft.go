@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"strings"
 
+	"sluice/internal/catalog"
+
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 	"github.com/pelletier/go-toml/v2"
 )
@@ -60,6 +62,7 @@ type request struct {
 // file is a draft as it is written.
 type file struct {
 	strings.Builder
+	standIn Service // with which a tool is tried. It needs no environment
 	service string
 	done    map[string][]int // which reads do not inherit from their service
 	tools   names
@@ -67,11 +70,16 @@ type file struct {
 
 func newFile(service Service) *file {
 	f := &file{service: service.Name, done: service.Done, tools: names{}}
+	f.standIn = Service{Name: service.Name, Driver: service.Driver, URL: "http://service.invalid", Done: service.Done}
 	f.WriteString(preamble + service.String())
 	return f
 }
 
 func (f *file) add(name, description string, readOnly bool, r *request, schema any) {
+	var removed []string
+	if !loads(schema) {
+		removed = prune(schema, "")
+	}
 	encoded, _ := json.Marshal(schema) // it came from JSON
 	t := tool{Description: description, Service: f.service, Tier: "read", Resources: []string{f.service}, Request: r, Schema: string(encoded)}
 	if !readOnly {
@@ -79,7 +87,15 @@ func (f *file) add(name, description string, readOnly bool, r *request, schema a
 	} else if r != nil {
 		r.Done = f.done
 	}
-	f.WriteString(section("tools."+name, t))
+	table := section("tools."+name, t)
+	if _, err := catalog.Parse("its draft", []byte(f.standIn.String()+table)); err != nil {
+		fmt.Fprintf(f, "\n# Left out: %s, because of %q.\n", name, err)
+		return
+	}
+	f.WriteString(table)
+	for _, path := range removed {
+		fmt.Fprintf(f, "# Its schema leaves out %q, which is not valid, or is a pattern that Sluice cannot run.\n", path)
+	}
 }
 
 func section(name string, table any) string {

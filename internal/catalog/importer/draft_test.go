@@ -256,3 +256,31 @@ paths: {/a: {get: {responses: {*status : {}}, parameters: [{name: g, in: query, 
 		}
 	}
 }
+
+func TestADraftLeavesOutAMistakeAndKeepsItsTool(t *testing.T) {
+	for _, mistake := range []string{
+		`{type: string, pattern: '^(?!\s*$).+'}`, `{description: null}`, `{required: "yes"}`, `{required: true}`, `{type: text}`,
+		`{items: [{type: string}]}`, `{anyOf: [{minimum: one}]}`, `{patternProperties: {'(?=a)': {}}}`, `{properties: {a: string}}`,
+	} {
+		text, err := importer.FromOpenAPI(importer.Service{Name: "s", URL: "http://example.com"}, []byte(`
+openapi: 3.0.3
+components: {schemas: {A: `+mistake+`}}
+paths:
+  /a/{undescribed}:
+    post:
+      operationId: act
+      requestBody: {content: {application/json: {schema: {properties: {a: {$ref: "#/components/schemas/A"}, n: {minimum: 1}}}}}}
+  "{$request.body#/callbackUrl}": {post: {}}
+`))
+		must(t, err)
+		c, err := catalog.Parse("draft", []byte(text))
+		must(t, err)
+		if len(c.Tools) != 1 || strings.Count(text, "# Its schema leaves out") != 1 || strings.Count(text, "# Left out") != 1 {
+			t.Fatalf("%s gives\n%s", mistake, text)
+		}
+		_, sound := c.Tools["act"].Bind(`{"undescribed":"7","body":{"a":"x","n":1}}`)
+		if _, unsound := c.Tools["act"].Bind(`{"undescribed":"7","body":{"n":0}}`); sound != nil || unsound == nil {
+			t.Errorf("with %s, a sound call gets %v, and another %v", mistake, sound, unsound)
+		}
+	}
+}

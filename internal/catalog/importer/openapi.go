@@ -139,6 +139,8 @@ type operation struct {
 	obstacle   error
 }
 
+var pathHole = regexp.MustCompile(`\{([^{}]+)\}`)
+
 func (s spec) draftOperation(f *file, url, path, method string, item object) {
 	o := &operation{
 		spec: s, arguments: names{}, properties: object{}, defs: object{}, defNames: map[string]string{},
@@ -151,6 +153,11 @@ func (s spec) draftOperation(f *file, url, path, method string, item object) {
 		if p := s.resolve(p); !seen[fmt.Sprint(p["in"], " ", p["name"])] {
 			seen[fmt.Sprint(p["in"], " ", p["name"])] = true
 			o.addParameter(p)
+		}
+	}
+	for _, hole := range pathHole.FindAllStringSubmatch(path, -1) {
+		if !seen["path "+hole[1]] { // which the document should have described
+			o.addParameter(object{"in": "path", "name": hole[1]})
 		}
 	}
 	if o.obstacle != nil {
