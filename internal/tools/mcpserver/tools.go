@@ -134,14 +134,3 @@ func freeName(tool *api.Tool, catalog []*api.Tool) string {
 	}
 	return name
 }
-
-func withHandle(schema object, name string) object {
-	properties, _ := schema["properties"].(object)
-	if properties == nil {
-		properties = object{}
-	}
-	properties[name] = handleSchema
-	required, _ := schema["required"].([]any)
-	schema["type"], schema["properties"], schema["required"] = "object", properties, append(required, name)
-	return schema
-}
