@@ -2,13 +2,13 @@ package main
 
 import (
 	"context"
-	"os"
 	"strconv"
 
 	"github.com/spf13/cobra"
 
 	"sluice/api"
 	"sluice/internal/tools/admin"
+	"sluice/internal/transport/textfile"
 )
 
 func configCommand() *cobra.Command {
@@ -38,7 +38,7 @@ func applyCommand() *cobra.Command {
 	var replaces *uint64
 	cmd := adminCommand("apply FILE", "Give the running cluster new tools and settings", 1,
 		func(ctx context.Context, o *admin.Operator, args []string) error {
-			text, err := os.ReadFile(args[0])
+			text, err := textfile.Read(args[0])
 			if err != nil {
 				return err
 			}

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"sluice/internal/transport/auth"
+	"sluice/internal/transport/textfile"
 )
 
 const defaultGateway = "127.0.0.1:7420"
@@ -70,7 +71,7 @@ func (f *reachFlags) load() (secure *tls.Config, token string, err error) {
 	if f.tokenFile == "" {
 		return secure, os.Getenv("SLUICE_TOKEN"), nil
 	}
-	content, err := os.ReadFile(f.tokenFile)
+	content, err := textfile.Read(f.tokenFile)
 	return secure, strings.TrimSpace(string(content)), err
 }
 

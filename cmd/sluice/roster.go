@@ -6,11 +6,12 @@ import (
 	"log/slog"
 	"maps"
 	"net"
-	"os"
 	"strconv"
 	"strings"
 	"sync"
 	"unicode"
+
+	"sluice/internal/transport/textfile"
 )
 
 // roster is the value of --replicas. One in a file can change while the process runs,
@@ -63,7 +64,7 @@ func (r *roster) reread() {
 }
 
 func readReplicas(file string) (map[uint64]string, error) {
-	text, err := os.ReadFile(file)
+	text, err := textfile.Read(file)
 	if err != nil {
 		return nil, err
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -13,6 +12,7 @@ import (
 	"sluice/internal/gateway/driver/drivers"
 	"sluice/internal/gateway/driver/mcpdriver"
 	"sluice/internal/tools/admin"
+	"sluice/internal/transport/textfile"
 )
 
 func toolsCommand() *cobra.Command {
@@ -51,7 +51,7 @@ func draftFor(ctx context.Context, service importer.Service, openAPI string) (st
 		return "", errors.New("give one of --openapi FILE, --url URL and -- COMMAND")
 	}
 	if openAPI != "" {
-		document, err := os.ReadFile(openAPI)
+		document, err := textfile.Read(openAPI)
 		if err != nil {
 			return "", err
 		}

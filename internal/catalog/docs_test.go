@@ -8,6 +8,7 @@ import (
 
 func TestTheReferenceHasValidExamples(t *testing.T) {
 	t.Setenv("MAIL_TOKEN", "token")
+	t.Setenv("CARRIER_SECRET", "secret")
 	reference, err := os.ReadFile("../../docs/configuration.md")
 	if err != nil {
 		t.Fatal(err)

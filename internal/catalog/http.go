@@ -15,6 +15,7 @@ import (
 type HTTP struct {
 	URL     *url.URL
 	Headers map[string]string
+	Access  Access
 	HTTP2   bool
 
 	// What statuses mean, besides those that a request's Evidence names. Any other leaves the outcome unknown.
@@ -71,6 +72,7 @@ func parseHTTP(t *table, service *Service) {
 		ReferenceHeader: headerName(t, "reference_header", t.text("reference_header", "Reference")),
 		DeadlineHeader:  headerName(t, "deadline_header", t.text("deadline_header", "Deadline")),
 	}
+	service.HTTP.Access = parseAccess(t, service)
 	for _, status := range service.HTTP.Retry {
 		if slices.Contains(service.HTTP.Refuse, status) {
 			t.failf("retry_statuses", "%d is also in refuse_statuses", status)

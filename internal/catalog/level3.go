@@ -19,6 +19,13 @@ func (c *Catalog) CheckKnownAt(level uint32) error {
 
 // findNewKeys lists the keys that level 3 lacks.
 func (c *Catalog) findNewKeys(file *table) {
+	file.each("services", func(name string, t *table) {
+		for _, key := range accessKeys {
+			if t.has(key) && c.Services[name].Driver != DriverSMTP {
+				c.newKeys = append(c.newKeys, t.field(key))
+			}
+		}
+	})
 	file.each("tools", func(name string, t *table) {
 		if request := c.Tools[name].Request; request != nil && request.ErrorsRefuse {
 			c.newKeys = append(c.newKeys, t.field("request.refused")+` = "error"`)

@@ -24,6 +24,9 @@ func (c *Catalog) CheckNoSecrets() error {
 		Services map[string]struct {
 			URL          string
 			Headers, Env map[string]string
+			OAuth        *struct {
+				ClientSecret string `toml:"client_secret"`
+			}
 		}
 	}
 	if err := toml.Unmarshal([]byte(c.Text), &file); err != nil {
@@ -40,6 +43,9 @@ func (c *Catalog) CheckNoSecrets() error {
 		service := file.Services[name]
 		if password := passwordPattern.FindStringSubmatch(service.URL); password != nil {
 			check(name+".url", password[1]+password[2])
+		}
+		if service.OAuth != nil {
+			check(name+".oauth.client_secret", service.OAuth.ClientSecret)
 		}
 		for table, values := range map[string]map[string]string{"headers": service.Headers, "env": service.Env} {
 			for key, value := range values {

@@ -25,6 +25,7 @@ func parseMCP(t *table, service *Service) {
 	}
 	if len(service.MCP.Command) == 0 {
 		service.HTTP = HTTP{URL: parseURL(t, service, "http", "https"), Headers: parseHeaders(t.table("headers"), service)}
+		service.HTTP.Access = parseAccess(t, service)
 		return
 	}
 	env := t.table("env")

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 	"time"
 
@@ -12,13 +11,14 @@ import (
 
 	"sluice/api"
 	"sluice/internal/transport/origin"
+	"sluice/internal/transport/textfile"
 )
 
 const day = 24 * time.Hour
 
 // Load reads a configuration file.
 func Load(path string) (*Catalog, error) {
-	data, err := os.ReadFile(path)
+	data, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("reading the configuration: %w", err)
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/mail"
 	"net/url"
-	"os"
 	"slices"
 	"strings"
 	"unicode"
@@ -48,13 +47,7 @@ func parseSMTP(t *table, service *Service) {
 	service.Dedupe = Dedupe(t.choice("dedupe", string(DedupeNone), string(DedupeNone)))
 	// plaintext reaches a server that has no STARTTLS. It is off because the mail can then be read on its way. Turn it on only for a
 	// relay on the same machine, or for a test. No gain was measured, and it has no journal entry.
-	service.SMTP = SMTP{URL: parseURL(t, service, "smtp", "smtps"), Plaintext: t.flag("plaintext")}
-	if path := t.text("ca_file", ""); path != "" {
-		service.SMTP.Roots = x509.NewCertPool()
-		if pem, err := os.ReadFile(path); err != nil || !service.SMTP.Roots.AppendCertsFromPEM(pem) {
-			t.failf("ca_file", "must be a readable file of PEM certificates")
-		}
-	}
+	service.SMTP = SMTP{URL: parseURL(t, service, "smtp", "smtps"), Plaintext: t.flag("plaintext"), Roots: parseRoots(t)}
 }
 
 func parseMail(t *table, in scope) *Mail {

@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/tidwall/gjson"
@@ -21,9 +22,17 @@ import (
 	"sluice/internal/catalog/template"
 )
 
+// Safe is an error whose words have no secret.
+type Safe string
+
+func (s Safe) Error() string { return string(s) }
+
 // Describe says what went wrong in words of our own, because a library's may
 // quote the URL or the response.
 func Describe(err error) string {
+	if safe, ok := errors.AsType[Safe](err); ok {
+		return string(safe)
+	}
 	if errno, ok := errors.AsType[syscall.Errno](err); ok {
 		return errno.Error()
 	}
@@ -50,21 +59,29 @@ const minSecret = 8
 
 // Redactor removes secrets that a service echoes.
 type Redactor struct {
-	spellings [][]byte // the longest first, as one may contain another
+	fixed     []string
+	spellings atomic.Pointer[[][]byte] // the longest first, as one may contain another
 }
 
 // NewRedactor returns a Redactor for a service's secrets.
 func NewRedactor(secrets []string) *Redactor {
-	r := &Redactor{}
-	for _, secret := range secrets {
+	r := &Redactor{fixed: secrets}
+	r.SetTokens(nil)
+	return r
+}
+
+// SetTokens replaces the secrets that change.
+func (r *Redactor) SetTokens(tokens []string) {
+	var spellings [][]byte
+	for _, secret := range slices.Concat(r.fixed, tokens) {
 		if len(secret) >= minSecret {
 			for _, spelling := range spellingsOf(secret) {
-				r.spellings = append(r.spellings, []byte(spelling))
+				spellings = append(spellings, []byte(spelling))
 			}
 		}
 	}
-	slices.SortFunc(r.spellings, func(a, b []byte) int { return cmp.Compare(len(b), len(a)) })
-	return r
+	slices.SortFunc(spellings, func(a, b []byte) int { return cmp.Compare(len(b), len(a)) })
+	r.spellings.Store(&spellings)
 }
 
 // spellingsOf returns the usual ways in which a secret appears in compact JSON: in a string, in JSON
@@ -93,7 +110,7 @@ func (r *Redactor) Redact(value []byte) []byte { return r.replace(value, placeho
 func (r *Redactor) Hide(value []byte) []byte { return r.replace(value, "[secret]") }
 
 func (r *Redactor) replace(value []byte, mark string) []byte {
-	for _, secret := range r.spellings {
+	for _, secret := range *r.spellings.Load() {
 		if bytes.Contains(value, secret) {
 			value = bytes.ReplaceAll(value, secret, []byte(mark))
 			if !gjson.ValidBytes(value) { // it was a number

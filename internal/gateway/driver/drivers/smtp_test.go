@@ -133,7 +133,7 @@ func TestAMailServersOwnTroubleIsNotBlamedOnTheMail(t *testing.T) {
 	t.Parallel()
 	server := smtptest.Start(t, smtptest.Options{})
 	tools, d := open(t, mailConfig("smtp://"+server.Address, "plaintext = true"))
-	for to, blamed := range map[string]bool{"busy": true, "outage": false} {
+	for to, blamed := range map[string]bool{"busy": true, "outage": false, "quota": false} {
 		arguments := fmt.Appendf(nil, `{"to":"%s@example.com","subject":"x","text":"x"}`, to)
 		call := &driver.Call{Tool: tools.Tools["mail"], Arguments: arguments, Key: "k"}
 		answer := d.Send(t.Context(), time.Now().Add(maxWait), call)

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"net/url"
 	"os"
 	"slices"
 	"strconv"
@@ -20,6 +21,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"sluice/internal/catalog"
+	"sluice/internal/gateway/driver/access"
 	"sluice/internal/transport/socket"
 )
 
@@ -30,6 +32,8 @@ import (
 type http1 struct {
 	host, address string
 	tls           *tls.Config // nil for plain HTTP
+	proxy         *url.URL    // may be nil
+	proxyErr      error
 	maxBody       int
 	maxIdle       int
 	pools         *pools
@@ -48,7 +52,9 @@ func newHTTP1(service *catalog.Service, pools *pools) *http1 {
 	port := "80"
 	if url.Scheme == "https" {
 		port = "443"
-		t.tls = &tls.Config{ServerName: url.Hostname(), ClientSessionCache: tls.NewLRUClientSessionCache(0)}
+		t.tls = access.TLS(service)
+		t.tls.ServerName = url.Hostname()
+		t.proxy, t.proxyErr = access.Proxy(url)
 	}
 	t.address = net.JoinHostPort(url.Hostname(), cmp.Or(url.Port(), port))
 	pools.add(t)
@@ -61,7 +67,7 @@ func (t *http1) roundTrip(ctx context.Context, deadline time.Time, r *request) (
 		return response{}, errors.Join(errNotSent, err)
 	}
 	defer t.leave()
-	c, err := t.connect(ctx, deadline)
+	c, err := t.connect(ctx, deadline, r.unrepeatable)
 	if err != nil {
 		return response{}, errors.Join(errNotSent, err)
 	}
@@ -69,6 +75,7 @@ func (t *http1) roundTrip(ctx context.Context, deadline time.Time, r *request) (
 	r.encoded = t.encode(r)
 	got, reusable, err := c.exchange(r, max(t.maxBody, r.maxBody))
 	if stop() && reusable {
+		c.maxIdle = got.maxIdle
 		t.keep(c)
 	} else {
 		c.close()
@@ -133,7 +140,7 @@ func appendAll(out []byte, parts ...string) []byte {
 }
 
 // connect returns a live connection that fails any read or write after the deadline.
-func (t *http1) connect(ctx context.Context, deadline time.Time) (*connection, error) {
+func (t *http1) connect(ctx context.Context, deadline time.Time, unrepeatable bool) (*connection, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -141,6 +148,10 @@ func (t *http1) connect(ctx context.Context, deadline time.Time) (*connection, e
 		return nil, context.DeadlineExceeded
 	}
 	for c := t.take(); c != nil; c = t.take() {
+		if unrepeatable && time.Since(c.idleSince) > briefIdle { // and the others are older
+			c.close()
+			break
+		}
 		if c.alive(deadline) {
 			return c, nil
 		}
@@ -150,10 +161,17 @@ func (t *http1) connect(ctx context.Context, deadline time.Time) (*connection, e
 }
 
 func (t *http1) dial(ctx context.Context, deadline time.Time) (*connection, error) {
+	if t.proxyErr != nil {
+		return nil, t.proxyErr
+	}
+	address := t.address
+	if t.proxy != nil {
+		address = net.JoinHostPort(t.proxy.Hostname(), cmp.Or(t.proxy.Port(), "80"))
+	}
 	if t.pools.Opening() {
 		t.pools.evict()
 	}
-	tcp, err := socket.Dial(ctx, net.Dialer{Deadline: deadline, KeepAlive: -1}, t.address)
+	tcp, err := socket.Dial(ctx, net.Dialer{Deadline: deadline, KeepAlive: -1}, address)
 	if err != nil {
 		t.pools.Closed()
 		return nil, err
@@ -161,6 +179,9 @@ func (t *http1) dial(ctx context.Context, deadline time.Time) (*connection, erro
 	tcp = socket.Quiet(tcp)
 	c := &connection{conn: tcp, tcp: tcp, budget: t.pools.Budget}
 	err = tcp.SetDeadline(deadline)
+	if err == nil && t.proxy != nil {
+		err = tunnel(tcp, t.proxy, t.address)
+	}
 	if err == nil && t.tls != nil {
 		c.records = &tlsRecords{Conn: tcp}
 		secure := tls.Client(c.records, t.tls)
@@ -226,6 +247,7 @@ type connection struct {
 	budget    *socket.Budget
 	closed    atomic.Bool
 	idleSince time.Time
+	maxIdle   time.Duration
 	first     [512]byte
 	unread    []byte // of first
 }
@@ -244,7 +266,7 @@ func (c *connection) close() {
 // whenever the service had restarted or dropped its idle connections.
 // It also sets the connection's deadline.
 func (c *connection) alive(deadline time.Time) bool {
-	return time.Since(c.idleSince) <= idleLifetime && !c.hasBuffered() && c.conn.SetDeadline(deadline) == nil && socket.Silent(c.tcp)
+	return time.Since(c.idleSince) <= c.maxIdle && !c.hasBuffered() && c.conn.SetDeadline(deadline) == nil && socket.Silent(c.tcp)
 }
 
 // hasBuffered reports whether TLS has taken more from the socket than the last answer, such as a second copy of it.
@@ -323,6 +345,7 @@ func readResponse(reader *bufio.Reader, maxBody int) (got response, reusable boo
 	got.serverTiming = string(parsed.Header.Peek("Server-Timing"))
 	got.retryAfter, got.date = string(parsed.Header.Peek("Retry-After")), string(parsed.Header.Peek("Date"))
 	got.age = string(bytes.Join(parsed.Header.PeekAll("Age"), []byte(",")))
+	got.maxIdle = maxIdle(parsed.Header.Peek("Keep-Alive"))
 	got.contentType = string(parsed.Header.ContentType())
 	if got.tooLong {
 		got.head = readHead(parsed.Body(), reader, min(headBytes, maxBody+1))

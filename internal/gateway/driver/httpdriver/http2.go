@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"sluice/internal/catalog"
+	"sluice/internal/gateway/driver/access"
 )
 
 // http2Connections is how many connections requests are dealt to. On one, net/http
@@ -32,13 +33,11 @@ func newHTTP2(service *catalog.Service) *http2 {
 	protocols.SetUnencryptedHTTP2(true)
 	t := &http2{origin: service.HTTP.URL.Scheme + "://" + service.HTTP.URL.Host, maxBody: service.MaxAnswer}
 	for i := range t.transports {
-		t.transports[i] = &http.Transport{
-			Protocols:          &protocols,
-			IdleConnTimeout:    idleLifetime,
-			DisableCompression: true,
-			// A dead connection would otherwise swallow every retry.
-			HTTP2: &http.HTTP2Config{SendPingTimeout: service.Timeout, PingTimeout: service.Timeout},
-		}
+		next := access.Transport(service)
+		next.Protocols, next.IdleConnTimeout, next.DisableCompression = &protocols, idleLifetime, true
+		// A dead connection would otherwise swallow every retry.
+		next.HTTP2 = &http.HTTP2Config{SendPingTimeout: service.Timeout, PingTimeout: service.Timeout}
+		t.transports[i] = next
 	}
 	return t
 }

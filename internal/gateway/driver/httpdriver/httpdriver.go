@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"maps"
@@ -22,14 +21,16 @@ import (
 	"sluice/internal/catalog"
 	"sluice/internal/catalog/template"
 	"sluice/internal/gateway/driver"
+	"sluice/internal/gateway/driver/access"
 )
 
 // Driver is a driver.Driver for one service.
 type Driver struct {
 	service   *catalog.Service
 	transport transport
-	prefix    string   // the path of the service's URL
-	headers   []header // on every request
+	bearer    *access.Bearer // may be nil
+	prefix    string         // the path of the service's URL
+	headers   []header       // on every request
 
 	secrets, credentials *driver.Redactor
 }
@@ -46,12 +47,13 @@ func New(service *catalog.Service) *Driver {
 	var login []string
 	if user := service.HTTP.URL.User; user != nil {
 		password, _ := user.Password()
-		credentials := base64.StdEncoding.EncodeToString([]byte(user.Username() + ":" + password))
+		credentials := basicCredentials(user)
 		d.headers = append(d.headers, header{"Authorization", "Basic " + credentials})
 		login = []string{credentials, password}
 	}
 	d.credentials = driver.NewRedactor(slices.Concat(login, service.Credentials))
 	d.secrets = driver.NewRedactor(slices.Concat(login, service.Credentials, service.Secrets))
+	d.bearer = access.NewBearer(service, d.credentials, d.secrets)
 	for _, name := range slices.Sorted(maps.Keys(service.HTTP.Headers)) {
 		d.headers = append(d.headers, header{name, service.HTTP.Headers[name]})
 	}
@@ -66,16 +68,20 @@ func New(service *catalog.Service) *Driver {
 // Close drops the connections that are idle.
 func (d *Driver) Close() { d.transport.close() }
 
-// Check connects, and sends nothing: no request is known to be harmless.
+// Check connects, and sends the service nothing: no request is known to be harmless.
 func (d *Driver) Check(ctx context.Context, _ *catalog.Catalog) []string {
-	address := d.service.HTTP.URL
+	proxy, err := access.Proxy(d.service.HTTP.URL)
+	if err != nil {
+		return []string{fmt.Sprintf("services.%s: %v", d.service.Name, err)}
+	}
+	address := cmp.Or(proxy, d.service.HTTP.URL)
 	dialer := net.Dialer{Timeout: d.service.Timeout}
 	conn, err := dialer.DialContext(ctx, "tcp", net.JoinHostPort(address.Hostname(), cmp.Or(address.Port(), address.Scheme)))
 	if err != nil {
 		return []string{fmt.Sprintf("services.%s: cannot connect: %s", d.service.Name, driver.Describe(err))}
 	}
 	conn.Close()
-	return nil
+	return access.Check(ctx, d.service)
 }
 
 // Load implements driver.Driver.
@@ -136,7 +142,8 @@ func (d *Driver) Store(ctx context.Context, deadline time.Time, records *catalog
 
 // Send implements driver.Driver.
 func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call) driver.Answer {
-	answer, response := d.exchange(ctx, deadline, call.Request(), call.Values(), d.dedupeHeaders(call, deadline)...)
+	isUnrepeatable := call.Tool.Tier != catalog.Read && call.Tool.Dedupe == catalog.DedupeNone
+	answer, response := d.exchangeAs(ctx, deadline, call.Request(), call.Values(), isUnrepeatable, d.dedupeHeaders(call, deadline))
 	switch answer.Kind {
 	case driver.Done:
 		answer.Value = d.result(response)
@@ -197,11 +204,22 @@ func (d *Driver) Lookup(ctx context.Context, deadline time.Time, call *driver.Ca
 // exchange makes one request, and reads its fate from the answer. The response
 // is zero if there was none.
 func (d *Driver) exchange(ctx context.Context, deadline time.Time, pattern *catalog.Request, values *template.Values, extra ...header) (driver.Answer, response) {
+	return d.exchangeAs(ctx, deadline, pattern, values, false, extra)
+}
+
+func (d *Driver) exchangeAs(ctx context.Context, deadline time.Time, pattern *catalog.Request, values *template.Values, unrepeatable bool, extra []header) (driver.Answer, response) {
 	request, err := d.render(pattern, values)
 	if err != nil {
 		return driver.Answer{Kind: driver.Refused, Reason: "the request cannot be made: " + err.Error()}, response{}
 	}
-	request.headers = append(request.headers, extra...)
+	token, err := d.bearer.Token(ctx, deadline)
+	if err != nil {
+		return driver.Answer{Kind: driver.Retry, NotSent: true, Reason: "not sent: " + driver.Describe(err)}, response{}
+	}
+	if token != nil {
+		request.headers = append(request.headers, header{"Authorization", token.Header})
+	}
+	request.headers, request.unrepeatable = append(request.headers, extra...), unrepeatable
 	if pattern == d.service.HTTP.Decide {
 		request.maxBody = maxVerdictBytes
 	}
@@ -211,6 +229,8 @@ func (d *Driver) exchange(ctx context.Context, deadline time.Time, pattern *cata
 		return driver.Answer{Kind: driver.Retry, NotSent: true, Reason: "cannot connect: " + driver.Describe(err)}, response{}
 	case err != nil:
 		return driver.Answer{Kind: driver.NoAnswer, Reason: "no answer: " + driver.Describe(err)}, response{}
+	case token != nil && d.bearer.Answered(token, got.status): // whatever signs it shows
+		return driver.Answer{Kind: driver.Retry, Reason: fmt.Sprintf("service %s answered 401: %.200s", d.service.Name, d.shown(got))}, response{}
 	case isCached(got) && needsFreshAnswer(pattern):
 		reason := fmt.Sprintf("a cache answered for service %s, in spite of Cache-Control: no-cache", d.service.Name)
 		return driver.Answer{Reason: reason}, response{}

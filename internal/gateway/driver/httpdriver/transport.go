@@ -25,11 +25,12 @@ type transport interface {
 type header struct{ name, value string }
 
 type request struct {
-	method  string
-	target  string   // the escaped path and query
-	headers []header // a later one replaces an earlier one of the same name
-	body    []byte   // nil for none
-	maxBody int      // of the response, if that may be longer than max_answer
+	method       string
+	target       string   // the escaped path and query
+	headers      []header // a later one replaces an earlier one of the same name
+	body         []byte   // nil for none
+	maxBody      int      // of the response, if that may be longer than max_answer
+	unrepeatable bool     // see briefIdle
 
 	rendered, encoded []byte // room for the body, and for all of it in HTTP/1.1
 }
@@ -54,4 +55,6 @@ type response struct {
 	unframed bool   // the body ended with its connection, so HTTP does not show whether all of it came
 
 	contentType, serverTiming, retryAfter, date, age string
+
+	maxIdle time.Duration // of its connection
 }

@@ -18,6 +18,7 @@ import (
 
 	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
+	"sluice/internal/gateway/driver/access"
 	"sluice/internal/txn/record"
 )
 
@@ -31,11 +32,13 @@ type Driver struct {
 
 // New returns a driver that connects, or starts its server, when it is first used.
 func New(service *catalog.Service) *Driver {
-	return &Driver{
+	d := &Driver{
 		sessions:    newSessions(service),
 		secrets:     driver.NewRedactor(slices.Concat(service.Credentials, service.Secrets)),
 		credentials: driver.NewRedactor(service.Credentials),
 	}
+	d.bearer = access.NewBearer(service, d.credentials, d.secrets)
+	return d
 }
 
 // Send implements driver.Driver.

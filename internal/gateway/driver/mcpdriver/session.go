@@ -19,6 +19,7 @@ import (
 
 	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
+	"sluice/internal/gateway/driver/access"
 )
 
 const (
@@ -39,6 +40,7 @@ var inherited = []string{"PATH", "HOME", "TMPDIR", "LANG"}
 // its own, since the library ends a session, and all its calls, when one call gets a bad status or a cut answer.
 type sessions struct {
 	service *catalog.Service
+	bearer  *access.Bearer // may be nil
 	life    context.Context
 	end     context.CancelFunc
 	running sync.WaitGroup
@@ -219,8 +221,10 @@ func (p *sessions) transport(alive context.Context) mcp.Transport {
 	config := p.service.MCP
 	if len(config.Command) == 0 {
 		// A new connection for each request, since losing a race with the server's closing an idle one would put a call in doubt.
+		next := access.Transport(p.service)
+		next.DisableKeepAlives = true
 		client := &http.Client{
-			Transport:     &poster{p.service.HTTP.Headers, &http.Transport{DisableKeepAlives: true}},
+			Transport:     &poster{p.service.HTTP.Headers, p.bearer.Wrap(next)},
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		}
 		return &mcp.StreamableClientTransport{Endpoint: p.service.HTTP.URL.String(), HTTPClient: client, DisableStandaloneSSE: true}

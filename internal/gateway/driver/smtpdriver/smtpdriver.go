@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/textproto"
+	"os"
 	"time"
 
 	"github.com/emersion/go-sasl"
@@ -73,8 +75,6 @@ func (d *Driver) Check(ctx context.Context, _ *catalog.Catalog) []string {
 	return nil
 }
 
-var errNoTLS = errors.New("it offers no STARTTLS; set plaintext = true to do without")
-
 // connect returns a client that is logged in, and is closed when ctx ends.
 func (d *Driver) connect(ctx context.Context) (*smtp.Client, error) {
 	config := d.service.SMTP
@@ -83,22 +83,20 @@ func (d *Driver) connect(ctx context.Context) (*smtp.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	context.AfterFunc(ctx, func() { conn.Close() })
-	var client *smtp.Client
+	tcp := conn
+	context.AfterFunc(ctx, func() { tcp.Close() })
+	hostname, _ := os.Hostname() // the address will do without it
+	name := helloName(hostname, conn.LocalAddr().(*net.TCPAddr).IP)
 	switch secure := (&tls.Config{ServerName: host, RootCAs: config.Roots}); {
 	case config.URL.Scheme == "smtps":
-		client = smtp.NewClient(tls.Client(conn, secure))
-	case config.Plaintext:
-		client = smtp.NewClient(conn)
-	default:
-		if client, err = smtp.NewClientStartTLS(conn, secure); err != nil {
-			if err.Error() == "smtp: server doesn't support STARTTLS" { // the library gives it no type
-				err = errNoTLS
-			}
+		conn = tls.Client(conn, secure)
+	case !config.Plaintext:
+		if conn, err = startTLS(conn, name, secure); err != nil {
 			return nil, err
 		}
 	}
-	if err := client.Noop(); err != nil || config.URL.User == nil {
+	client := smtp.NewClient(conn)
+	if err := client.Hello(name); err != nil || config.URL.User == nil {
 		return client, err
 	}
 	password, _ := config.URL.User.Password()
@@ -131,12 +129,15 @@ const closingDown, authenticationRequired = 421, 530
 // such as 4.3.1 for a full disk. Every message gets that reply during the outage.
 const mailSystem = 3
 
+// overQuota is how Gmail says that the sender has used up its day's mails. That is no fault of this message.
+var overQuota = smtp.EnhancedCode{5, 4, 5}
+
 // failed takes the fate from the server's reply, and is told what silence would mean.
 func (d *Driver) failed(ctx context.Context, err error, silence driver.Kind) driver.Answer {
 	answer := driver.Answer{Kind: silence, Reason: d.reason(ctx, err)}
 	switch reply, ok := errors.AsType[*smtp.SMTPError](err); {
 	case !ok:
-	case reply.Code == closingDown, reply.Code == authenticationRequired:
+	case reply.Code == closingDown, reply.Code == authenticationRequired, reply.EnhancedCode == overQuota:
 		answer.Kind = driver.Retry
 	case reply.Code/100 == 4 && reply.EnhancedCode[1] == mailSystem:
 		answer.Kind = driver.Retry
@@ -151,6 +152,9 @@ func (d *Driver) failed(ctx context.Context, err error, silence driver.Kind) dri
 func (d *Driver) reason(ctx context.Context, err error) string {
 	if reply, ok := errors.AsType[*smtp.SMTPError](err); ok {
 		return fmt.Sprintf("service %s answered %d: %s", d.service.Name, reply.Code, d.redactor.Quote(reply.Message))
+	}
+	if reply, ok := errors.AsType[*textproto.Error](err); ok { // from before STARTTLS
+		return d.reason(ctx, &smtp.SMTPError{Code: reply.Code, Message: reply.Msg})
 	}
 	if errors.Is(err, errNoTLS) {
 		return err.Error()

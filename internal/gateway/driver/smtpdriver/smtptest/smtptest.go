@@ -47,7 +47,12 @@ func Start(t testing.TB, options Options) *Server {
 		t.Fatalf("smtptest: %v", err)
 	}
 	s := &Server{Address: listener.Addr().String(), options: options}
-	server := smtp.NewServer(smtp.BackendFunc(func(*smtp.Conn) (smtp.Session, error) { return &session{server: s}, nil }))
+	server := smtp.NewServer(smtp.BackendFunc(func(c *smtp.Conn) (smtp.Session, error) {
+		if !strings.ContainsAny(c.Hostname(), ".[") {
+			return nil, &smtp.SMTPError{Code: 421, Message: "need a fully-qualified hostname"}
+		}
+		return &session{server: s}, nil
+	}))
 	server.Domain, server.TLSConfig, server.AllowInsecureAuth = "localhost", options.TLS, options.TLS == nil
 	go server.Serve(listener)
 	t.Cleanup(func() {
@@ -92,6 +97,8 @@ func (s *session) Rcpt(to string, _ *smtp.RcptOptions) error {
 	switch {
 	case strings.HasPrefix(to, "unknown"):
 		return &smtp.SMTPError{Code: 550, Message: "no such user: " + to}
+	case strings.HasPrefix(to, "quota"):
+		return &smtp.SMTPError{Code: 550, EnhancedCode: smtp.EnhancedCode{5, 4, 5}, Message: "daily user sending limit exceeded"}
 	case strings.HasPrefix(to, "busy"):
 		return &smtp.SMTPError{Code: 451, Message: "try again later"}
 	case strings.HasPrefix(to, "outage"):
