@@ -57,7 +57,7 @@ func TestPGEdgeStatementAfterAColumnIsWidened(t *testing.T) {
 		request = { sql = "INSERT INTO visits VALUES ($1, $2, $3)", params = ["{id}", "{at}", "{kg}"] }
 		%s`
 	for tier, more := range map[string]string{
-		"bufferable": "", "irreversible": "may_refuse = true", "reversible": `undo = { sql = "DELETE FROM visits WHERE id = $1", params = ["{id}"] }`,
+		"bufferable": "", "irreversible": "may_refuse = true", "reversible": "undo_leaves_trace = false\n" + `undo = { sql = "DELETE FROM visits WHERE id = $1", params = ["{id}"] }`,
 	} {
 		t.Run(tier, func(t *testing.T) {
 			s := pgEdgeShop(t, "CREATE TABLE visits (id int, at date, kg real)", fmt.Sprintf(tools, tier, more))
