@@ -805,3 +805,9 @@ None of these is known to lose data or to commit a wrong answer. [audits.md](aud
 - **Two troubles were seen at the cluster's limit on separate machines:** a full orderer starves the homes' feeds, and an overloaded one commits less than its capacity. [scale-out.md](scale-out.md#left-open)
 - **A gateway that cannot reach a service keeps its clients.** Committed effects go round it, but its workflows' reads and reversible calls fail, and those calls count against `concurrency` meanwhile. [operations.md](../docs/operations.md#a-gateway-that-cannot-reach-a-service)
 - **At twice the capacity, admission misses its aims.** It commits 82 to 92% of what the earlier controller did, and work that was let in has a p99 of 1.5 to 7.2 s. [overload.md](overload.md#the-figures-of-the-third-round)
+
+## A worker's answer from a lost history stopped a restored replica
+
+- **Symptom.** After a restore, an operator's word on a parked effect made every replica of its home panic. Seed 7000271829066.
+- **Cause.** A worker had reported the next effect of that run, which the lost history had made. It left the outbox while the first still listed it as a follower.
+- **Fix.** No report counts for an effect that must still follow another. `txn.TestAReportFromALostHistoryDoesNotEndAnEffectBeforeItsTurn`.

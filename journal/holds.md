@@ -60,6 +60,8 @@ With the level pinned at 3, 60 of the simulator's old seeds with holds gave the 
 - `TestEveryHistoryKeepsToOneHold` takes `hold.Next` through every history of eight facts.
 - The simulator's carrier checks the rule's promises, with outages, lost answers, a rival buyer, backlogs and a restore. Level 3 fails 175 of 200 such seeds. Level 4 passed 1,500 new ones at the first try, of which 842 had a rescue and 551 a restore.
   Its restore loses deliveries and rescues, but no commit, since no promise survives that.
+- Of the next 1,500, seed 7000271829066 found an older bug that has nothing to do with holds. After a restore, a worker reported a function's call that the lost history had made, while the restored outbox still had that behind another effect.
+  It ended, and the replica panicked when that other effect released it. Such a report is now ignored (`TestAReportFromALostHistoryDoesNotEndAnEffectBeforeItsTurn`). Level 3 keeps the bug, since its replicas must agree with those of 0.2.0.
 - Two mutants survived at first. The test of restores took its backup so early that the old hold outlasted the lost one. And the simulator's purchases never formed a backlog, since one tool that no seed called did not commute with them, which made them ordered.
 
 `BenchmarkSteadyState`, in microseconds of the orderer's thread for each workflow. The builds ran in turn on a machine with a load of 50 on 32 cores, so differences of a tenth are noise. Allocations are the same.

@@ -2,7 +2,10 @@ package txn
 
 import (
 	"maps"
+	"strings"
 	"testing"
+
+	"sluice/internal/transport/wire"
 )
 
 // The lost replicas may have had an intent applied, and have sent its workflow's mail. So neither
@@ -44,5 +47,17 @@ e3 of b is parked, IN_DOUBT, with 0 behind it
 `
 	if got := w.out.String(); got != parked {
 		t.Errorf("got\n%s", got)
+	}
+}
+
+// A worker keeps its answers, and so can report an effect of the lost history while the restored one still has that behind another.
+func TestAReportFromALostHistoryDoesNotEndAnEffectBeforeItsTurn(t *testing.T) {
+	w := newWorld(t)
+	w.playSeam("a: hold mail/1 is=chained", "a: hold mail/2 is=chained", "a: seal", "back-up-orderer", "deliver e1")
+	late := *w.named("e2")
+	w.playSeam("restore-orderer", "start-gateway 1")
+	w.report(&late, &wire.Result{})
+	if got := w.playSeam("resolve e1 DONE", "parked"); !strings.Contains(got, "e2 of a is parked, IN_DOUBT") {
+		t.Errorf("the second mail is not left to the operator:\n%s", got)
 	}
 }

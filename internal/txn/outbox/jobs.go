@@ -325,6 +325,8 @@ func (o *Outbox) Report(gateway uint64, r *wire.Report) {
 	}
 	kind, job := r.Result.GetKind(), o.jobs.Get(e.Id)
 	switch {
+	case e.Links.Blockers > 0 && !o.believesReportOutOfTurn(e):
+		// Only a lost history can have sent it. If it ended now, the effects that it follows would have no follower to release.
 	case r.Result != nil && kind == wire.Result_DONE:
 		o.endDetour(gateway, e.Service)
 		o.undoUnsentHold(e)
