@@ -241,8 +241,53 @@ def test_a_function_is_not_given_the_argument_that_an_earlier_run_has_used_up(ap
     def deposit(tx, records, rows):
         records.set(tx, "1", records.get(tx, "1") + sum(rows))
         getattr(rows, "clear", list)()
-        app.run(lambda tx: counts.set(tx, "1", 100))
+        app.client.run(lambda tx: counts.set(tx, "1", 100), id=unique())
 
     with pytest.raises(sluice.AbortedError, match="used up an argument"):
         app.run(lambda tx: deposit(tx, counts, rows))
     assert stored(app, counts) == 100
+
+
+class Invoice(pydantic.BaseModel, frozen=True):
+    lines: list[int]
+    state: str = ""
+    parcel: Parcel = Parcel()
+
+    @pydantic.model_validator(mode="before")
+    @classmethod
+    def derive(cls, members):
+        return members | {"state": "open" if sum(members["lines"]) else "paid"}
+
+    @pydantic.computed_field
+    def total(self) -> int:
+        return sum(self.lines)
+
+
+def stored_after(app, records, document, **members):
+    app.run(lambda tx: tx.call(f"{records.name}.put", {"key": "1", "value": document}))
+    app.run(lambda tx: records.update(tx, "1", **members))
+    return app.run(lambda tx: tx.call(f"{records.name}.get", {"key": "1"})).value
+
+
+def test_update_writes_what_the_type_derives_from_its_members(app):
+    invoices = app.records(unique(), Invoice, index=["state"])
+    stored = stored_after(app, invoices, {"lines": [5], "state": "open", "total": 5, "newer": 1}, lines=[5, -5])
+    assert stored == {"lines": [5, -5], "state": "paid", "total": 0, "newer": 1}
+    assert app.run(lambda tx: invoices.find(tx, state="open")).value == {}
+
+
+def test_an_update_to_another_class_stores_its_new_defaults(app):
+    cash = pydantic.create_model("Cash", __config__={"frozen": True}, by=Literal["cash"])
+    token = str, pydantic.Field(default_factory=unique)
+    card = pydantic.create_model("Card", __config__={"frozen": True}, by=Literal["card"], token=token)
+    payments = app.records(unique(), cash | card)
+    stored = stored_after(app, payments, {"by": "cash"}, by="card")
+    assert stored == dict(app.run(lambda tx: payments.get(tx, "1")).value)
+
+
+@pytest.mark.parametrize("member", ["crate_count", "crates"])  # as `model_dump` spells it, and a slip
+def test_update_refuses_a_dict_of_which_its_class_would_drop_a_member(app, member):
+    invoices = app.records(unique(), Invoice)
+    with pytest.raises(ValueError, match=f"member {member}"):
+        stored_after(app, invoices, {"lines": []}, parcel={member: 3})
+    assert stored_after(app, invoices, {"lines": []}, parcel={"crateCount": 3})["parcel"]["crateCount"] == 3

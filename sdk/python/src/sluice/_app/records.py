@@ -17,7 +17,7 @@ from .._values.classes import fields_in, require_storable
 from .._values.codec import HOW_TO_KEEP, Codec, Misnamed, plain
 from .._values.difference import difference, has_unknown, members_of
 from .._values.frozen import freeze
-from .._values.json import decode, encode
+from .._values.json import decode, encode, same_value
 from .._wire.style import Job
 from .base import BaseApp
 from .search import as_stored, choices_in
@@ -124,7 +124,7 @@ class Records(Generic[T]):
     @overload
     def update(self, tx: AsyncTx, key: str, /, **members: Any) -> Job[None]: ...
     def update(self, tx: Any = None, key: Any = None, /, **members: Any) -> Any:
-        """Writes the named members, and leaves the rest as they are stored. Without a record it raises `KeyError`."""
+        """Writes the named members, and any that the type derives from them. Without a record it raises `KeyError`."""
         tx, record = require_tx(tx, f"{self.name}.update"), self._record(key)
         given = {self._names.get(field, field): copy.deepcopy(value) for field, value in members.items()}
         spell = functools.partial(self._members, key, given)
@@ -204,7 +204,7 @@ class Records(Generic[T]):
         return decode(settled)
 
     def _members(self, key: str, given: dict[str, Any], stored: Any) -> dict[str, Any]:
-        """Returns the JSON of some new members of a record, as its type spells them."""
+        """Returns the JSON of some new members of a record, and of those that its type changes with them."""
         resource, codec = f"{self.name}/{key}", self._codec
         if not isinstance(stored, dict):
             raise TypeError(
@@ -219,11 +219,16 @@ class Records(Generic[T]):
             if unknown := given.keys() - spelled.keys():
                 raise TypeError(f"a record of {self.name} has no field {min(unknown)}")
             members = {name: spelled[name] for name in given}
+            if encode(as_given := codec.whole(given)) != encode(members):  # as when a dict is given for a class
+                codec.load(text := encode(spelled | as_given, ordered=True))
+                codec.require_whole(text)
+            if known is not stored:  # or an index, and every other language, would go by a derived member's old value
+                members |= {name: spelled[name] for name in spelled if _has_changed(name, spelled, known, stored)}
             back = codec.load(encode(stored | members, ordered=True))
         except (ValueError, KeyError) as error:
             raise ValueError(f"the new value of {resource} does not fit its collection's type: {error}") from error
         meant, read = members_of(value), members_of(back)
-        for name in given:
+        for name in members:
             field = self._fields.get(name, name)
             if changed := difference(meant.get(field), read.get(field), f"{resource}.{field}", plain):
                 old_name = ". If an old name of the field is stored, discard the record and set it"
@@ -291,6 +296,11 @@ class Collections(BaseApp):
             collection.queue_reads = queue_reads
         self._declare(pb.Declaration(collection=collection))
         return records
+
+
+def _has_changed(name: str, spelled: dict[str, Any], known: dict[str, Any], stored: dict[str, Any]) -> bool:
+    """`known` is what the type made of `stored`. It lacks a member if the record was of another class of a union."""
+    return not same_value(encode(spelled[name]), encode(known[name])) if name in known else name not in stored
 
 
 def _may_be_scalar(schema: Mapping[str, Any], definitions: Mapping[str, Any]) -> bool:
