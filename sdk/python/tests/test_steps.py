@@ -78,7 +78,7 @@ def with_a_repair(body):
     async def workflow(tx):
         results.append(await body(tx))
         if await counts.get(tx, "stale") == 0:
-            await app.run_async(lambda tx: counts.set(tx, "stale", 1))
+            await app.async_client.run(lambda tx: counts.set(tx, "stale", 1), id=unique())
         await counts.set(tx, "stale", 2)
 
     app.run(lambda tx: counts.set(tx, "stale", 0))

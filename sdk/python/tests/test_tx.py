@@ -183,6 +183,11 @@ async def forgotten_await_of_a_function(tx):
 
 
 @refused(UNFINISHED)
+async def forgotten_await_of_a_step(tx):
+    think(tx)
+
+
+@refused(UNFINISHED)
 async def forgotten_await_of_a_mail(tx):
     mail(tx, "shipped")
 
@@ -377,7 +382,7 @@ def many_sets_beside_a_call(tx):
 def workflow_that_a_function_runs_is_apart(tx):
     def deny(tx):
         money.set(tx, "allowed", 1)
-        app.run(lambda tx: money.set(tx, "denied", 1))
+        app.client.run(lambda tx: money.set(tx, "denied", 1), id=unique())
         raise LookupError
 
     with pytest.raises(LookupError):

@@ -13,7 +13,7 @@ from typing import Any, Self, TypeVar, Unpack
 
 from .. import sluice_pb2 as pb
 from .._errors import ClosedError, Retry, SluiceError
-from .._tx.handle import AsyncTx, BaseTx, Tx
+from .._tx.handle import AsyncTx, BaseTx, Tx, refuse_inside_a_workflow
 from .._types import TLS, Options, Result
 from .._values.codec import plain
 from .._wire.style import Job
@@ -152,7 +152,7 @@ class BaseApp:
     ) -> Result[T]:
         """Runs a function as one workflow, in this process: all that it does with its `tx` commits together.
 
-        It is `Client.run`, but without an `id` it makes one up.
+        It is `Client.run`, but without an `id` it makes one up. Another workflow may not call it.
         """
         values = _Values(id)
 
@@ -164,6 +164,7 @@ class BaseApp:
             return values.keep(tx, value)
 
         require_tx_parameter(function, by_name=False)
+        refuse_inside_a_workflow("app.run", "call function(tx), with the tx that you were given")
         return values.restore(self.client.run(blocking, id=id or uuid.uuid4().hex, input=input, **options))
 
     async def run_async(
@@ -181,6 +182,7 @@ class BaseApp:
             return values.keep(tx, await function(tx))
 
         require_tx_parameter(function, by_name=False)
+        refuse_inside_a_workflow("app.run_async", "await function(tx), with the tx that you were given")
         if self._started is None:
             await asyncio.to_thread(lambda: self.client)  # which connects
         return values.restore(await self.async_client.run(awaiting, id=id or uuid.uuid4().hex, input=input, **options))

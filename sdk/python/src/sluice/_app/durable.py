@@ -12,7 +12,7 @@ from .._errors import Code, CommittedError, SluiceError
 from .._runs.assignment import digest
 from .._runs.run import Run
 from .._runs.submissions import Delay, Moment, Status, Submissions
-from .._tx.handle import AsyncTx, BaseTx, Tx, require_tx
+from .._tx.handle import AsyncTx, BaseTx, Tx, refuse_inside_a_workflow, require_tx
 from .._types import Options, Result
 from .._values.codec import DoesNotFit, plain
 from .._values.json import decode, encode
@@ -167,7 +167,7 @@ class Workflow(Generic[P, T]):
     def start(self, *args: P.args, **kwargs: P.kwargs) -> "Handle[T]":
         """Submits the workflow on its own, and returns once that is on a majority. Some worker then runs it.
 
-        It is no part of any workflow. From inside one it would stand after an abort, so use `submit` there.
+        Inside another workflow it is an error, since it would stand after an abort. Use `submit` there.
         """
         return finish(self._start(Blocking(), args, kwargs))
 
@@ -216,6 +216,7 @@ class Workflow(Generic[P, T]):
 
     async def _start(self, style: Style, args: Sequence[Any], kwargs: dict[str, Any]) -> "Handle[T]":
         input = self._input(args, kwargs)
+        refuse_inside_a_workflow(f"{self.function.__name__}.start", f"use {self.function.__name__}.submit(tx, ...)")
         if (outer := current_invocation.get(None)) and self._id is None:
             message = f"{outer.name} would submit {self.name} each time that it is run: give an id, such as its key"
             raise SluiceError(message, Code.INVALID)

@@ -32,6 +32,7 @@ T = TypeVar("T")
 Arguments = Mapping[str, Any] | None
 
 _ANY = Codec(Any, "the result of a step", ordered=True)
+_outermost: dict[object, Frame] = {}  # by task or thread, the first function with a tx that is on its stack
 
 
 class BaseTx:
@@ -128,6 +129,7 @@ class BaseTx:
     async def _call_with_own(cls, frame: Frame, function: Callable[[Self], Any]) -> Any:
         """Calls a function with a new tx, which ends when the function does."""
         tx = cls(frame)
+        outermost = _outermost.setdefault(tx._owner, frame)
         try:
             value = function(tx)
             if cls._style is AWAITING and inspect.isawaitable(value):
@@ -136,6 +138,9 @@ class BaseTx:
         except BaseException:
             frame.ended = "raised"
             raise
+        finally:
+            if outermost is frame:
+                del _outermost[tx._owner]
         with frame.lock:
             frame.ended = "returned"
             if work := tx._busy or next(iter(tx._reads), ""):
@@ -418,6 +423,13 @@ def missing_tx(name: str, advice: str) -> MissingTx:
         f"{name} was called outside a workflow, or without its tx: "
         f"call {name}(tx, ...), or to commit it alone, app.run(lambda tx: {name}(tx, ...)){advice}"
     )
+
+
+def refuse_inside_a_workflow(what: str, advice: str) -> None:
+    """Raises if a function with a tx is among the callers. Its other tasks and threads may have lives of their own."""
+    if frame := _outermost.get(_here()) or _outermost.get(threading.current_thread()):
+        message = f"{what} was called inside {frame.name}, but would stand after an abort, and be repeated by a repair"
+        raise SluiceError(f"{message}: {advice}", Code.INVALID)
 
 
 def _here() -> object:
