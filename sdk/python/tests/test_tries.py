@@ -54,6 +54,24 @@ def test_only_an_exception_costs_a_try(app, end, state, runs):
             handle.result(MAX_WAIT_SECONDS)
 
 
+def test_a_time_limit_on_a_call_costs_only_a_try(app):
+    recovered = threading.Event()
+
+    @app.read(name=unique())
+    def price() -> int:
+        recovered.wait(MAX_WAIT_SECONDS)
+        return 5
+
+    @app.workflow(name=unique())
+    async def work(tx) -> int:
+        if tx.attempt.number > 1:
+            recovered.set()
+        async with asyncio.timeout(None if recovered.is_set() else 0):
+            return await price(tx) * tx.attempt.number
+
+    assert work.start().result(MAX_WAIT_SECONDS) == 10
+
+
 class Load(pydantic.BaseModel):
     ref: str
 

@@ -56,7 +56,8 @@ def release_kind(failure: BaseException) -> "pb.Release.Kind":
         return max(map(release_kind, failure.exceptions), key=RELEASE_ORDER.index)
     if isinstance(failure, Fail | Refused | RefusedError | CommitRefusedError) or code == Code.REQUESTED:
         return pb.Release.FAIL
-    return pb.Release.PARK if isinstance(failure, AbortedError | CallError) else pb.Release.RAISED
+    # An abort with no code is the function's own doing, as when it has given up on a slow call.
+    return pb.Release.PARK if code and isinstance(failure, AbortedError | CallError) else pb.Release.RAISED
 
 
 class Assignment:
