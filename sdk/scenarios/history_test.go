@@ -1,7 +1,7 @@
 package scenarios
 
 import (
-	"regexp"
+	"path/filepath"
 	"strings"
 )
 
@@ -23,8 +23,13 @@ func theHistoryHasModelSteps(p *troupe) {
 		shown, _ = p.rig.Operate(p.t, "history", "show", p.name)
 		return strings.Count(shown, ", run ") == 2 && strings.Contains(shown, "DELIVERED")
 	})
-	shown = regexp.MustCompile(`\{"input":(.*?)\} ->`).ReplaceAllString(shown, "$1 ->") // Python names a step's arguments
-	for _, text := range []string{`plan {"goal":"ship"} -> {"read":true} (reused)`, `judge 10 -> ""`, `judge 2 -> "(too large)"`, "changed 0"} {
+	step := func(name, input, result string) string {
+		if filepath.Base(p.command[0]) == "python" { // which names a step's arguments
+			input = `{"input":` + input + "}"
+		}
+		return name + " " + input + " -> " + result
+	}
+	for _, text := range []string{step("plan", `{"goal":"ship"}`, `{"read":true} (reused)`), step("judge", "10", `""`), step("judge", "2", `"(too large)"`), "changed 0"} {
 		if !strings.Contains(shown, text) {
 			p.t.Errorf("%s is missing from:\n%s", text, shown)
 		}
