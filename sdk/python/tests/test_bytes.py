@@ -57,6 +57,11 @@ def test_bytes_are_standard_base64_unless_their_type_spells_them(kind, value, te
     assert Codec(kind).round_trip(value) == (text.replace("@", BASE64), value)
 
 
+@pytest.mark.parametrize("label", [bytearray(LABEL), memoryview(LABEL).cast("c")])  # as a database's driver gives
+def test_a_buffer_is_sent_as_its_bytes(label):
+    assert Codec(bytes).round_trip(label) == (BASE64, LABEL)
+
+
 def test_text_that_is_not_base64_is_refused():
     with pytest.raises(ValueError, match="must be standard base64"):
         Codec(bytes).load('"-_8AiQ=="')
@@ -109,6 +114,8 @@ def test_a_booking_whose_bytes_have_no_type_is_undone(result):
         pydantic.create_model("Login", token=(pydantic.SecretStr, ...)),
         pydantic.create_model("Hidden", number=(str, pydantic.Field(exclude=True))),
         Iterable[int],
+        Annotated[bytes, pydantic.PlainSerializer(lambda label: label.hex())],
+        pydantic.create_model("Wrapped", label=Annotated[bytes, pydantic.WrapSerializer(lambda label, _: label.hex())]),
     ],
 )
 def test_a_result_that_cannot_be_sent_is_refused_where_it_is_declared(kind):

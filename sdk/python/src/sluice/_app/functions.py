@@ -11,7 +11,7 @@ from collections import deque
 from collections.abc import Callable, Coroutine, Iterator, MappingView, Sequence
 from datetime import timedelta
 from types import SimpleNamespace
-from typing import Any, Literal, ParamSpec, TypedDict, TypeVar, Unpack, cast, overload
+from typing import Any, Literal, NoReturn, ParamSpec, TypedDict, TypeVar, Unpack, cast, overload
 
 import pydantic
 
@@ -22,9 +22,10 @@ from .._tx.handle import BaseTx
 from .._values.codec import plain
 from .._values.difference import difference, has_made_default, replaces_null
 from .._values.json import decode, encode
+from .._values.salvage import restore, salvage
 from .._values.signature import Sent, Signature, signature_of
 from .._wire.style import on_own_thread
-from .._worker.host import ResultLost, current_invocation, done, log
+from .._worker.host import MAX_RESULT_BYTES, ResultLost, current_invocation, done, log
 from .base import BaseApp
 from .declared import Declared, Decorator, Function, Kind, refuse_generator, refuse_tx, taking_tx
 from .resources import holes_of, respelled
@@ -158,6 +159,25 @@ class Functions(BaseApp):
         return taking_tx(tool.declared, tool.call)
 
 
+class _LostParts:
+    """Parks an undo that uses a part of its call's result which could not be sent, even if it catches the error."""
+
+    def __init__(self, name: str):
+        self._name = name
+        self._refusal: Refused | None = None
+
+    def refuse(self, reason: str) -> NoReturn:
+        self._refusal = Refused(f"the undo of {self._name} began, but needs a lost part of the call's result: {reason}")
+        raise self._refusal
+
+    def __enter__(self) -> "_LostParts":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        if self._refusal:
+            raise self._refusal
+
+
 class HostedTool:
     """Both ends of one function: a workflow's call of it, and a gateway's invocation."""
 
@@ -219,14 +239,16 @@ class HostedTool:
             return self._complete(invocation)
         if invocation.undo and inspect.iscoroutinefunction(self._undo):
             return self._app._on_loop(self.serve_async(invocation))
-        return self._result_of(invocation, self._prepare(invocation)())
+        with _LostParts(self.name) as lost:
+            return self._result_of(invocation, self._prepare(invocation, lost)())
 
     async def serve_async(self, invocation: pb.Invocation) -> pb.Return:
         if invocation.complete:
             return self._complete(invocation)
-        run = self._prepare(invocation)
-        value = await (run() if inspect.iscoroutinefunction(run) else on_own_thread(run))
-        return self._result_of(invocation, value)
+        with _LostParts(self.name) as lost:
+            run = self._prepare(invocation, lost)
+            value = await (run() if inspect.iscoroutinefunction(run) else on_own_thread(run))
+            return self._result_of(invocation, value)
 
     def _complete(self, invocation: pb.Invocation) -> pb.Return:
         """Checks a held call's arguments, or fills in a reversible call's defaults. A model can do neither."""
@@ -242,7 +264,7 @@ class HostedTool:
             return done("null")
         return done("null") if filled == given else done(encode(filled.members), filled.unset)
 
-    def _prepare(self, invocation: pb.Invocation) -> Callable[[], Any]:
+    def _prepare(self, invocation: pb.Invocation, lost: _LostParts) -> Callable[[], Any]:
         """Refuses what the function cannot be given, since nothing has happened yet."""
         try:
             bound = self._signature.load(invocation.arguments_json, invocation.unset_json)
@@ -254,7 +276,7 @@ class HostedTool:
             if not invocation.result_json:
                 raise Refused(f"the undo of {self.name} needs the call's result, which was lost")
             assert self._undo is not None
-            result = self._signature.result.load(invocation.result_json)
+            result = restore(self._signature.result, invocation.result_json, lost.refuse)
             return functools.partial(self._undo, result, *bound.args, **bound.kwargs)
         except ValueError as error:
             raise Refused(f"the values do not fit the type hints of {self.name}: {error}") from error
@@ -287,10 +309,15 @@ class HostedTool:
                 text = self._signature.result.dump(value, whole=True)
             else:
                 text, _ = self._signature.result.round_trip(value)
+            return done(text)
         except Exception as error:
-            for_the_undo = self._signature.result.dump_for_an_undo(value) if self._undo else ""
-            raise ResultLost(f"its result is not JSON: {error}", for_the_undo) from error
-        return done(text)
+            reason = str(error) if isinstance(error, ResultLost) else f"its result is not JSON: {error}"
+            raise ResultLost(reason, self._for_the_undo(value) if self._undo else "") from error
+
+    def _for_the_undo(self, value: Any) -> str:
+        text = self._signature.result.dump_for_an_undo(value)
+        fits = 0 < len(text.encode()) <= MAX_RESULT_BYTES
+        return text if fits else salvage(self._signature.result, value, MAX_RESULT_BYTES)
 
 
 def _parts_of(value: Any) -> list[Any]:

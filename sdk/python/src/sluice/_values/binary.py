@@ -96,7 +96,7 @@ class Places:
         old = list(enumerate(value) if isinstance(value, set | frozenset) else members(value))
         new = [self.encoded(part, self._at(schemas, step)) for step, part in old if not _is_root(value)]
         new = [self.encoded(value.root, schemas)] if _is_root(value) else new
-        return value if all(ours is part for ours, (_, part) in zip(new, old, strict=True)) else _with_parts(value, new)
+        return value if all(ours is part for ours, (_, part) in zip(new, old, strict=True)) else with_parts(value, new)
 
     def _at(self, schemas: Schemas, step: str | int) -> Schemas:
         if isinstance(step, str):
@@ -145,7 +145,7 @@ def _other_members(schema: dict[str, Any]) -> Any:
     return next(iter(schema.get("patternProperties", {}).values()), schema.get("additionalProperties"))
 
 
-def _with_parts(value: Any, parts: list[Any]) -> Any:
+def with_parts(value: Any, parts: list[Any]) -> Any:
     if has_fields(value):
         twin = copy.copy(value)
         extra = getattr(twin, "__pydantic_extra__", None) or {}

@@ -53,6 +53,20 @@ def require_sendable(schema: Any, what: str) -> None:
             raise TypeError(f"{what} cannot be sent, since an iterable's code has not run: use a list")
         if node.get("serialization_exclude") and node["schema"]["type"] != "default":
             raise TypeError(f"{what} cannot be sent, since the JSON of {owner.__name__} excludes a required field")
+        if _is_bytes(node) and not _can_spell_bytes(owner, node.get("serialization", {})):
+            raise TypeError(f"{what} cannot be sent, since bytes may have only a plain serializer, on a model's field")
+
+
+def _is_bytes(node: dict[str, Any]) -> bool:
+    is_validator = node["type"].startswith("function-") and "schema" in node
+    return _is_bytes(node["schema"]) if is_validator else bool(node["type"] == "bytes")
+
+
+def _can_spell_bytes(owner: type, serializer: dict[str, Any]) -> bool:
+    """Outside a model, bytes are base64 whatever their serializer. One that wraps would be given that base64."""
+    if serializer.get("type") == "function-plain" and not issubclass(owner, pydantic.BaseModel):
+        return isinstance(getattr(serializer["function"], "__self__", None), pydantic.EncodedBytes)
+    return serializer.get("type") != "function-wrap"
 
 
 def require_storable(schema: Any, what: str) -> None:

@@ -160,7 +160,7 @@ class Codec:
         except Exception:
             return ""
         with contextlib.suppress(ValueError):
-            if difference(value, self.load(text), "", plain, _is_its_json):
+            if difference(value, self.load(text), "", plain, is_its_json):
                 return ""
         return text
 
@@ -169,7 +169,7 @@ def _names_in(value: Any) -> Counter[str | int]:
     return Counter(path[-1] for path, _ in parts(value) if path)
 
 
-def _is_its_json(given: Any, back: Any) -> bool:
+def is_its_json(given: Any, back: Any) -> bool:
     if isinstance(given, datetime) and given == back:
         return True
     return is_plain(back) and encode(back) == encode(plain(given, models=True))
@@ -184,8 +184,8 @@ def plain(value: Any, *, models: bool = False, omit: Omit | None = None, aliases
         return value
     if isinstance(value, pydantic.BaseModel):
         return dump_model(value, omit, by_alias=aliases is not None) if models else value
-    if isinstance(value, bytes):
-        return to_base64(value)
+    if isinstance(value, bytes | bytearray | memoryview):
+        return to_base64(bytes(value))
     convert = functools.partial(plain, models=models, omit=omit, aliases=aliases)
     if isinstance(value, list | tuple | deque):
         return [convert(item) for item in value]

@@ -137,7 +137,7 @@ def _members(value: Any) -> dict[str, Any]:
 def _is_same(given: Any, back: Any, plain: Callable[[Any], Any]) -> bool:
     if isinstance(given, Enum) and isinstance(back, Enum):
         return given is back
-    if given == back:
+    if (bytes(given) if isinstance(given, memoryview) else given) == back:
         return True
     if type(given) not in (str, int, float):
         return False

@@ -55,7 +55,7 @@ class ResultLost(Exception):
 
     def __init__(self, message: str, for_the_undo: str = ""):
         super().__init__(message)
-        self.for_the_undo = for_the_undo if len(for_the_undo.encode()) <= MAX_RESULT_BYTES else ""
+        self.for_the_undo = for_the_undo
 
 
 class Host:

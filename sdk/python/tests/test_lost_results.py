@@ -1,0 +1,116 @@
+"""A reversible call is undone even if its result shows, only after the effect, that it cannot be sent."""
+
+import asyncio
+import contextlib
+import dataclasses
+import json
+import math
+from datetime import date
+
+import pydantic
+import pytest
+from conftest import fetch, until
+from support import GATEWAYS, REVERSIBLE, app, unique  # noqa: F401
+
+import sluice
+from sluice._values.codec import Codec
+from sluice._values.salvage import salvage
+
+# ruff: noqa: F811
+
+DAY, LARGE = date(2027, 1, 6), b"\xff" * 300_000
+
+
+@dataclasses.dataclass(frozen=True)
+class Page:
+    image: bytes
+
+
+class Booking(pydantic.BaseModel):
+    day: date = DAY
+    rate: float = 1
+    pages: list[Page] = []
+
+
+class OneWay(Booking):
+    label: bytes
+
+    @pydantic.field_serializer("label")
+    def as_hex(self, label):
+        return label.hex()
+
+
+def book_and_abort(app, result, undo, kind=None):
+    def book() -> kind or type(result):
+        return result
+
+    name = unique()
+    with pytest.raises(sluice.AbortedError, match="has taken effect, but its result"):
+        app.run(app.reversible(name=name, undo=undo, **REVERSIBLE)(book))
+    return name
+
+
+@pytest.mark.parametrize(
+    ("result", "use", "expected"),
+    [
+        (Booking(pages=[Page(LARGE), Page(b"\xfe")]), lambda b: (b.day, b.pages[1]), (DAY, Page(b"\xfe"))),
+        (Booking(pages=[Page(b"\xfe" * 100)] * 3000), lambda b: b.day, DAY),
+        (Booking(rate=math.nan), lambda b: b.day, DAY),
+        (OneWay(label=b"\xff\xfe"), lambda b: b.day, DAY),
+        ({"number": 17, "rates": [2.5, math.inf]}, lambda b: (b["number"], b["rates"][0]), (17, 2.5)),
+        ({"number": 17, "connection": object()}, lambda b: b["number"], 17),
+        (LARGE, lambda _: "by its arguments", "by its arguments"),
+    ],
+    ids=["a large part", "many parts", "NaN", "a serializer", "no type", "no JSON", "all of it"],
+)
+def test_an_undo_gets_the_rest_of_the_result(app, result, use, expected):
+    cancelled = []
+    book_and_abort(app, result, lambda booking: cancelled.append(use(booking)))
+    until(lambda: cancelled)
+    assert cancelled == [expected]
+
+
+def swallow(booking):
+    with contextlib.suppress(Exception):
+        json.dumps({"refund": booking.rate})
+
+
+async def compare(booking):
+    await asyncio.sleep(booking.rate > 0)
+
+
+@pytest.mark.parametrize(
+    "undo", [lambda booking: f"{booking.rate}", lambda booking: 2 * booking.rate, swallow, compare]
+)
+def test_an_undo_that_uses_a_lost_part_is_parked(app, undo):
+    def ask(method, **body):
+        return fetch(f"http://{GATEWAYS.split(',')[0]}/v1/{method}", json.dumps(body).encode())
+
+    def parked():
+        return [each for each in ask("ListParked").get("parked", []) if each["tool"] == name]
+
+    name = book_and_abort(app, Booking(rate=math.nan), undo)
+    until(parked)
+    [effect] = parked()
+    assert "needs a lost part" in effect["reason"]
+    ask("Resolve", effect=effect["effect"], round=effect["round"], action="DONE")
+
+
+class Cancellation(Booking):
+    pass
+
+
+@dataclasses.dataclass
+class Counted:
+    label: bytes
+    size: int = 0
+
+    def __post_init__(self):
+        self.size = len(self.label)
+
+
+@pytest.mark.parametrize(
+    ("kind", "result"), [(Booking | Cancellation, Cancellation(rate=math.nan)), (Counted, Counted(LARGE))]
+)
+def test_the_rest_is_not_sent_if_it_would_be_another_value(kind, result):
+    assert salvage(Codec(kind), result, 1000) == ""
