@@ -398,6 +398,15 @@ def test_a_tool_that_raises_after_a_call_ends_the_workflow(adapter, provider, pl
     assert (len(provider.requests), order.settled()) == (1, UNDONE)
 
 
+def test_a_final_no_is_not_made_a_message_for_the_model(adapter, play, order):
+    def check(tx) -> None:
+        raise sluice.Fail("this is fraud")
+
+    with pytest.raises(sluice.Fail, match="fraud"):
+        play(adapter.workflow(check), [("charge", order.text())], [("check", {})], "Done.")
+    assert order.settled() == UNDONE
+
+
 def test_an_unfinished_agent_keeps_no_write_and_may_be_run_again(adapter, play, app, add):
     agent = adapter.workflow(add)
     assert play(either(agent, agent), adding(1), Cut("Now I"), adding(1), "Added.").value == "Added."
@@ -677,6 +686,24 @@ def test_model_429_fails_for_good_no_longer(adapter, provider, app, order, monke
     provider.script += [Failure(429), Failure(503), "Done."]
     handle = app.workflow(name="w" + order.id, tries=1)(adapter.workflow()).start()
     assert handle.result(MAX_WAIT_SECONDS) == "Done."
+
+
+BEDROCK = {"ResponseMetadata": {"HTTPStatusCode": 429, "HTTPHeaders": {"retry-after": "2"}}}
+
+
+@pytest.mark.parametrize(
+    ("name", "members", "wait"),
+    [
+        ("ThrottlingException", {"response": BEDROCK}, 2),
+        ("ValidationException", {"response": {"ResponseMetadata": {"HTTPStatusCode": 400}}}, None),
+        ("ConnectionClosedError", {}, 0),
+        ("APIStatusError", {"status_code": 200, "body": {"type": "error", "error": {"type": "overloaded_error"}}}, 0),
+        ("APIError", {"body": {"type": "server_error"}}, 0),
+        ("BadRequestError", {"status_code": 400, "body": {"type": "api_error"}}, None),
+    ],
+)
+def test_the_errors_of_other_providers_clients(name, members, wait):
+    assert wait_asked_by(type(name, (Exception,), members)()) == wait
 
 
 def test_retry_after_may_be_a_date_or_nonsense():

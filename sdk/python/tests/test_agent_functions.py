@@ -155,7 +155,7 @@ def test_a_static_interrupt_shows_the_calls_that_will_be_made(app, submit, order
     graph.add_conditional_edges("model", tools_condition, {"tools": "review", END: "finish"})
     agent = graph.compile(InMemorySaver() if way == "with a history" else None, interrupt_before=["tools"])
     if way == "in a subgraph":
-        agent = StateGraph(MessagesState).add_node("inner", agent).add_edge(START, "inner").compile()
+        agent = StateGraph(MessagesState).add_sequence([("inner", agent), finish]).add_edge(START, "inner").compile()
 
     def work(tx):
         middleware.invoke(tx, agent, {"messages": "Charge."}, THREAD)

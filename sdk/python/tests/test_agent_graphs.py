@@ -140,6 +140,24 @@ def test_an_agent_that_inherits_a_plain_tools_config_has_no_tx(app, add, outer):
     assert count_of(app, add) == 0
 
 
+def test_a_subgraphs_finish_does_not_answer_for_another_that_gave_up(app, add):
+    gives_up, finishes = sequence(asking(ADD), ToolNode(tools(add))), sequence(asking("Done."), finish)
+    with pytest.raises(sluice.SluiceError, match="did not finish.*subgraph"):
+        play(app, sequence(gives_up, finishes))
+    assert count_of(app, add) == 0
+
+
+@pytest.mark.parametrize("same_turn", [False, True])
+@pytest.mark.parametrize("last", ["Report", "credit", "add"])
+def test_finish_takes_no_call_for_an_answer(app, add, last, same_turn):
+    """It is a call that was dropped, that failed or that was never shown, however like an answer its fields are."""
+    call, tool_node = [(last, {"summary": "added", "amount": 2})], ToolNode([*tools(add), credit])
+    turns = [asking(ADD + call)] if same_turn else [asking(ADD), tool_node, asking(call)]
+    with pytest.raises(sluice.SluiceError, match="did not answer after it had asked for"):
+        play(app, sequence(*turns, tool_node, lambda state: middleware.finish(state["messages"][-2 - same_turn])))
+    assert count_of(app, add) == 0
+
+
 def test_a_models_later_call_needs_another_finish(app, add):
     with pytest.raises(sluice.SluiceError, match="did not finish"):
         play(app, sequence(asking("Done."), finish, asking(ADD), ToolNode(tools(add))))

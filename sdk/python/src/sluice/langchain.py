@@ -18,6 +18,7 @@ from langgraph.prebuilt.tool_node import ToolCallRequest
 from ._agents import calls
 from ._agents.alone import split_tx
 from ._agents.functions import Function, choose_tools, names_of
+from ._agents.langchain.fallbacks import persist_around_fallbacks
 from ._agents.langchain.invocation import Graph, Invocation, State
 from ._agents.langchain.messages import last_ai_message, results_in
 from ._agents.langchain.run import NEW_LINE, current
@@ -32,6 +33,8 @@ __all__ = ["SluiceMiddleware", "node", "tools"]
 
 Input = Mapping[str, Any]
 Config = RunnableConfig | None
+
+persist_around_fallbacks()  # now, since `create_agent` keeps a middleware's methods
 
 
 class Settings(TypedDict, total=False):
@@ -76,19 +79,19 @@ class SluiceMiddleware(AgentMiddleware[Any, Any, Any]):
         """Says that the work of a graph of your own is done. Call it from the node or tool that decides so.
 
         Given a model's message, it raises unless that is a whole answer, made in view of every earlier call's result.
-        With no message, Sluice takes your word.
+        With no message, Sluice takes your word. In a subgraph it only checks, since other work may be half done.
         """
         run = current("finish")
         if answer is not None:
             run.require_final(answer)
-        run.finished = True
+        run.finished |= not run.is_nested()
 
     def wrap_model_call(self, request: ModelRequest[Any], handler: Callable[[ModelRequest[Any]], Any]) -> Any:
-        current("this agent")
+        current("this agent").note_loop()
         return _note_structured(handler(request))
 
     async def awrap_model_call(self, request: ModelRequest[Any], handler: Callable[[ModelRequest[Any]], Any]) -> Any:
-        current("this agent")
+        current("this agent").note_loop()
         return _note_structured(await handler(request))
 
     def wrap_tool_call(self, request: ToolCallRequest, handler: Callable[[ToolCallRequest], Any]) -> Any:

@@ -56,7 +56,7 @@ def tools(*functions: Callable[..., Any], **settings: Any) -> list[agents.Tool]:
             raise error
         return tell(context, error)
 
-    made = [Function(each).with_context(agents.RunContextWrapper, _make, ToolContext) for each in functions]
+    made = [Function(each).with_context(agents.RunContextWrapper, "context", _make, ToolContext) for each in functions]
     return [agents.function_tool(each, failure_error_function=on_failure, **settings) for each in made]
 
 

@@ -39,7 +39,9 @@ def tools(*functions: Callable[..., Any], **settings: Any) -> list[Tool[Any]]:
 
     Each call has a `tx` of its own, and happens whole or not at all. The settings are those of `Tool`.
     """
-    return [Tool(Function(each).with_context(RunContext, _make), takes_ctx=True, **settings) for each in functions]
+    return [
+        Tool(Function(each).with_context(RunContext, "deps", _make), takes_ctx=True, **settings) for each in functions
+    ]
 
 
 def catalog_tools(client: BaseClient, names: Sequence[str] | None = None) -> list[Tool[Any]]:

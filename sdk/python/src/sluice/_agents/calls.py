@@ -1,7 +1,10 @@
 """Follows each call that a model asks for, until a model has been told what became of it."""
 
 import enum
-from collections.abc import Callable, Iterator, Sequence
+import itertools
+import json
+from collections import Counter
+from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -15,6 +18,12 @@ ORDER_SECONDS = 1
 BY_CODE = "(code)"  # stands for the id of a call that no model has asked for
 NOTHING_CHANGED = "The call changed nothing."  # ends the message of each refusal
 
+Asked = tuple[str, str, Any]
+"""A call's id, tool and arguments, as its model wrote them."""
+
+Where = tuple[object, ...]
+"""An agent's run, and in a graph each execution of a node that the code is within, the outermost first."""
+
 
 class State(enum.Enum):
     ASKED = enum.auto()
@@ -27,6 +36,7 @@ class State(enum.Enum):
 class Turn:
     """One response of a model, or one call that a graph's code has made."""
 
+    where: Where
     earlier: set["Turn"] = field(default_factory=set)  # of its conversation
     calls: list["Call"] = field(default_factory=list)
     discardable: bool = True  # by a hook, which then asks again
@@ -39,15 +49,37 @@ class Turn:
     def knows(self, other: "Turn") -> bool:
         return other is self or other in self.earlier
 
-    def add(self, id: str, tool: str, older_results: int = 0) -> "Call":
-        self.calls.append(Call(id, tool, self, older_results))
+    def has(self, id: str) -> bool:
+        return any(call.id == id != BY_CODE for call in self.calls)
+
+    def add(self, id: str, tool: str, arguments: Any, older_results: int = 0) -> "Call":
+        self.calls.append(Call(id, tool, arguments, self, older_results))
         return self.calls[-1]
+
+
+def nearest(turns: Sequence[Turn], here: Where) -> Turn | None:
+    """Returns the latest of those that are nearest. Subgraphs side by side may each have a call named `call_0`."""
+
+    def shared(turn: Turn) -> int:
+        return len(list(itertools.takewhile(lambda pair: pair[0] == pair[1], zip(turn.where, here, strict=False))))
+
+    return max(reversed(turns), key=shared, default=None)
+
+
+def identities(calls: Iterable[Asked]) -> Iterator[Hashable]:
+    """Tells a conversation's calls from each other, and from those of an older history that have the same ids."""
+    counts: Counter[str] = Counter()
+    for call in calls:
+        text = json.dumps(call, sort_keys=True, default=repr)
+        counts[text] += 1
+        yield text, counts[text]
 
 
 @dataclass(eq=False, repr=False)
 class Call:
     id: str
     tool: str
+    arguments: Any
     turn: Turn
     older_results: int  # how many results had its id in the prompt of its own turn, since some models reuse ids
     id_reused: bool = False  # by a later turn of its conversation, which any further result belongs to
@@ -82,7 +114,7 @@ class Call:
 class Prompt:
     """What a model is about to read."""
 
-    calls: Sequence[str]  # their ids
+    calls: Sequence[Asked]
     results: Sequence[tuple[str, Any]]  # the id and content of each
     latest: Sequence[str]  # the ids of the results that follow the model's last message
     others: Sequence[Any]  # the contents of its other messages

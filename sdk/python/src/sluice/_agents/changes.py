@@ -45,6 +45,7 @@ class Arguments:
     given: str
     validated: str | None
     code: object = None  # of the function, since the agents of one conversation may each have a tool of one name
+    context: object = None  # the contents of what the framework supplied
 
     def same(self, other: "Arguments") -> bool:
         if self.code is not other.code:
@@ -90,6 +91,10 @@ class Changes:
         """Returns all that an agent's run has changed."""
         made = (change for change in self._changes if any(run is own for own, _ in change.path))
         return Effects(frame for change in made for frame in change.effects.frames)
+
+    def after(self, first: Change) -> Effects:
+        later = self._changes[self._changes.index(first) + 1 :]
+        return Effects(frame for change in later for frame in change.effects.frames)
 
     def repeated_by(self, call: Call, arguments: Arguments) -> Change | None:
         """Finds the latest call like this one in its conversation."""

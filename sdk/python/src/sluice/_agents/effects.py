@@ -1,7 +1,9 @@
 """What one call of a tool has changed."""
 
 from collections.abc import Iterable, Iterator
+from typing import Any
 
+from .._runs.run import RecordId
 from .._tx.documents import as_it_is
 from .._tx.frame import Frame
 from .._values.json import encode, same_value
@@ -19,16 +21,38 @@ class Effects:
     def stand(self) -> bool:
         return any(frame.layer.written or frame.layer.has_called() for frame in self._standing())
 
+    def only_writes(self) -> bool:
+        return not any(frame.layer.has_called() for frame in self._standing())
+
+    def _written(self) -> dict[RecordId, Any]:
+        return {record: document for frame in self._standing() for record, document in frame.layer.written.items()}
+
+    def _finds_any(self, documents: dict[RecordId, Any]) -> bool:
+        searches = [search for frame in self._standing() for search in frame.layer.searches]
+        return any(finds(record, document) for finds in searches for record, document in documents.items())
+
+    def _read(self) -> dict[RecordId, Any]:
+        return {record: document for frame in self._standing() for record, document in frame.layer.read.items()}
+
     async def overwritten(self, reader: Frame, style: Style) -> bool:
-        """Reports whether the call only wrote records, of which one now holds something else."""
-        layers = [frame.layer for frame in self._standing()]
-        if any(layer.has_called() for layer in layers):
-            return False
-        written = {record: document for layer in layers for record, document in layer.written.items()}
-        for record, document in written.items():
-            if not same_value(encode(document), encode(await as_it_is(reader, style, record))):
-                return True
-        return False
+        """Reports whether a record that the call wrote now holds something else."""
+        return await _differ(reader, style, self._written())
+
+    async def outdated(self, reader: Frame, style: Style, later: "Effects") -> bool:
+        """Reports whether the call would now read something else, other than its own writes."""
+        return self._finds_any(later._written()) or await _differ(reader, style, self._read() | self._written())
+
+    def builds_on_itself(self) -> bool:
+        """Reports whether a second run would read what the first wrote, and so might add to it."""
+        written = self._written()
+        return bool(written.keys() & self._read().keys()) or self._finds_any(written)
+
+
+async def _differ(reader: Frame, style: Style, documents: dict[RecordId, Any]) -> bool:
+    for record, document in documents.items():
+        if not same_value(encode(document), encode(await as_it_is(reader, style, record))):
+            return True
+    return False
 
 
 def _with_callers(frame: Frame | None) -> Iterator[Frame]:

@@ -37,6 +37,7 @@ class Work:
     as_json: bool = False  # the framework is given the result's JSON
     configured: bool = False  # the cluster's configuration may say `repeat` too
     code: object = None
+    context: Any = None  # the user's own part of what the framework supplies
 
 
 class Function:
@@ -88,12 +89,18 @@ class Function:
         setattr(wrapper, "__signature__", inspect.Signature(parameters))  # noqa: B010
         return wrapper
 
-    def with_context(self, kind: type, make: Callable[[Any, Work], Any], asks: type | None = None) -> Any:
-        """Returns a tool's function for a framework that passes a context first. It `asks` for that subclass."""
+    def with_context(self, kind: type, member: str, make: Callable[[Any, Work], Any], asks: type | None = None) -> Any:
+        """Returns a tool's function for a framework that passes a context first, with the user's own in `member`.
+
+        It `asks` for that subclass.
+        """
         own = self.context_parameter(kind)
 
         async def call(context: Any, /, *args: Any, **kwargs: Any) -> Any:
-            return await make(context, self.work((context, *args), kwargs, [own]) if own else self.work(args, kwargs))
+            if not own:
+                return await make(context, self.work(args, kwargs))
+            work = self.work((context, *args), kwargs, [own])
+            return await make(context, dataclasses.replace(work, context=getattr(context, member)))
 
         return self.disguise(call, asks or kind, bool(own))
 

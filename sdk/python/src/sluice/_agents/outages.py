@@ -4,18 +4,24 @@ import email.utils
 import math
 import time
 from contextlib import suppress
+from functools import reduce
+from typing import Any
 
-# By name, since each provider's client is optional: those of OpenAI and Anthropic, httpx, requests and the frameworks.
+from .endings import member_of
+
+# By name, since each provider's client is optional: OpenAI's, Anthropic's, botocore, httpx, requests and frameworks.
 _LOST_CONNECTIONS = {
     "ConnectionError",
     "TimeoutError",
     "APIConnectionError",
+    "ConnectionClosedError",
     "NetworkError",
     "RemoteProtocolError",
     "TimeoutException",
     "ModelConnectionError",
     "ModelTimeoutError",
 }
+_STREAMED_STATUSES = {"rate_limit_error": 429, "api_error": 500, "server_error": 500, "overloaded_error": 529}
 
 
 def wait_asked_by(error: BaseException) -> float | None:
@@ -39,15 +45,21 @@ def wait_asked_by(error: BaseException) -> float | None:
 
 
 def _status(error: BaseException) -> int | None:
-    response = getattr(error, "response", None)
-    found = getattr(error, "status_code", None), getattr(response, "status_code", None), getattr(error, "code", None)
+    """An error within a stream has only a type, since that response began with a 200."""
+    paths = "status_code", "response.status_code", "code", "response.ResponseMetadata.HTTPStatusCode"
+    found = [_at(error, path) for path in paths]
+    found += [_STREAMED_STATUSES.get(str(_at(error, path))) for path in ("body.type", "body.error.type")]
     return next((status for status in found if isinstance(status, int) and 400 <= status < 600), None)
+
+
+def _at(error: object, path: str) -> Any:
+    return reduce(member_of, path.split("."), error)
 
 
 def _retry_after(error: BaseException) -> float:
     """The header holds seconds, or a date."""
-    headers = getattr(error, "headers", None) or getattr(getattr(error, "response", None), "headers", None) or {}
-    text = headers.get("retry-after", "")
+    found = [_at(error, path) for path in ("headers", "response.headers", "response.ResponseMetadata.HTTPHeaders")]
+    text = next((headers.get("retry-after", "") for headers in found if headers), "")
     with suppress(ValueError):
         return max(float(text), 0) if math.isfinite(float(text)) else 0
     with suppress(ValueError):

@@ -1,10 +1,11 @@
 """One run of an agent, as a function of its workflow."""
 
+import copy
 import json
 import random
 import threading
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Hashable, Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Hashable, Iterator, Sequence
 from contextlib import asynccontextmanager, contextmanager, suppress
 from contextvars import ContextVar
 from dataclasses import dataclass
@@ -12,13 +13,13 @@ from typing import Any, NoReturn
 
 import pydantic_core
 
-from .._errors import BadKey, CallError, Code, MissingTx, Refused, RefusedError, SluiceError
+from .._errors import BadKey, CallError, Code, Fail, MissingTx, Refused, RefusedError, SluiceError
 from .._types import Placeholder
-from .._values.codec import plain
+from .._values.codec import contents_of, plain
 from .._values.json import encode
 from .._wire.event import Event
 from .._wire.style import Style
-from .calls import BY_CODE, NOTHING_CHANGED, Call, OpenCalls, Prompt, State, Turn
+from .calls import BY_CODE, NOTHING_CHANGED, Asked, Call, OpenCalls, Prompt, State, Turn, Where, identities, nearest
 from .changes import Arguments, Change, Changes, Path, tasks_are_separate
 from .effects import Effects
 from .functions import ABORT_TOOL, Work
@@ -47,7 +48,7 @@ class Agents:
     def __init__(self) -> None:
         self.lock = threading.Lock()
         self.changes = Changes()
-        self.turns: dict[str, Turn] = {}  # by call id, the latest that used it
+        self.turns: dict[Hashable, list[Turn]] = {}  # by the identity of each call, or its id if no model was heard
         self.histories: set[Hashable] = set()  # the threads and sessions that they have run on
 
 
@@ -88,6 +89,7 @@ class AgentRun:
         self.path: Path = self.within.path if self.within else ()
         self.open_calls, self.responses = OpenCalls(), Responses(loan)
         self.turns: list[Turn] = []
+        self.loops: set[Where] = set()  # the subgraphs that are one conversation each
         self._required = required
         self._last_work: Event | None = None  # is set when that has ended
         self._failure: Exception | None = None
@@ -96,6 +98,9 @@ class AgentRun:
     def why_unfinished(self) -> str | None:
         """Is asked when the framework has returned. Each adapter looks for its own evidence."""
         raise NotImplementedError
+
+    def where(self) -> Where:
+        return (self, "")
 
     def spells(self, content: Any, call: Call) -> bool:
         """Reports whether a tool result in a prompt is what the call returned."""
@@ -204,19 +209,30 @@ class AgentRun:
                 )
             self.open_calls.close(prompt)
 
-    def hear(self, calls: Iterable[tuple[str, str]], prompt: Prompt) -> Turn:
-        """Takes the id and tool of each call in a response."""
+    def hear(self, calls: Sequence[Asked], prompt: Prompt) -> Turn:
+        """Takes the calls in a response."""
         with self.all.lock:
             self.outage = None
-            seen = {self.all.turns[id] for id in prompt.calls if id in self.all.turns}
-            seen.update(self.turns[-1:] if self.one_conversation else ())
-            turn = Turn(seen.union(*(other.earlier for other in seen)))
-            for id, tool in calls:
-                turn.add(id, tool, sum(id == other for other, _ in prompt.results))
-                self.all.turns[id] = turn
+            turn = Turn(self.where(), self._conversation(prompt))
+            for id, tool, arguments in calls:
+                turn.add(id, tool, copy.deepcopy(arguments), sum(id == other for other, _ in prompt.results))
+            for identity in list(identities([*prompt.calls, *calls]))[len(prompt.calls) :]:
+                self.all.turns.setdefault(identity, []).append(turn)
             self.turns.append(turn)
             self.open_calls.add(turn)
             return turn
+
+    def _conversation(self, prompt: Prompt) -> set[Turn]:
+        """Returns the turns that a prompt goes on from. In one graph an id is enough, as a node may rewrite a call."""
+        here, ids = self.where(), {id for id, _, _ in prompt.calls}
+        own = [turn for turn in self.turns if self.one_conversation or turn.where[:-1] == here[:-1]]
+        choices = [self.all.turns.get(identity, []) for identity in (*identities(prompt.calls), *ids)]
+        if self.one_conversation or here[:-1] in self.loops:
+            choices.append(own[-1:])
+        else:
+            choices += [[turn for turn in own if turn.has(id)] for id in ids]
+        seen = {turn for turns in choices if (turn := nearest(turns, here))}
+        return seen.union(*(turn.earlier for turn in seen))
 
     async def persist(
         self, style: Style, ask: Callable[[], Awaitable[Any]], streamed: Callable[[], bool] = lambda: False
@@ -249,20 +265,22 @@ class AgentRun:
 
     # Tools.
 
-    def find(self, id: str, tool: str) -> Call | None:
-        """Finds a call in the latest turn that used its id. A hook may have renamed it, and two may share an id."""
-        for turn in reversed(self.turns):
-            if calls := [call for call in turn.calls if call.id == id != BY_CODE]:
-                return min(reversed(calls), key=lambda call: (call.tool != tool, _rank(call, calls)))
-        return None
+    def find(self, id: str, tool: str, given: Any = None) -> Call | None:
+        """Finds a call in the nearest turn that used its id. A hook may have rewritten it, and two may share an id."""
+        turn = nearest([turn for turn in self.turns if turn.has(id)], self.where())
+        if turn is None:
+            return None
+        calls = [call for call in turn.calls if call.id == id]
+        return min(reversed(calls), key=lambda call: (call.tool != tool, call.arguments != given, _rank(call, calls)))
 
-    def take(self, id: str, tool: str) -> Call:
+    def take(self, id: str, tool: str, given: Any = None) -> Call:
         """Begins a call. If no recorded model has asked for it, as one in a given history, it is a turn of its own."""
         with self.all.lock:
-            call = self.find(id, tool)
+            call = self.find(id, tool, given)
             if call is None:
-                self.turns.append(Turn(set() if id == BY_CODE else set(self.turns)))
-                call, self.all.turns[id] = self.turns[-1].add(id, tool), self.turns[-1]
+                self.turns.append(Turn(self.where(), set() if id == BY_CODE else set(self.turns)))
+                call = self.turns[-1].add(id, tool, given)
+                self.all.turns.setdefault(id, []).append(call.turn)
             call.tool = tool
             call.begin()
             return call
@@ -280,6 +298,9 @@ class AgentRun:
             return call.result
         except MissingTx as error:
             self.abort(str(error))
+        except Fail as error:  # a final no, which a framework would make a message that the model may pass over
+            self._failure = self._failure or error
+            self._raise(error)
         except (Refused, RefusedError, CallError, BadKey) as error:
             if isinstance(error, CallError) and error.retryable and not error.raised:
                 self.abort(error)  # nothing a model can mend, so the workflow is tried again
@@ -293,7 +314,7 @@ class AgentRun:
 
     async def make(self, style: Style, use: Use, work: Work) -> Any:
         """Does a tool's work with a `tx` of its own, unless that would make a change twice."""
-        arguments = Arguments(describe(use.given), _exact_json(work.arguments), work.code)
+        arguments = Arguments(describe(use.given), _exact_json(work.arguments), work.code, _contents(work.context))
         listed = self.loan.frame.listed(work.name) if work.configured else None
         repeat = work.repeat or bool(listed and listed.repeat)
         async with self._alone(style):
@@ -337,18 +358,36 @@ class AgentRun:
     async def earlier_answer(self, style: Style, use: Use, arguments: Arguments, repeat: bool) -> tuple[Any] | None:
         """Returns what to answer in place of making a call, if anything."""
         call, changes = use.call, self.all.changes
-        if own := changes.made_by(
-            call, use.part
-        ):  # a hook runs the tool again, or a graph retries the node of its turn
+        if own := changes.made_by(call, use.part):  # a hook runs the tool again, or a graph its node
             if own.arguments.same(arguments):
                 return (own.result,)
             self._refuse_second_run(call)
         first = None if repeat else changes.repeated_by(call, arguments)
-        if first and not await first.effects.overwritten(self.loan.frame, style):
+        if first and not await self._runs_again(style, first, arguments):
             call.tools_used |= first.call.tools_used
             return (first.as_repeat(),)
         self._refuse_unknown(use, arguments, repeat)
         return None
+
+    async def _runs_again(self, style: Style, first: Change, arguments: Arguments) -> bool:
+        """Judges a call that has an earlier one's arguments. A tool's other inputs are its context and its records."""
+        effects, frame = first.effects, self.loan.frame
+        if effects.only_writes():
+            if await effects.overwritten(frame, style):
+                return True
+            if await effects.outdated(frame, style, self.all.changes.after(first)):
+                if effects.builds_on_itself():
+                    self._refuse_doubt(first.call, "a record that it read")
+                return True
+        if arguments.context != first.arguments.context:
+            self._refuse_doubt(first.call, "the context or state that it is given")
+        return False
+
+    def _refuse_doubt(self, call: Call, changed: str) -> NoReturn:
+        self.abort(
+            f"the model called {call.tool} again with the same arguments, but {changed} has changed, so that may be "
+            "a repeat or a new call. Give the tool an argument that says what it acts on, or declare repeat=True"
+        )
 
     def note_change(self, use: Use, arguments: Arguments, effects: Effects, value: Any, result: Any) -> None:
         """Takes a call's value, and the result that its framework is given."""
@@ -431,6 +470,14 @@ def _exact_json(value: Any) -> str | None:
     with suppress(TypeError, ValueError):
         return encode(plain(value))
     return None
+
+
+def _contents(context: Any) -> object:
+    """Spells each member that has JSON, since a context may also hold such things as connections."""
+    if isinstance(context, list):
+        return list(map(_contents, context))
+    members = context if isinstance(context, dict) else getattr(context, "__dict__", {})
+    return contents_of(context) or {name: contents_of(member) for name, member in members.items()}
 
 
 def describe_denial(answer: Any) -> str:

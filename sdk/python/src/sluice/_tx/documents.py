@@ -61,6 +61,8 @@ async def find(frame: Frame, style: Style, collection: str, search: Search) -> d
     with frame.lock:
         layers = reversed(list(frame.layer.chain()))
         kept = {key: document for layer in layers for (name, key), document in layer.kept.items() if name == collection}
+        for layer in frame.layer.chain():
+            layer.searches.append(lambda id, document: id[0] == collection and search.matches(id[1], document))
     found = {key: document for key, document in kept.items() if search.matches(key, document)}
     where = {"field": search.field, "equals": search.equals} if search.field else {}
     after, wanted = search.after, search.limit + len(kept) if search.limit else None  # each write may hide a record
@@ -180,6 +182,8 @@ def _give(frame: Frame, record: RecordId, document: Any) -> None:
     with frame.lock:
         frame.first_read.setdefault(record, document)
         frame.last_read[record] = Reading(document, next(_moments))
+        for layer in frame.layer.chain():
+            layer.read[record] = document
 
 
 def _readings(frame: Frame, record: RecordId) -> list[Any]:

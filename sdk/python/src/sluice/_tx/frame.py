@@ -1,7 +1,7 @@
 """What one call of a function has been told, and what it has done that its error would have to take back."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any, Literal, NamedTuple, NoReturn
 
 from .. import sluice_pb2 as pb
@@ -30,6 +30,8 @@ class Layer:
         self.parent = parent
         self.kept: dict[RecordId, Any] = {}  # the JSON of each write that is not sent yet, or None to delete
         self.written: dict[RecordId, Any] = {}  # the same, sent or not
+        self.read: dict[RecordId, Any] = {}  # the JSON that it, or anything within it, was last given
+        self.searches: list[Callable[[RecordId, Any], bool]] = []  # likewise, whether each would find a record
         self.touched: set[str] = set()  # the collections that its tools may have changed, or "*"
         self.calls: list[tuple[Entry, pb.Tool | None]] = []  # of tools, each with its entry in the client's list
         self.has_sent = False  # a write of its own has gone to the gateway

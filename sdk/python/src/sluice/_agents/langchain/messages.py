@@ -8,7 +8,7 @@ from langchain_core.messages import AIMessage, BaseMessage, ToolCall, ToolMessag
 from langgraph.types import Command
 
 from ..._runs.assignment import digest
-from ..calls import Prompt
+from ..calls import Asked, Prompt
 from ..endings import why_cut
 
 ENDING_FIELDS = ("finish_reason", "stop_reason", "stopReason", "done_reason", "status")
@@ -18,17 +18,17 @@ MADE_ID_LENGTH = 9  # which is the only one that Mistral takes
 def prompt_of(messages: Sequence[BaseMessage]) -> Prompt:
     since = itertools.takewhile(lambda message: not isinstance(message, AIMessage), reversed(messages))
     return Prompt(
-        calls=[id for message in messages if isinstance(message, AIMessage) for id, _ in calls_in(message)],
+        calls=[call for message in messages if isinstance(message, AIMessage) for call in calls_in(message)],
         results=[(message.tool_call_id, message.text) for message in messages if isinstance(message, ToolMessage)],
         latest=[message.tool_call_id for message in since if isinstance(message, ToolMessage)],
         others=[message.text for message in messages],
     )
 
 
-def calls_in(response: AIMessage) -> list[tuple[str, str]]:
-    """Returns the id and tool of each call. The malformed ones come last."""
+def calls_in(response: AIMessage) -> list[Asked]:
+    """The malformed ones come last."""
     calls: list[Any] = [*response.tool_calls, *response.invalid_tool_calls]
-    return [(call["id"] or "", call["name"] or "a tool") for call in calls]
+    return [(call["id"] or "", call["name"] or "a tool", call["args"]) for call in calls]
 
 
 def name_malformed_calls(response: AIMessage, prompt: Prompt) -> None:

@@ -18,6 +18,7 @@ from langchain_core.outputs import ChatGeneration, ChatResult
 from ..._wire.style import AWAITING, BLOCKING, Style, finish
 from ..run import describe, running
 from .arguments import parse_strictly
+from .fallbacks import persist
 from .run import GraphRun
 from .streams import require_whole_streams, watching
 
@@ -66,7 +67,7 @@ async def _respond(
         if exchange.recorded is not None:
             return ChatResult(generations=model._convert_cached_generations(_load(exchange.recorded)))
         task = getattr(run_manager, "run_id", None)
-        result: ChatResult = await run.persist(style, ask, lambda: task in run.streaming)
+        result: ChatResult = await persist(run, style, ask, lambda: task in run.streaming)
         exchange.fresh = describe([[message_to_dict(one.message), one.generation_info] for one in result.generations])
         return result
 

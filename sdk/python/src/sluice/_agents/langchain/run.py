@@ -18,7 +18,7 @@ from langgraph.errors import ParentCommand
 
 from ..._errors import MissingTx
 from ..._values.json import encode
-from ..calls import BY_CODE, Call, Prompt, State, Turn
+from ..calls import BY_CODE, Call, Prompt, State, Turn, Where, nearest
 from ..endings import EMPTY_ANSWER
 from ..loan import Loan
 from ..run import AgentRun, Use, lacks_tx, place
@@ -29,7 +29,8 @@ NEW_LINE = "middleware.invoke(tx, agent, input)"
 
 _NO_EVIDENCE = (
     "nothing has said so. In a graph of your own, call middleware.finish(answer) where its model has answered, "
-    "or middleware.finish() where your code knows that the work is done. Give create_agent the middleware"
+    "or middleware.finish() where your code knows that the work is done. A subgraph's does not count. "
+    "Give create_agent the middleware"
 )
 
 
@@ -75,8 +76,12 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         self._tools: dict[UUID, tuple[str, str]] = {}  # the id and tool of each tool's task
         self._taken: dict[UUID | None, Call] = {}  # by the tasks of Sluice's tools
         self._deciders: dict[Call, UUID | None] = {}  # the task of the model that asked for each call, or else its own
+        self._made_in: dict[Call, Where] = {}  # which is the same when a node is retried or resumed
         self._told: dict[Call, str] = {}  # the text of each result
         self._before_pause: set[str | None] = set()  # the ids of the responses at the latest static interrupt
+
+    def where(self) -> Where:
+        return (self, *ensure_config().get("metadata", {}).get("langgraph_checkpoint_ns", "").split("|"))
 
     def _ancestors(self, task: UUID | None) -> Iterator[UUID]:
         while task is not None:
@@ -104,6 +109,10 @@ class GraphRun(AgentRun, BaseCallbackHandler):
                 f"a node failed with {error!r} after it had changed something through Sluice. "
                 "Retry only the part that fails, in a node of its own"
             )
+
+    def note_loop(self) -> None:
+        """Takes the running node's graph for one conversation, even if its history is trimmed or summarized."""
+        self.loops.add(self.where()[:-1])
 
     def is_nested(self) -> bool:
         """Reports whether the running code is in a graph within this one."""
@@ -139,19 +148,22 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         in_tool = isinstance(place.get(), Use) or any(own in self._tools for own in list(self._ancestors(task))[1:])
         if in_tool or (self.one_conversation and self.is_nested()):
             lacks_tx(tool, NEW_LINE)
-        call = self._taken[task] = self.take(id or self._id_of(tool, given), tool)
+        call = self._taken[task] = self.take(id or self._id_of(tool, given), tool, given)
+        self._made_in[call] = self.where()
         self._deciders.setdefault(call, task)
         if call.id != BY_CODE:
             self.finished = False
         return call
 
     def _id_of(self, tool: str, given: Any) -> str:
-        """A node may run a model's call with only its arguments."""
-        for heard in reversed(list(self._heard.values())):
-            for asked, call in zip(heard.response.tool_calls, heard.turn.calls, strict=False):
-                if (call.state, call.tool, asked["args"]) == (State.ASKED, tool, given):
-                    return call.id
-        return BY_CODE
+        """A node may run a model's call with only its arguments, and do so again when it is retried or resumed."""
+        here = self.where()
+        alike = [call for turn in self.turns for call in turn.calls if (call.tool, call.arguments) == (tool, given)]
+        waiting = [call for call in alike if call.state is State.ASKED]
+        turn = nearest([call.turn for call in waiting], here)
+        calls = [call for call in waiting if call.turn is turn]
+        calls += [call for call in alike if self._made_in.get(call) == here]
+        return calls[0].id if calls else BY_CODE
 
     def spells(self, content: Any, call: Call) -> bool:
         return bool(content == self._told.get(call, content))

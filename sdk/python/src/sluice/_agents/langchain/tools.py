@@ -1,12 +1,15 @@
 """Tools and nodes that get a `tx` from the run in their config."""
 
+import dataclasses
 from collections.abc import Callable
 from contextvars import ContextVar
 from typing import Any
 
-from langchain_core.messages import ToolMessage
+from langchain_core.messages import BaseMessage, ToolMessage
 from langchain_core.runnables import ensure_config
 from langchain_core.tools import BaseTool, StructuredTool
+from langgraph.prebuilt import ToolRuntime
+from pydantic import BaseModel
 
 from ..._app.declared import is_async
 from ..._types import Tool
@@ -19,6 +22,8 @@ from .run import current
 
 _asked: ContextVar[tuple[str, Any]] = ContextVar("sluice.asked")
 """The id and the input of the call that is being made. LangChain gives a tool's code neither."""
+
+_COUNTERS = ("_call_count", "remaining_steps", "is_last_step", "jump_to")  # how the framework's own state is named
 
 
 class SluiceTool(BaseTool):
@@ -76,7 +81,9 @@ def catalog_tool(tool: Tool) -> BaseTool:
 
 def function_tool(function: Function, settings: dict[str, Any]) -> BaseTool:
     def work(args: Any, kwargs: dict[str, Any]) -> Work:
-        return function.work(args, kwargs, kwargs.keys() - tool._filter_injected_args(kwargs).keys())
+        supplied = kwargs.keys() - tool._filter_injected_args(kwargs).keys()
+        context = [_users_own(kwargs[name]) for name in sorted(supplied - {"callbacks", "run_manager"})]
+        return dataclasses.replace(function.work(args, kwargs, supplied), context=context)
 
     def call(*args: Any, **kwargs: Any) -> Any:
         return finish(tool._make(BLOCKING, work(args, kwargs)))
@@ -87,6 +94,17 @@ def function_tool(function: Function, settings: dict[str, Any]) -> BaseTool:
     tool: Any = _FunctionTool.from_function(function.disguise(call), function.disguise(call_async), **settings)
     assert isinstance(tool, SluiceTool)
     return tool
+
+
+def _users_own(injected: Any) -> Any:
+    """Leaves out what differs in every turn: the messages, the call's id and the framework's counters."""
+    if isinstance(injected, ToolRuntime):
+        return [_users_own(injected.state), injected.context]
+    if isinstance(injected, dict | BaseModel):
+        return {name: _users_own(value) for name, value in dict(injected).items() if not str(name).endswith(_COUNTERS)}
+    if isinstance(injected, list):
+        return [each for each in injected if not isinstance(each, BaseMessage)]
+    return None if isinstance(injected, str) and injected == _asked.get()[0] else injected
 
 
 def function_node(original: Callable[..., Any]) -> Callable[..., Any]:

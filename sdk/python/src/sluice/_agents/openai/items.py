@@ -9,7 +9,8 @@ from typing import Any
 
 from pydantic import BaseModel
 
-from ..calls import Prompt
+from ..calls import Asked, Prompt
+from ..endings import member_of
 
 CALL_TYPES = {
     *("function_call", "custom_tool_call", "shell_call"),
@@ -23,7 +24,7 @@ def prompt_of(request: dict[str, Any]) -> Prompt:
     items = [] if isinstance(request["input"], str) else list(request["input"])
     since = itertools.takewhile(lambda item: item.get("type") not in CALL_TYPES, reversed(items))
     return Prompt(
-        calls=[item["call_id"] for item in items if "call_id" in item],
+        calls=[_asked(item) for item in items if item.get("type") in CALL_TYPES],
         results=list(_results(items)),
         latest=[item["call_id"] for item in since if _is_result(item)],
         others=[item.get("content") for item in items],
@@ -46,10 +47,15 @@ def _results(items: list[Any]) -> Iterator[tuple[str, Any]]:
                     yield from _results([json.loads(quoted)])
 
 
-def calls_in(response: Any) -> dict[str, str]:
-    """Returns the tool of each call that is for the client, by its id."""
+def calls_in(response: Any) -> list[Asked]:
+    """Returns the calls that are for the client, one for each id."""
     calls = [item for item in response.output if item.type in CALL_TYPES and _awaits_result(item, response.output)]
-    return {item.call_id: getattr(item, "name", None) or item.type.removesuffix("_call") for item in calls}
+    return list({item.call_id: _asked(item) for item in calls}.values())
+
+
+def _asked(item: Any) -> Asked:
+    tool = member_of(item, "name") or str(member_of(item, "type")).removesuffix("_call")
+    return str(member_of(item, "call_id")), str(tool), member_of(item, "arguments")
 
 
 def is_cut_or_empty(response: Any) -> bool:

@@ -38,6 +38,7 @@ class RunnerRun(AgentRun):
         self._handoffs: set[str] = set()  # the names of their tools
         self._nested: dict[Call, RunnerRun] = {}  # that have not finished. One that is interrupted goes on later
         watch_native_tools(current)
+        _watch_guardrails()
 
     def take_request(self, request: dict[str, Any]) -> None:
         self._require_finished_tools()
@@ -50,7 +51,7 @@ class RunnerRun(AgentRun):
     def take_response(self, response: Any, request: dict[str, Any]) -> None:
         hosted = [item for item in response.output if item.type == "shell_call_output"]  # perhaps of an earlier turn
         self.open_calls.close(Prompt([], [(item.call_id, None) for item in hosted], [], []))
-        turn = self.hear(calls_in(response).items(), prompt_of(request))
+        turn = self.hear(calls_in(response), prompt_of(request))
         turn.discardable = False
         self._heard.append((response, turn))
         for call in turn.calls:
@@ -148,6 +149,21 @@ def _watch(tool: agents.FunctionTool) -> None:
 
     watched.watched = True  # type: ignore[attr-defined]
     setattr(owner, name, watched)
+
+
+@functools.cache
+def _watch_guardrails() -> None:
+    """A call whose result is rejected has failed. `as_tool` would pass the rejection on as its agent's answer."""
+    judge = agents.ToolOutputGuardrail.run
+
+    async def watched(guardrail: Any, data: agents.ToolOutputGuardrailData) -> Any:
+        verdict, run = await judge(guardrail, data), current()
+        call = run.find(data.context.tool_call_id, data.context.tool_name) if run else None
+        if call and verdict.behavior["type"] != "allow":
+            call.end(State.FAILED)
+        return verdict
+
+    setattr(agents.ToolOutputGuardrail, "run", watched)  # noqa: B010
 
 
 def _parsed(arguments: str) -> Any:

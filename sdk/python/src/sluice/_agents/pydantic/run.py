@@ -29,7 +29,7 @@ from pydantic_ai.toolsets import ToolsetTool, WrapperToolset
 
 from ..._values.json import decode, same_value
 from ..._wire.style import AWAITING
-from ..calls import Call, Prompt, State, Turn
+from ..calls import Asked, Call, Prompt, State, Turn
 from ..endings import CUT_CALLS, EMPTY_ANSWER, NO_ENDING, why_cut
 from ..loan import Loan
 from ..responses import Exchange
@@ -99,7 +99,7 @@ class PydanticRun(AgentRun):
         return self.responses.exchange(f"model {model.model_name}", describe(request), shown[-1:])
 
     def take_response(self, response: ModelResponse, messages: list[ModelMessage]) -> None:
-        calls = [(call.tool_call_id, call.tool_name) for call in response.tool_calls]
+        calls = _calls([response])
         self.last = dataclasses.replace(response, parts=list(response.parts)), self.hear(calls, _prompt(messages))
         self.arguments, self.approved = {}, {}
         if calls and response.state in ("incomplete", "interrupted"):
@@ -137,6 +137,10 @@ def _parts(messages: list[ModelMessage], kind: Any) -> Iterator[Any]:
     return (part for message in messages for part in message.parts if isinstance(part, kind))
 
 
+def _calls(messages: list[ModelMessage]) -> list[Asked]:
+    return [(call.tool_call_id, call.tool_name, call.args) for call in _parts(messages, ToolCallPart)]
+
+
 def _results(messages: list[ModelMessage]) -> list[tuple[str, Any]]:
     return [(part.tool_call_id, part.content) for part in _parts(messages, ToolReturnPart | RetryPromptPart)]
 
@@ -144,7 +148,7 @@ def _results(messages: list[ModelMessage]) -> list[tuple[str, Any]]:
 def _prompt(messages: list[ModelMessage]) -> Prompt:
     since = list(itertools.takewhile(lambda message: not isinstance(message, ModelResponse), reversed(messages)))
     return Prompt(
-        calls=[call.tool_call_id for call in _parts(messages, ToolCallPart)],
+        calls=_calls(messages),
         results=_results(messages),
         latest=[id for id, _ in _results(since)],
         others=[part.content for part in _parts(messages, UserPromptPart)],

@@ -1,0 +1,255 @@
+"""Which of a model's calls are repeats. See test_agent_contract.py for the plain cases."""
+
+import threading
+from dataclasses import dataclass, field
+from typing import Annotated
+
+import pytest
+from agents import RunContextWrapper
+from conftest import MAX_WAIT_SECONDS
+from langchain.agents import AgentState, create_agent
+from langchain.agents.middleware import ModelCallLimitMiddleware, wrap_model_call
+from langchain_core.messages import AIMessage, ToolMessage
+from langchain_core.tools import InjectedToolArg, InjectedToolCallId
+from langgraph.graph import START, MessagesState, StateGraph
+from langgraph.prebuilt import InjectedState, ToolNode, ToolRuntime
+from langgraph.types import Command, interrupt
+from pydantic_ai import Agent, RunContext
+from pydantic_ai.messages import ModelRequest, ModelResponse, TextPart, ToolCallPart, ToolReturnPart, UserPromptPart
+from test_agent_contract import LangChain, OpenAIAgents, PydanticAI, adapter, play, provider  # noqa: F401
+from test_agent_functions import add, app, count_of, paused, submit  # noqa: F401
+from test_agent_graphs import asking, middleware, sequence
+from test_agent_hazards import RETRY, failing_once
+from test_agents import chat_model, finish, looping, pydantic_model
+
+import sluice
+from sluice import pydantic_ai
+from sluice.langchain import SluiceMiddleware, tools
+
+# ruff: noqa: F811
+
+
+def running(graph):
+    return lambda tx: middleware.invoke(tx, graph, {"messages": "Go."}) and None
+
+
+def pay(tx, order: str, text: str) -> None:
+    tx.call("charge", {"order": order, "text": text})
+
+
+def calling(tool, *arguments, id="call_0"):
+    return AIMessage("", tool_calls=[{"name": tool, "args": each, "id": id} for each in arguments])
+
+
+@pytest.mark.parametrize("reads", ["by key", "in a function", "by a search"])
+def test_a_function_runs_again_if_what_it_read_has_changed(adapter, provider, play, app, order, reads):
+    lines, totals, runs = app.records("lines", int), app.records("totals", int), []
+
+    @app.transactional
+    def line(tx, name):
+        return lines.get(tx, order.id + name, 0)
+
+    def add_line(tx, name: str, cents: int) -> None:
+        lines.set(tx, order.id + name, cents)
+
+    def add_elsewhere(tx) -> None:
+        lines.set(tx, "other" + order.id, 1)
+
+    def total(tx) -> None:
+        if reads == "by a search":
+            runs.append(sum(lines.find(tx, prefix=order.id).values()))
+        else:
+            runs.append(sum(lines.get(tx, order.id + n, 0) if reads == "by key" else line(tx, n) for n in "ab"))
+        totals.set(tx, order.id, runs[-1])
+
+    script = [[("add_line", {"name": name, "cents": 5}), ("total", {})] for name in "ab"]
+    play(adapter.workflow(add_line, add_elsewhere, total), *script, [("add_elsewhere", {}), ("total", {})], "Done.")
+    assert (app.run(lambda tx: totals.get(tx, order.id)).value, runs) == (10, [5, 10])
+
+
+def test_a_function_that_adds_to_its_own_write_is_not_run_again_for_what_it_read(adapter, play, app, add, order):
+    prices = app.records("prices", int)
+
+    def sell(tx) -> None:
+        add(tx, prices.get(tx, order.id, 1))
+
+    def reprice(tx) -> None:
+        prices.set(tx, order.id, 2)
+
+    with pytest.raises(sluice.AbortedError, match="a repeat or a new call"):
+        play(adapter.workflow(sell, reprice), [("sell", {}), ("reprice", {})], [("sell", {})], "Done.")
+    assert count_of(app, add) == 0
+
+
+def test_a_functions_own_write_does_not_make_its_search_stale(adapter, play, app, order):
+    lines = app.records("lines", int)
+
+    def append(tx, cents: int) -> None:
+        lines.set(tx, f"{order.id}{len(lines.find(tx, prefix=order.id))}", cents)
+
+    play(adapter.workflow(append), *[[("append", {"cents": 5})]] * 2, "Done.")
+    assert app.run(lambda tx: len(lines.find(tx, prefix=order.id))).value == 1
+
+
+@pytest.mark.parametrize("ids", ["left out", "all the same", "empty"])
+@pytest.mark.parametrize("cause", ["a retry", "an interrupt"])
+def test_a_node_that_runs_again_makes_no_call_again(app, add, submit, cause, ids):
+    (add_tool,), flaky = tools(add), failing_once()
+
+    def by_hand(state):
+        results = []
+        for call in state["messages"][-1].tool_calls:
+            if call["args"]["amount"] == 100:
+                flaky() if cause == "a retry" else interrupt("So much?")
+            result = add_tool.invoke(call["args"]) if ids == "left out" else add_tool.invoke(call).content
+            results.append(ToolMessage(result, tool_call_id=call["id"]))
+        return {"messages": results}
+
+    turn = calling("add", {"amount": 1}, {"amount": 10}, {"amount": 100}, id="" if ids == "empty" else "call_0")
+    graph = StateGraph(MessagesState)
+    graph.add_node("model", lambda state: asking("Done." if state["messages"][1:] else turn)(state))
+    handle = submit(running(looping(graph.add_node("tools", by_hand, retry_policy=RETRY)).compile()))
+    if cause == "an interrupt":
+        app.answer(paused(handle), True)
+    handle.result(MAX_WAIT_SECONDS)
+    assert count_of(app, add) == 111
+
+
+@pytest.mark.parametrize("injected", ["a field of the state", "by the node"])
+def test_a_call_with_another_injected_value_is_not_taken_for_a_repeat(app, order, injected):
+    class State(AgentState):
+        guest: str
+
+    def select(guest: str, id: Annotated[str, InjectedToolCallId]) -> Command:
+        """Selects a guest."""
+        return Command(update={"guest": guest, "messages": [ToolMessage("Selected.", tool_call_id=id)]})
+
+    mark = InjectedToolArg if injected == "by the node" else InjectedState("guest")
+
+    def bill(tx, guest: Annotated[str, mark]) -> None:
+        pay(tx, order.id, guest)
+
+    def by_hand(state):
+        (call,) = state["messages"][-1].tool_calls
+        return {"messages": [bill_tool.invoke({**call, "args": {"guest": guests.pop(0)}})]}
+
+    (bill_tool,), guests, billing = tools(bill), ["ada", "bob", "bob"], [("bill", {})]
+    if injected == "by the node":
+        graph = StateGraph(MessagesState).add_node("model", asking(*[billing] * 3, "Done."))
+        agent = looping(graph.add_node("tools", by_hand)).compile()
+    else:
+        script = [turn for guest in guests for turn in ([("select", {"guest": guest})], billing)]
+        model = chat_model([*script, "Done."])
+        agent = create_agent(model, [select, bill_tool], middleware=[middleware], state_schema=State)
+    with pytest.raises(sluice.AbortedError, match="a repeat or a new call"):
+        app.run(running(agent))
+    assert order.settled() == (10, ["charge(ada)", "refund(ada)"])
+
+
+@dataclass
+class Desk:
+    guest: str = "ada"
+    connection: object = field(default_factory=object)
+
+
+@pytest.mark.parametrize(("guest", "repeat"), [("ada", False), ("bob", False), ("bob", True)])
+def test_a_call_is_a_repeat_only_in_the_same_context(adapter, play, app, order, guest, repeat):
+    kind, member = {
+        PydanticAI: (RunContext[Desk], "deps"),
+        LangChain: (ToolRuntime[Desk], "context"),
+        OpenAIAgents: (RunContextWrapper[Desk], "context"),
+    }[type(adapter)]
+    desk = Desk()
+
+    def select() -> None:
+        """Selects the next guest."""
+        desk.guest = guest
+
+    @app.transactional(repeat=repeat)
+    def bill(tx, runtime: kind) -> None:
+        pay(tx, order.id, getattr(runtime, member).guest)
+
+    workflow = adapter.workflow(bill, plain=[select], **{member: desk})
+    script = [("bill", {})], [("select", {})], [("bill", {})], "Done."
+    if guest == "ada" or repeat:
+        play(workflow, *script)
+        assert order.settled() == (10, ["charge(ada)", "charge(bob)"][: 1 + repeat])
+    else:
+        with pytest.raises(sluice.AbortedError, match="a repeat or a new call"):
+            play(workflow, *script)
+        assert order.settled() == (10, ["charge(ada)", "refund(ada)"])
+
+
+def test_an_agent_within_a_graph_is_one_conversation_though_its_history_is_summarized(app, order):
+    @wrap_model_call
+    def summarize(request, handler):
+        return handler(request.override(messages=[chat_model(["So far, so good."]).invoke(request.messages)]))
+
+    shop, charge = SluiceMiddleware(app.client, ["charge"]), [("charge", order.text())]
+    agent = create_agent(chat_model([charge, charge, "Done."]), middleware=[summarize, shop])
+
+    def work(tx):
+        with sluice.separate_tasks():
+            running(sequence(agent, finish))(tx)
+
+    app.run(work)
+    assert order.settled() == (10, ["charge()"])
+
+
+def test_what_every_turn_changes_does_not_make_a_call_new(app, add):
+    def count(
+        tx,
+        id: Annotated[str, InjectedToolCallId],
+        state: Annotated[dict, InjectedState],
+        messages: Annotated[list, InjectedState("messages")],
+    ) -> int:
+        return add(tx, 1)
+
+    model = chat_model([[("count", {})], [("count", {})], "Done."])
+    app.run(running(create_agent(model, tools(count), middleware=[middleware, ModelCallLimitMiddleware(run_limit=9)])))
+    assert count_of(app, add) == 1
+
+
+def test_a_reused_id_in_an_old_history_does_not_excuse_a_second_run(app, order):
+    history = [
+        ModelRequest([UserPromptPart("Pay for yesterday.")]),
+        ModelResponse([ToolCallPart("pay", order.text("yesterday"), "call_0")]),
+        ModelRequest([ToolReturnPart("pay", None, "call_0")]),
+        ModelResponse([TextPart("Paid.")]),
+    ]
+    first, second = (ModelResponse([ToolCallPart("pay", order.text(text), "call_0")]) for text in ("tea", "Tea"))
+    agent = Agent(pydantic_model([first, "Payed.", second, "Paid."]), tools=pydantic_ai.tools(pay))
+
+    def until_well_spelled(tx):
+        while pydantic_ai.run_sync(tx, agent, "Pay for tea.", message_history=history).output != "Paid.":
+            pass
+
+    with pytest.raises(sluice.AbortedError, match="without knowing"):
+        app.run(until_well_spelled)
+    assert order.settled() == (10, ["charge(tea)", "refund(tea)"])
+
+
+@pytest.mark.parametrize("texts", [("tea", "jam"), ("tea", "tea")])
+def test_conversations_side_by_side_are_told_apart_though_their_calls_have_one_id(app, order, texts):
+    abreast = threading.Barrier(2, timeout=MAX_WAIT_SECONDS)
+
+    def buy(tx, text: str) -> str:
+        tx.call("charge", order.text(text), repeat=True)
+        return text
+
+    def clerk(text):
+        ask = asking(*[calling("buy", {"text": text})] * 2, "Done.")
+        loop = StateGraph(MessagesState).add_node("model", lambda state: (ask(state), abreast.wait())[0])
+        return looping(loop.add_node(ToolNode(tools(buy)))).compile()
+
+    graph = StateGraph(MessagesState).add_node("done", lambda _: middleware.finish())
+    for name, text in zip(("ada", "bob"), texts, strict=True):
+        graph.add_node(name, clerk(text)).add_edge(START, name)
+
+    def both(tx):
+        with sluice.separate_tasks():
+            state = middleware.invoke(tx, graph.add_edge(["ada", "bob"], "done").compile(), {"messages": "Go."})
+        return ["repeat" in message.text for message in state["messages"] if message.type == "tool"]
+
+    assert app.run(both).value == [False, True] * 2
+    assert sorted(order.settled()[1]) == sorted(f"charge({text})" for text in texts)
