@@ -45,8 +45,43 @@ The design was first tried in a prototype with 50 tests, whose two adapters had 
 ## What remains
 
 - `finish()` after a limit commits half of the work, and so does `finish(answer)` with a writer's answer. Both are the author's statement.
-- A LangChain fallback model is asked only after the first has failed for a minute. The wrapped method cannot see that a fallback exists.
+- By default the Agents SDK tells its model of a tool's exception, even that of a `set` which rule 4 refuses. If the model then says "Done", the rest commits unless that tool is required.
+- An `interrupt` in a tool or node that has charged ends the run with LangGraph's bare `GraphInterrupt`, which does not say why.
 - After a read with resources has raised, the model is still asked until it ends, although the run cannot commit.
+
+## The attempt to break it
+
+Somebody who had written none of the adapters wrote programs from the guide, on real clusters. These committed wrongly, besides those in [repeated-calls](repeated-calls.md#the-attempt-to-break-it):
+
+| program | what committed | the rule now |
+| --- | --- | --- |
+| One subgraph gives up at its limit, and another calls `finish(answer)` | half of the first one's work | Only the outermost graph's `finish` counts. To track which subgraphs have finished would miss one that gave up before any call |
+| An `as_tool` agent stops at a tool, whose result a guardrail rejects | the rejected change, while the caller's model read "No" | A call whose result is rejected has failed |
+| A tool of the Agents SDK raises `Fail` | the charge before it | `Fail` ends the agent |
+
+A LangChain fallback waited a minute in every turn, and Pydantic AI's did not wait. Now the two classes that hold fallbacks are wrapped, and only the outermost wrapper asks again. To ask each model just once would refund a charge whenever all of them failed together.
+
+The real clients of Anthropic, Bedrock, Gemini and Ollama were each given a 429, a 503, a closed connection, a 400 and a 401. Bedrock's three outages were not recognized, nor was Anthropic's `overloaded_error` within a stream. Now they are.
+
+These held:
+
+- `as_tool` with an approval, a denial, a limit, a time-out, a tripwire, a rejected call, and a guardrail that asks a model. A tool's time-out, in 6 cases. `interrupt` in a node or a tool, after a write or a charge.
+- `require` with a tool that is denied, raises or is misspelled, in 18 cases.
+- The README's example of 0.2.0, its three Python examples for frameworks and its DBOS example fail at their first function, and show the new line. So do the three with only their functions ported.
+- Six submitted agents met four 429s or 503s each, and another met 429s for 70 seconds. All committed.
+
+### A real model
+
+SmolLM2-135M-Instruct, at 8 bits on llama.cpp, chose each call of 105 runs, 35 in each framework. A grammar held it to four actions with fixed arguments: take stock, charge, mail, or answer. A shim turned its choice into a chat completion.
+All three tools were required, and a run had ten turns. The first 60 runs repeated little, so the other 45 had a vaguer prompt and a temperature of 2. Every second prompt had a worked example.
+
+| ending | first 60 | other 45 | of all these, with a repeated call |
+| --- | --- | --- | --- |
+| committed | 45 | 17 | 3 |
+| a required tool was missing | 12 | 25, of which 9 made no call | 0 |
+| the limit of turns | 3 | 3 | 6 |
+
+So 9 runs repeated a call, and 5 of them the charge. By the shop's own record, none charged twice, and none committed without its required tools. Each commit took the stock, charged and mailed once. Every other charge was refunded.
 
 ## Tests that were replaced or deleted
 
@@ -66,4 +101,9 @@ The design was first tried in a prototype with 50 tests, whose two adapters had 
 | the reproductions `py_agents.py`, `py_limits.py`, `py_proxy.py` and `py_streams.py` | cases in `test_agent_contract.py`, `test_agent_graphs.py`, `test_agent_cut_short.py` and `test_agent_endings.py` |
 | the outside check's model that is down | raises `OSError`, since a `ConnectionError` is now waited out. Its careless caller also catches `SluiceError` |
 
-[repeated-calls](repeated-calls.md) lists the rest.
+[repeated-calls](repeated-calls.md) lists the rest. A second reader found:
+
+- `test_agent_graphs.py` had lost the cases in which a dropped, failed or real call looks like a structured answer. `test_finish_takes_no_call_for_an_answer` restores them. Its cases without `finish` would fail for any graph, so only those with it test a cut loop.
+- The outside check's judge is as strict, and its caller is more careless. It passed with 105 agents and 17 faults. But with `OSError` it no longer has a caller that catches an outage. `test_a_caller_that_catches_an_outage_commits_no_charge` has one, though without faults.
+
+Since then, the outer graph of `test_a_static_interrupt_shows_the_calls_that_will_be_made` calls `finish` too. Its assertions are unchanged.

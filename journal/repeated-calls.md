@@ -43,7 +43,33 @@ To abort at each repeat is safe, but none of that model's 20 runs committed unde
 - **Looking up and making a call are one turn.** At first they were not, and a test failed: LangGraph retried an async `ToolNode` while a charge of its first try was still running.
 - **The same call, run again by a hook or a retried node,** gets its first result as it was. A repeat by code, or by another conversation, still aborts, since no model could be told.
 
-A repeat in other words is not caught. The rule has been run only with scripted models.
+A repeat in other words is not caught. [agents-contract](agents-contract.md#a-real-model) has the runs with a real model.
+
+## The attempt to break it
+
+Six kinds of ordinary program committed a wrong result in Python. `test_agent_repeats.py` has each.
+
+| program | what committed | the rule now |
+| --- | --- | --- |
+| add a line, `total()`, add a line, `total()` | a total of 5, for lines of 10 | A function that only wrote also runs again if what it read, or searched for, has changed |
+| select a guest, `bill()`, select another, `bill()`, with the guest in the context or state | one charge of two | A repeat whose context has changed aborts |
+| a node that makes calls by their arguments is retried | 122 added for 111 | A call is known again by its arguments and its node's execution, which a retry or a resumption keeps |
+| an agent is run twice from a history that has a `call_0`, and its model uses that id again | two charges | Between runs, a call is known by its id, tool and arguments, and by how many like it came before |
+| two subgraphs side by side have a `call_0`, under `separate_tasks` | one charge of two | An id means the call of the nearest graph |
+| an agent within a graph summarizes its history, under `separate_tasks` | two charges | A loop that has the middleware is one conversation |
+
+The first two have one cause: arguments are not a tool's only input. The obvious cure is to run a call again whenever any input has changed. That doubles "sell, change the price, sell again by mistake",
+and a charge whose context holds the balance that it lowered. To answer it as a repeat loses a call that was meant. Nothing shows which is right, so both abort, with an error that asks for an argument.
+Only a function that reads none of its own writes runs again, since it cannot add to them. If it writes under a new random key, it leaves a second record.
+
+These remain:
+
+- A function that has charged is answered as a repeat even if the cart that it read has changed. The model is told so. To abort would also end each run that updates its order between a charge and its repeat.
+- A part of a context that has no JSON is not compared. A context that only counts or logs makes a true repeat abort.
+- Under `separate_tasks`, a hand-written loop that drops every earlier call from its prompt can charge twice. It looks just like a loop over separate orders. Without `separate_tasks` it aborts.
+
+These held. A repeat of each of five kinds of tool took effect once: an irreversible and a transactional function, and SMTP, PostgreSQL and HTTP tools.
+`sluice mcp` was given 150 random workflows, 75 of them with a repair, in which 1,441 calls were repeats, some sent three at once. Each answer, and each effect at the shop, was as the rule says.
 
 ## Tests that were replaced
 

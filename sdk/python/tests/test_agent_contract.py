@@ -688,6 +688,15 @@ def test_model_429_fails_for_good_no_longer(adapter, provider, app, order, monke
     assert handle.result(MAX_WAIT_SECONDS) == "Done."
 
 
+def test_a_caller_that_catches_an_outage_commits_no_charge(adapter, provider, app, order, monkeypatch):
+    monkeypatch.setattr(agent_runs, "RETRY_SECONDS", 0)
+    adapter.is_async = False
+    provider.script += [[("charge", order.text())], Failure(None)]
+    with pytest.raises(sluice.SluiceError, match="provider is failing"):
+        app.run(either(adapter.workflow(), lambda tx: "Sorry."), max_attempts=1)
+    assert order.settled() == UNDONE
+
+
 BEDROCK = {"ResponseMetadata": {"HTTPStatusCode": 429, "HTTPHeaders": {"retry-after": "2"}}}
 
 
