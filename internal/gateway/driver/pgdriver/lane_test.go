@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"sluice/internal/gateway/driver"
+	"sluice/internal/gateway/driver/pgdriver/pgtest"
 	"sluice/internal/transport/wire"
 )
 
@@ -201,6 +202,25 @@ func readOnlyServer(l *lab) {
 	l.url = writable
 	l.open()
 	l.one("accepted", l.add("stock/a", 1))
+}
+
+// The lane's session is open already, so it is a statement that meets the fence.
+func TestAServerThatBecomesReadOnlyRefusesNobody(t *testing.T) {
+	t.Parallel()
+	l := newLab(t, pgtest.Start(t))
+	l.start(stockSchema, stockConfig)
+	l.one("accepted", l.add("stock/a", 1))
+	l.setReadOnly("on")
+	l.wantAnswer(l.batch(steps{l.add("stock/a", 1)}), driver.NoAnswer, "25006")
+	l.setReadOnly("off")
+	l.one("accepted", l.add("stock/a", 1))
+	l.want("SELECT n FROM stock WHERE k = 'a'", "102")
+}
+
+func (l *lab) setReadOnly(setting string) {
+	l.db.Run(l, "ALTER SYSTEM SET default_transaction_read_only = "+setting)
+	l.db.Run(l, "SELECT pg_reload_conf()")
+	l.await(func() bool { l.db.Reset(); return l.db.Text(l, "SHOW transaction_read_only") == setting }) // a new session follows the signals to all others
 }
 
 func fullDisk(l *lab) {

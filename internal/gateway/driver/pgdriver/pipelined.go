@@ -103,6 +103,9 @@ func (p *planner) add(step *driver.Step, u *usage) (ok bool) {
 	if !record.Writes(op) {
 		return step.Exact || op.Kind != wire.Op_GET && p.number(u, op)
 	}
+	if seen, known := p.expected[u]; known && p.indirect && u.records.Documents && !step.Exact {
+		p.expect(u, seen) // see unseen.go
+	}
 	p.indirect = p.indirect || u.Triggers
 	switch {
 	case u.Rules: // PostgreSQL does not apply most rules to a write inside WITH

@@ -97,9 +97,7 @@ func TestTheLaneLeavesAnOldPrimaryThatThePoolHasLeft(t *testing.T) {
 func TestAStatementLeavesAPrimaryThatHasBeenMadeReadOnly(t *testing.T) {
 	p := startPair(t)
 	p.read("get")
-	p.db.Run(p, "ALTER SYSTEM SET default_transaction_read_only = on")
-	p.db.Run(p, "SELECT pg_reload_conf()")
-	p.await(func() bool { p.db.Reset(); return p.db.Text(p, "SHOW transaction_read_only") == "on" }) // a new session follows the signals to all others
+	p.setReadOnly("on")
 	p.promote()
 	p.target.Store(p.standby)
 	p.sendUntilAnswered(p.call("bump", "{}").Call)

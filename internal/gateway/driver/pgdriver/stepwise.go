@@ -26,6 +26,7 @@ type stepper struct {
 	*attempt
 	step       int // that is being applied, or -1
 	records    map[*usage]*followed
+	seen       sightings
 	spent      time.Duration // on steps that run the user's code
 	rehearsing bool          // nothing will be committed
 }
@@ -60,6 +61,7 @@ func (t *transaction) stepwise(ctx context.Context, a *attempt) (verdict *wire.V
 	for _, r := range s.records {
 		r.initial = r.json
 	}
+	s.seen = s.firstSightings()
 	err = s.applyAll(ctx)
 	if hasCode(err, uniqueViolation) {
 		err = s.blameInsert(ctx, err)
@@ -348,6 +350,9 @@ func (s *stepper) apply(ctx context.Context, step *driver.Step, u *usage) error 
 	case step.Result != nil:
 		return s.repeatRead(ctx, step)
 	case step.Call != nil:
+		if step.Call.Tool.Collection() != "" {
+			clear(s.seen)
+		}
 		return s.call(ctx, step.Call)
 	}
 	if err := s.refresh(ctx, u); err != nil {
@@ -359,6 +364,7 @@ func (s *stepper) apply(ctx context.Context, step *driver.Step, u *usage) error 
 		if !ok || !matches(r.value, expected) {
 			return errStale
 		}
+		s.seen.note(u, r.json)
 	}
 	after, refused := record.Apply(r.json, step.Op)
 	if refused != step.Op.Refused {
@@ -371,7 +377,11 @@ func (s *stepper) apply(ctx context.Context, step *driver.Step, u *usage) error 
 	if err != nil {
 		return err
 	}
+	found := r.json
 	if err := s.write(ctx, u, v); err != nil {
+		return err
+	}
+	if err := s.seen.noteWrite(u, found, after, r.json); err != nil {
 		return err
 	}
 	return s.checkGenerated(ctx, u, v)
