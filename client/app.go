@@ -204,6 +204,9 @@ func declare[In, Out any](app *App, t Tool, tier string, fn func(context.Context
 		value, err := encodeResult(result)
 		if err != nil {
 			lost := resultLost{error: fmt.Errorf("its result is not JSON: %w", err)}
+			if undo != nil && value == nil {
+				value = encodeForUndo(result)
+			}
 			if undo != nil {
 				lost.forTheUndo = value
 			}
@@ -219,7 +222,7 @@ func runUndo[In, Out any](ctx context.Context, invocation *api.Invocation, undo 
 	if invocation.ResultJson == "" {
 		return nil, Refuse(fmt.Sprintf("the undo of %s needs the call's result, which was lost", invocation.Name), nil)
 	}
-	if err := decode([]byte(invocation.ResultJson), &result); err != nil {
+	if err := decodeForUndo([]byte(invocation.ResultJson), &result); err != nil {
 		return nil, Refuse(fmt.Sprintf("the call's result does not fit a %T: %v", result, err), nil)
 	}
 	return []byte("null"), undo(ctx, result, input)

@@ -100,7 +100,8 @@ func (tx *Tx) Call(ctx context.Context, tool string, arguments json.RawMessage) 
 		return Answer{}, errNoTx(tool)
 	}
 	reads, collection := tx.run.describe(tool)
-	if err := tx.hold(ctx, tool, reads); err != nil {
+	isNewer := tx.run.tools[tool] == nil && !isCollectionTool(tool) // than the list, so only its answer says whether it reads
+	if err := tx.hold(ctx, tool, reads || isNewer); err != nil {
 		return Answer{}, err
 	}
 	defer tx.release()
@@ -113,10 +114,16 @@ func (tx *Tx) Call(ctx context.Context, tool string, arguments json.RawMessage) 
 		return Answer{}, err
 	}
 	tx.locked(func() {
-		a := c.answer
-		tx.layer.acted = tx.layer.acted || tx.run.hasChanged(c)
+		a, changed := c.answer, tx.run.hasChanged(c)
+		if changed && tx.together > 1 {
+			err = tx.run.attempt.refuseOverlap(tool, "another call")
+		}
+		tx.layer.acted = tx.layer.acted || changed
 		tx.strand.hear(news{[3]string{"call", c.tool, c.arguments}, a.ValueJson, a.Error.GetMessage(), a.Kind, a.GetStatus()})
 	})
+	if err != nil {
+		return Answer{}, err
+	}
 	return c.result()
 }
 

@@ -53,11 +53,10 @@ func decode(data []byte, into any) error {
 var exactOptions = jsonv2.JoinOptions(
 	jsonv1.DefaultOptionsV1(),
 	jsonv1.UnmarshalArrayFromAnyLength(false),
-	jsonv2.WithUnmarshalers(jsonv2.JoinUnmarshalers(
-		jsonv2.UnmarshalFromFunc(decodeUntypedNumber),
-		jsonv2.UnmarshalFromFunc(decodeFloat),
-	)),
+	jsonv2.WithUnmarshalers(exactNumbers),
 )
+
+var exactNumbers = jsonv2.JoinUnmarshalers(jsonv2.UnmarshalFromFunc(decodeUntypedNumber), jsonv2.UnmarshalFromFunc(decodeFloat))
 
 // decodeUntypedNumber leaves any other kind of value to the default rules.
 func decodeUntypedNumber(d *jsontext.Decoder, into *any) error {

@@ -94,13 +94,17 @@ func (r *run) reliedOn() (tools []*api.Tool) {
 	return tools
 }
 
-// ask calls one of the tools that read a collection. The writes that are kept back stay so.
+// ask calls one of the tools of a collection. The writes that are kept back stay so.
 func (r *run) ask(ctx context.Context, tool string, arguments any) (*call, error) {
 	text, err := encode(arguments)
 	if err != nil {
 		return nil, fmt.Errorf("the arguments of %s: %w", tool, err)
 	}
-	c := &call{signature: signature{tool, string(text)}}
+	return r.askWith(ctx, signature{tool, string(text)})
+}
+
+func (r *run) askWith(ctx context.Context, sig signature) (c *call, err error) {
+	c = &call{signature: sig}
 	r.attempt.mu.Lock()
 	if err = r.usable(); err == nil {
 		r.start(c)
@@ -130,11 +134,41 @@ func (tx *Tx) fetch(ctx context.Context, at address, trustKnown bool) (d documen
 	if err != nil {
 		return noRecord, err
 	}
-	if d = document(c.answer.ValueJson); d == "null" {
-		d = noRecord
-	}
+	d = documentIn(c)
 	tx.locked(func() { tx.run.learn(at, d, c) })
 	return d, nil
+}
+
+// expectation returns a record as it was before a tool that may have changed it, if a write may rest on that and go at once.
+// Such a write cannot be dropped, so it is only for code whose error would end the workflow anyway. Nor may it overtake another.
+func (tx *Tx) expectation(at address) (d document, found bool) {
+	tx.locked(func() {
+		var isCurrent bool
+		d, isCurrent = tx.run.known(at)
+		found = d != noRecord && !isCurrent && (tx.layer.parent == nil || tx.layer.acted) && len(tx.layer.keptWrites(anyCollection)) == 0
+	})
+	return d, found && tx.run.attempt.client.level.Load() >= protocolLevel
+}
+
+// putIf reports whether the record was as expected, and has been written. That spares reading it first.
+// The call also fails if the two documents together are too large.
+func (tx *Tx) putIf(ctx context.Context, at address, expected, d document) bool {
+	key, _ := json.Marshal(at.key) // a string always has JSON
+	c, err := tx.run.askWith(ctx, signature{at.collection + ".put", fmt.Sprintf(`{"expect":%s,"key":%s,"value":%s}`, expected, key, d)})
+	if _, refused := err.(*RefusedError); refused {
+		d = documentIn(c)
+	} else if err != nil {
+		return false
+	}
+	tx.locked(func() { tx.run.learn(at, d, c) })
+	return err == nil
+}
+
+func documentIn(c *call) document {
+	if c.answer.ValueJson == "null" {
+		return noRecord
+	}
+	return document(c.answer.ValueJson)
 }
 
 // noteReading notes that the code of tx is about to see a record. It is called with the attempt's lock held.

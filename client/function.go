@@ -72,6 +72,8 @@ func (tx *Tx) whole(ctx context.Context, name string, body func(*layer) error) (
 	defer tx.locked(func() {
 		if err != nil && inner.acted {
 			tx.run.fail(err)
+		} else if err != nil {
+			tx.keepReadings(inner)
 		}
 	})
 	err = errNoReturn

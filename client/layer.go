@@ -60,6 +60,20 @@ func (l *layer) absorb(inner *layer) {
 	l.acted = l.acted || inner.acted
 }
 
+// keepReadings takes over what only a failed function has read, as it is without that function's writes. A variable may still hold it.
+func (tx *Tx) keepReadings(failed *layer) {
+	for at := range failed.lastRead {
+		if _, found := tx.layer.lastReading(at); found {
+			continue
+		}
+		read, found := tx.layer.keptDocument(at)
+		if !found {
+			read = tx.run.documents[at].document
+		}
+		put(&tx.layer.lastRead, at, read)
+	}
+}
+
 // put makes a map when it is first needed, since most workflows need few of theirs.
 func put[K comparable, V any](m *map[K]V, key K, value V) {
 	if *m == nil {

@@ -10,6 +10,9 @@ import (
 	"slices"
 	"strings"
 
+	jsonv2 "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
 	"sluice/api"
 )
 
@@ -27,6 +30,9 @@ func load[T any](at address, d document) (T, error) {
 	if stored, own := otherCase(valueOf([]byte(d)), valueOf(known)); stored != "" {
 		return *new(T), api.Errorf(api.Error_INVALID, "%s has the member %q, which its type calls %q: "+
 			"put the stored name in the field's tag, or use `sluice records rename`", at, stored, own)
+	}
+	if err := jsonv2.Unmarshal([]byte(d), new(T), exactOptions, jsontext.AllowDuplicateNames(false)); err != nil {
+		return *new(T), api.Errorf(api.Error_INVALID, "%s has two members that its type takes for one: %v", at, err)
 	}
 	return value, nil
 }

@@ -72,6 +72,7 @@ func TestAnUpdateWritesOnlyItsMembersOrIsRefused(t *testing.T) {
 		want    string // JSON, or words of the error
 	}{
 		{updated[shipment], `{"crates":3}`, crates, `{"crates":4}`},
+		{updated[shipment], `{"paid":true,"Paid":false}`, crates, "two members that its type takes for one"},
 		{updated[shipment], `{"crates":3}`, members{"insured": false, "paid": false}, `{"crates":3,"insured":false,"paid":false}`},
 		{updated[shipment], `{"z":1,"at":"2027-01-06T10:00:00.000Z","to":{"street":"Kai"}}`, crates, `{"z":1,"at":"2027-01-06T10:00:00.000Z","to":{"street":"Kai"},"crates":4}`},
 		{updated[shipment], `{"crates":null,"insured":null}`, crates, `{"crates":4,"insured":null}`},

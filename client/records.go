@@ -109,24 +109,35 @@ func (r Records[T]) Update(ctx context.Context, tx *Tx, key string, members Memb
 		given[name] = document(text)
 	}
 	return tx.write(ctx, r.name+".Update", at, func(readings []document) (edit, error) {
-		now, err := tx.fetch(ctx, at, true)
-		switch {
-		case err != nil:
-			return edit{}, err
-		case now == noRecord:
-			return edit{}, fmt.Errorf("%s cannot be updated: %w", at, ErrNoRecord)
-		case !now.isObject():
-			return edit{}, api.Errorf(api.Error_INVALID, "%s is not an object, so it has no members: use Set", at)
-		}
-		for _, name := range slices.Sorted(maps.Keys(given)) {
-			for _, read := range readings {
-				if was, is := read.member(name), now.member(name); !was.equals(is) {
-					return edit{}, errOverwrites(at, "its "+name, was, is)
-				}
+		if expected, found := tx.expectation(at); found {
+			if e, err := planUpdate[T](at, given, readings, expected); err == nil && tx.putIf(ctx, at, expected, e.result) {
+				e.sent = true
+				return e, nil
 			}
 		}
-		return edit{now.with(given), given}, checkUpdate[T](at, now, given)
+		now, err := tx.fetch(ctx, at, true)
+		if err != nil {
+			return edit{}, err
+		}
+		return planUpdate[T](at, given, readings, now)
 	})
+}
+
+func planUpdate[T any](at address, given map[string]document, readings []document, now document) (edit, error) {
+	switch {
+	case now == noRecord:
+		return edit{}, fmt.Errorf("%s cannot be updated: %w", at, ErrNoRecord)
+	case !now.isObject():
+		return edit{}, api.Errorf(api.Error_INVALID, "%s is not an object, so it has no members: use Set", at)
+	}
+	for _, name := range slices.Sorted(maps.Keys(given)) {
+		for _, read := range readings {
+			if was, is := read.member(name), now.member(name); !was.equals(is) {
+				return edit{}, errOverwrites(at, "its "+name, was, is)
+			}
+		}
+	}
+	return edit{result: now.with(given), members: given}, checkUpdate[T](at, now, given)
 }
 
 // Delete deletes a record, if there is one.
@@ -155,6 +166,7 @@ func (tx *Tx) useRecords(ctx context.Context, operation string, reads bool, body
 type edit struct {
 	result  document
 	members map[string]document // nil if it replaces the whole record
+	sent    bool                // by putIf
 }
 
 // applyTo returns what a reading becomes for the code that has made the edit. Its other members are as old as they were.
@@ -190,7 +202,7 @@ func (tx *Tx) write(ctx context.Context, operation string, at address, plan func
 			}
 		})
 		e, err := plan(slices.Compact(readings))
-		if err == nil {
+		if err == nil && !e.sent {
 			err = tx.keep(ctx, write{at, e.result})
 		}
 		if err != nil {

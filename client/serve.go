@@ -43,6 +43,7 @@ type Handler struct {
 
 // Handle makes a Handler of a workflow's function. Each run gets its own copy of the input.
 // An input that does not fit In, or has a member that In lacks, is handed back for a worker with another type.
+// A member that the input lacks is zero, as in encoding/json. To require one, have In's UnmarshalJSON return an error.
 func Handle[In, Out any](fn func(context.Context, *Tx, In) (Out, error)) Handler {
 	run := func(ctx context.Context, c *Client, w Workflow) (bool, error) {
 		result, err := Run(ctx, c, w, func(ctx context.Context, tx *Tx) (out Out, err error) {
@@ -54,9 +55,7 @@ func Handle[In, Out any](fn func(context.Context, *Tx, In) (Out, error)) Handler
 		})
 		return result.Repeat, err
 	}
-	return Handler{Run: run, schema: digestOfType[In](), checkInput: func(input []byte) error {
-		return cmp.Or(checkWhole[In](input), decode(input, new(In)))
-	}}
+	return Handler{Run: run, schema: digestOfType[In](), checkInput: checkInput[In]}
 }
 
 // digestOfType changes with the JSON that a type can hold.

@@ -20,7 +20,8 @@ type Tx struct {
 	state     txState
 	users     int    // operations in progress
 	busyWith  string // the last of them to begin
-	reading   bool   // they are all reads
+	reading   bool   // they are all reads, as far as is known
+	together  int    // operations since it was last idle, each of which has overlapped another if there are two
 	firstRead map[address]document
 }
 
@@ -65,14 +66,21 @@ func (tx *Tx) hold(ctx context.Context, operation string, reads bool) error {
 	case tx.state == returned:
 		return t.refuse("%s was given the tx of %s, which has returned: wait for all that you start", operation, tx.owner)
 	case tx.users > 0 && !(reads && tx.reading):
-		return t.refuse("%s was given a tx that is still busy with %s. Wait for that first, or use client.All to do both. "+
-			"Inside a function, use that function's own tx", operation, tx.busyWith)
+		return t.refuseOverlap(operation, tx.busyWith)
 	case ctx.Err() != nil:
 		return context.Cause(ctx)
+	case tx.users == 0:
+		tx.together = 0
 	}
 	tx.users++
+	tx.together++
 	tx.busyWith, tx.reading = operation, reads
 	return nil
+}
+
+func (t *attempt) refuseOverlap(operation, other string) error {
+	return t.refuse("%s was given a tx that is still busy with %s. Wait for that first, or use client.All to do both. "+
+		"Inside a function, use that function's own tx", operation, other)
 }
 
 func errNoTx(operation string) error {

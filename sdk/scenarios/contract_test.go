@@ -184,6 +184,14 @@ var contract = []clause{
 		script: `[["function",[["get","products","K"]]], ["function",[["set","products","K",{"stock":9}]]]]`, refused: "(?i)update",
 	},
 	{
+		name:   "nor one that a function has read before it raised",
+		script: `[["try",["function",[["get","products","K"], ["raise"]]]], ["set","products","K",{"stock":9}]]`, refused: "(?i)update",
+	},
+	{
+		name:   "the reading of a function that has raised is from before its dropped write",
+		script: `[["try",["function",[["add","K",5], ["raise"]]]], ["set","money","K",9]]`, stored: records{"money/K": "9"},
+	},
+	{
 		name:   "set does not replace an object that a search has found",
 		script: `[["find","K"], ["set","products","K",{"stock":9}]]`, refused: "(?i)update",
 	},

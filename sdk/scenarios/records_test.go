@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+
 	"sluice/internal/lab/cluster"
 )
 
@@ -55,7 +57,11 @@ func testRecords(t *testing.T, units bool, command ...string) {
 	t.Run("embedded", func(t *testing.T) { playRecords(t, Start(t, binary, runtime), units, command) })
 	if startDatabase != nil {
 		t.Run("PostgreSQL", func(t *testing.T) {
-			playRecords(t, Start(t, binary, fmt.Sprintf("%srecords = %q", runtime, startDatabase(t))), units, command)
+			url := startDatabase(t)
+			r := &recordsRig{Rig: Start(t, binary, fmt.Sprintf("%srecords = %q", runtime, url)), t: t, command: command}
+			playRecords(t, r.Rig, units, command)
+			r.runner = r.worker()
+			r.triggers(url)
 		})
 	}
 }
@@ -118,6 +124,22 @@ func (r *recordsRig) ownWrites() {
 		calling(setOrder("own/0", "ada"), setOrder("own/2", "bob"), findBy("ada")),
 		calling(op{"delete", "own/1"}, setOrder("own/3", "ada"), findBy("ada"), byPrefix, op{"get", "own/1"}))
 	r.expect("[[[own/0 own/3] [own/0 own/2 own/3]]]", calling(findBy("ada"), byPrefix))
+}
+
+// triggers has each new order "sale/..." set the n of the order "sold".
+func (r *recordsRig) triggers(url string) {
+	db, err := pgx.Connect(r.t.Context(), url)
+	must(r.t, err)
+	defer db.Close(r.t.Context())
+	_, err = db.Exec(r.t.Context(), `CREATE FUNCTION sell() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+		UPDATE records_orders SET value = value::jsonb || jsonb_build_object('n', substr(NEW.key, 6)::int) WHERE key = 'sold'; RETURN NULL; END $$;
+		CREATE TRIGGER sell AFTER INSERT ON records_orders FOR EACH ROW WHEN (NEW.key LIKE 'sale/%') EXECUTE FUNCTION sell()`)
+	must(r.t, err)
+	r.commit(setOrder("sold", "ada"))
+	get := op{"get", "sold"}
+	r.expect("[[0 _] [7 _]]", calling(get, setOrder("sale/7", "ada")), calling(get, op{"count", "sold"}))
+	mentions(r.t, r.start(calling(get, setOrder("sale/20", "ada"), op{"count", "sold"})).done().Error.Reason, "a trigger has changed orders/sold")
+	r.expect("[[8]]", calling(get))
 }
 
 func (r *recordsRig) limits() {

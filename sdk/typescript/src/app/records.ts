@@ -70,13 +70,13 @@ export class Records<T> {
   /** Resolves with undefined if there is no such record. */
   get(tx: Tx, key: string): Promise<Frozen<T> | undefined> {
     const handle = handleOf(tx, `await ${this.name}.get(tx, key)`);
-    return handle.read(`${this.name}.get`, async () => this.#give(handle, key, await handle.layer.current(this.name, this.#checked(key))));
+    return handle.read(`${this.name}.get`, async () => this.#give(handle, key, await handle.layer.read(this.name, this.#checked(key))));
   }
 
   has(tx: Tx, key: string): Promise<boolean> {
     const handle = handleOf(tx, `await ${this.name}.has(tx, key)`);
     return handle.read(`${this.name}.has`, async () => {
-      const exists = (await handle.layer.current(this.name, this.#checked(key))) !== null;
+      const exists = (await handle.layer.read(this.name, this.#checked(key))) !== null;
       if (exists) handle.trail.hear(`has ${this.name}/${key}`, true);
       else await this.#give(handle, key, null); // which is all that there is to read
       return exists;

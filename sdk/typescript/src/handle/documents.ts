@@ -24,8 +24,14 @@ export interface Search {
 export class Documents {
   readonly #known = new Map<string, { document: unknown; call: Call }>(); // by resource, with the call that read or wrote it
   readonly #changedAt = new Map<string, number>(); // by collection or "*", the index of the last tool that may have changed it
+  #wroteAt = -1; // the index of the last write of a record
 
   constructor(private readonly run: Run) {}
+
+  /** Reports whether a write has been sent since the gateway last said what a record holds. */
+  mayMissATrigger(collection: string, key: string): boolean {
+    return (this.#known.get(`${collection}/${key}`)?.call.index ?? Infinity) <= this.#wroteAt;
+  }
 
   /** Returns undefined if only the gateway knows. */
   peek(collection: string, key: string): unknown {
@@ -69,6 +75,7 @@ export class Documents {
   store(write: Write): { call: Call; stored: Promise<void> } {
     const { collection, key, document } = write;
     const call = document === null ? this.#start(`${collection}.delete`, { key }) : this.#start(`${collection}.put`, { key, value: document });
+    this.#wroteAt = call.index;
     this.#note(write, call);
     const stored = this.run.answer(call).then(({ error }) => {
       if (!error) return;
@@ -81,6 +88,7 @@ export class Documents {
   /** Resolves with the call, unless it has written nothing. */
   async storeIf(expect: unknown, write: Write): Promise<Call | undefined> {
     const call = this.#start(`${write.collection}.put`, { key: write.key, value: write.document, expect });
+    this.#wroteAt = call.index;
     const { error } = await this.run.answer(call);
     if (error instanceof CallError) throw error;
     this.#note(error ? { ...write, document: error.body } : write, call);

@@ -66,9 +66,19 @@ export class Layer {
         return value;
       } catch (error) {
         if (layer.isIrrevocable()) this.run.decline(error);
+        else this.#keepReadings(layer);
         throw error;
       }
     });
+  }
+
+  /** Takes over what only a failed function has read, as it is without its writes. Its error may hold the value. */
+  #keepReadings(failed: Layer): void {
+    for (const resource of failed.readings.keys()) {
+      const slash = resource.indexOf("/");
+      const document = this.#peek(resource.slice(0, slash), resource.slice(slash + 1));
+      if (document !== undefined && this.lastReading(resource) === undefined) this.readings.set(resource, document);
+    }
   }
 
   /** Calls a tool. The writes of any collection that it may use go ahead of it. */
@@ -114,7 +124,7 @@ export class Layer {
 
   /** Returns what a record was before a tool that may have changed it, or undefined if that is not how it stands. */
   expectation(collection: string, key: string): unknown {
-    return this.chain.some((layer) => layer.#unsent.has(`${collection}/${key}`)) ? undefined : this.#documents.expectation(collection, key);
+    return this.#keptBack(collection, key) ? undefined : this.#documents.expectation(collection, key);
   }
 
   /** Sends a write at once, and resolves with false if the record was not as expected. */
@@ -133,13 +143,26 @@ export class Layer {
 
   /** Resolves with a record's JSON as this layer has it, or with null. */
   async current(collection: string, key: string): Promise<unknown> {
-    const resource = `${collection}/${key}`;
     for (;;) {
-      const writer = this.chain.findLast((layer) => layer.#unsent.has(resource));
-      const document = writer ? writer.#unsent.get(resource)!.document : this.#documents.peek(collection, key);
+      const document = this.#peek(collection, key);
       if (document !== undefined) return document;
       await this.#documents.load(collection, key);
     }
+  }
+
+  /** As `current`, for a value that code will see. A write may have fired a trigger, of which only the gateway can know. */
+  async read(collection: string, key: string): Promise<unknown> {
+    if (!this.#keptBack(collection, key) && this.#documents.mayMissATrigger(collection, key)) await this.#documents.load(collection, key);
+    return this.current(collection, key);
+  }
+
+  #peek(collection: string, key: string): unknown {
+    const write = this.#keptBack(collection, key);
+    return write ? write.document : this.#documents.peek(collection, key);
+  }
+
+  #keptBack(collection: string, key: string): Write | undefined {
+    return this.chain.map((layer) => layer.#unsent.get(`${collection}/${key}`)).findLast((write) => write);
   }
 
   /** Lays the writes that are kept back over what the gateway finds. */

@@ -51,6 +51,8 @@ def known(frame: Frame, record: RecordId) -> Any:
 
 
 async def read(frame: Frame, style: Style, record: RecordId) -> Any:
+    if _may_miss_a_trigger(frame, record):
+        await _load(frame, style, record)
     document = await as_it_is(frame, style, record)
     _give(frame, record, document)
     return document
@@ -161,10 +163,30 @@ async def _update_unless_changed(
 
 async def as_it_is(frame: Frame, style: Style, record: RecordId) -> Any:
     while (document := known(frame, record)) is UNKNOWN:
-        seen = await _ask(frame, style, f"{record[0]}.get", {"key": record[1]})
-        with frame.lock:
-            _remember(frame, record, seen)
+        await _load(frame, style, record)
     return document
+
+
+def keep_readings(caller: Frame, failed: Frame) -> None:
+    """Takes over what only a failed function has read, as it is without its writes. Its error may hold the value."""
+    for record in failed.last_read:
+        if _last_reading(caller, record) is None and (document := known(caller, record)) is not UNKNOWN:
+            caller.last_read[record] = Reading(document, next(_moments))
+
+
+def _may_miss_a_trigger(frame: Frame, record: RecordId) -> bool:
+    """Reports whether a write has been sent since the gateway last said what a record holds."""
+    with frame.lock:
+        seen = frame.run.documents.get(record)
+        if seen is None or any(record in layer.kept for layer in frame.layer.chain()):
+            return False
+        return any(entry.made.tool.endswith((".put", ".delete")) for entry in frame.run.calls[max(seen.index, 0) :])
+
+
+async def _load(frame: Frame, style: Style, record: RecordId) -> None:
+    seen = await _ask(frame, style, f"{record[0]}.get", {"key": record[1]})
+    with frame.lock:
+        _remember(frame, record, seen)
 
 
 async def _ask(frame: Frame, style: Style, tool: str, arguments: dict[str, Any]) -> Seen:

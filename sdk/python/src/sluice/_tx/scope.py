@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING, Any, Self
 
 from .._wire.event import Event
 from .calls import confirm_writes, send_writes
+from .documents import keep_readings
 from .frame import Frame, Layer
 from .steps import Step
 
@@ -45,6 +46,7 @@ class Scope:
                 self.frame.ended = "raised" if error else "returned"
                 caller.hear(self._name, str(self.frame.told))
                 if error:
+                    keep_readings(caller, self.frame)
                     return self._drop(error)
                 self._join()
             if caller.layer.parent is None:
