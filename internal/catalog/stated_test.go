@@ -120,6 +120,19 @@ func TestContraryStatementsThatAnOldGatewayStoredStillLoad(t *testing.T) {
 	}
 }
 
+// 0.1.0 asked for none of these statements.
+func TestAStoredFunctionMayBeDeclaredAgainAsSilentAsItWas(t *testing.T) {
+	silent := func(name string) []*api.Declaration {
+		return []*api.Declaration{{Kind: &api.Declaration_Tool{Tool: &api.ToolDeclaration{Name: name, Tier: "irreversible", Keyed: true}}}}
+	}
+	if err := MergeDeclarations(silent("post"), silent("post"), true).CheckStatedFunctions(); err != nil {
+		t.Error(err)
+	}
+	if err := MergeDeclarations(silent("post"), silent("other"), true).CheckStatedFunctions(); !strings.Contains(fmt.Sprint(err), "tools.other: must say how it can be refused") {
+		t.Errorf("a new function got %v", err)
+	}
+}
+
 // No SDK declares this tier, but the API has it.
 func TestABufferableFunctionMustSayHowItCanBeRefused(t *testing.T) {
 	function := &api.ToolDeclaration{Name: "f", Tier: "bufferable", Keyed: true, NoResources: true}

@@ -1,11 +1,14 @@
 package scenarios
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"sluice/client"
 	"sluice/internal/lab/cluster"
 )
 
@@ -17,6 +20,7 @@ func testWithABank(t *testing.T, binary string, command []string) {
 	r := startRunner(t, command, rig.GatewayList(), "SLUICE_TOKEN="+token)
 	numbersAreNotRounded(stage{r, rig, shop, "numbers"}, bank)
 	refusedByACallThatDecides(stage{r, rig, shop, "loan"}, bank)
+	refusedByACallThatDecidesBesideOthers(stage{r, rig, shop, "parallel-loan"}, bank, token)
 	anotherInputsCommit(stage{r, rig, shop, "another-input"})
 	anApprovedRunIsRepaired(stage{r, rig, shop, "approved-step"}, bank)
 	mistakesUnderFaults(stage{r, rig, shop, "counter"}, bank)
@@ -38,6 +42,27 @@ func refusedByACallThatDecides(s stage, bank *bank) {
 	f.callInTurn(debit(s.name), call("lend", object{}), call("email", s.text("")))
 	f.finish(nil)
 	s.commitIsRefused(j, "no credit today")
+	s.expect(10)
+	equal(s.t, "money spent", bank.spent(s.name), 0)
+}
+
+// No runner has `all`, so this is the Go SDK's.
+func refusedByACallThatDecidesBesideOthers(s stage, bank *bank, token string) {
+	c, err := client.Dial(s.t.Context(), client.Config{Gateways: s.rig.GatewayAddrs(), Token: token})
+	must(s.t, err)
+	defer c.Close()
+	var calls []func(context.Context, *client.Tx) error
+	for _, each := range []object{debit(s.name), call("lend", object{}), call("email", s.text(""))} {
+		calls = append(calls, func(ctx context.Context, tx *client.Tx) error {
+			_, err := client.Call[any](ctx, tx, each["tool"].(string), each["arguments"])
+			return err
+		})
+	}
+	result, err := client.Run(s.t.Context(), c, client.Workflow{ID: s.name}, func(ctx context.Context, tx *client.Tx) (any, error) {
+		return nil, client.All(ctx, tx, calls...)
+	})
+	mentions(s.t, fmt.Sprint(err), "no credit today")
+	equal(s.t, "a refused commit, and its attempts", []any{errors.As(err, new(*client.CommitRefusedError)), result.Attempts}, []any{true, 1})
 	s.expect(10)
 	equal(s.t, "money spent", bank.spent(s.name), 0)
 }
