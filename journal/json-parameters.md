@@ -43,3 +43,14 @@ A task that was still `working` became OK with a null result, and its workflow c
 
 After three failed listings in a row, calls go without the headers, so a server that lists nothing stays usable. A rejection for a header has the tools listed again.
 That one call is in doubt, as any other error leaves it. This remains if a server adds such a header while a gateway runs.
+
+## The attempt to break it
+
+A node of 0.2.0 was killed and upgraded. The same calls were made on the old release, on the new one, after `upgrade finish` and after `config apply --keep-strings`: bufferable and irreversible statements,
+a domain, a cast, a read, a hold's result, a placeholder and two undos. The placeholders' effects and the undos stayed owed through all later stages and another kill. Each kept the meaning of its call.
+The file was refused without the flag, and all seven JSON parameters were listed. A gateway hears of each switch a moment after the command returns. So the first call after `upgrade finish` can still go by the old rule, and the first after `config apply` was still refused in four runs of eight.
+
+While a column changed between `text` and `jsonb` 30 times, 1,059 workflows stored "5" in it. All committed, and none stored a number.
+
+Five other values of `resultType` were no answer. The official Python server accepted the headers of nine sets of arguments, among them an empty string, a line break and 2^53 + 1.
+It rejected 2^63 + 1, whose header overflows, and that call was parked. The two changed rows of `TestAnUndoCannotTakeItsKeyForThatOfItsCall` are stricter than before.

@@ -47,3 +47,11 @@ This does not make such a pooler work.
 `primary_test.go`, `durable_test.go` and `TestNoTwoSessionsGiveAStatementTheSameName` in pgdriver use real standbys. All ten cases failed with the old driver.
 `readOnlyServer` expected "no answer" from a read-only server, ten times. It now expects "not sent", since no session is opened, and still refuses nobody.
 None of this is in the simulator, whose database stands in for the whole driver.
+
+A second reader found that `readOnlyServer` no longer reached the error 25006, which an open session still meets. `TestAServerThatBecomesReadOnlyRefusesNobody` now does.
+
+## The attempt to break it
+
+On real processes, the moment on a standby lost no update in five runs of five: each workflow was repaired with the other program's 100.
+After the cancelled wait no mail went while the standby was down, and the row was there after the failover. The same held with `pg_terminate_backend`, on a server with `synchronous_commit = off`.
+Nothing was run behind a pooler. The same attempt found [a trigger's lost update](sdk-contract.md#a-triggers-change-was-lost), which the lane now refuses.

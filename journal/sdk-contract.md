@@ -94,7 +94,7 @@ Go already passed its `Tx`, but had one for a whole run. It guessed which gorout
 | Where do a decline's unchecked tools go? | in `Result.Unchecked`, which comes with the error | a wrapper, which would break `err == errMine` silently |
 | Is a missing member of a submitted input unfit? | no, since zero is every field's default. An unknown or wrong member is | requiring every field without `omitempty` |
 
-Go does not send `expect`, so a write after a SQL statement costs a guarding read, as it did before.
+An `Update` after a SQL statement sends `expect` in place of a guarding read, but only if no write is kept back. It would overtake that write, which a foreign key could mind.
 
 ## What it costs in Go
 
@@ -124,3 +124,40 @@ The design expected 600 lines of Go to go and 350 to come. The guesswork did go,
 | `badSubmissions`, `aFailureIsValidatedAndFinal`, `TestASubmissionThatCatchesAReadFunctionsErrorMayStillFail` | an error is no longer final | the same, ending in `Fail` |
 | `buyWithQuestions`, `TestParallelCallsOnOneRecordSeeEachOther`, the test of an undo in flight, the outside check's `together` | goroutines shared a `Tx` | the same calls at once, in `All` |
 | MCP's `lost-answer` and `failover` | a repeat is not made | `lost-answer` wants one charge. Both old tests run as they were on a tool with `repeat` |
+
+A second reader compared the last four rows with their old text, and the lab's workloads too. One had become looser. `refusedByACallThatDecides` no longer had a debit, a deciding call and a mail in flight together,
+so `refusedByACallThatDecidesBesideOthers` now does. The calls of the other two fault scenarios were already made in turn, inside their step. The rest have the same calls, timing and checks.
+No lab workload lost a call, a step or a fault. The outside check's step now has its result in its input, but that result was a function of the old input.
+
+## The attempt to break it, in Go
+
+Programs were written from the documents, and run against real processes.
+
+| program | result |
+| --- | --- |
+| 100 submissions, each with 3 branches. A branch has 3 charges, 2 pauses and a time-out, in nested `All`s. 9 workers and 3 nodes were killed | all committed. Their 300 charges stood, 376 others were undone, 200 questions were asked, and no answer went astray |
+| 15 updates through embedded structs, `omitempty`, `omitzero`, `,string` and types that unmarshal themselves | 14 were right or refused. `{"n":5,"N":0}` was read as 0, and is now an error |
+| 6 renames of 120 records, embedded and in PostgreSQL, beside 2,002 increments by workflows and by another program | no increment or digit was lost, and the index found all 120 |
+| 4 orders of updates and a SQL statement | all right or refused |
+| 5 orders of updates and a trigger | **4 lost the trigger's change.** See below |
+| a `set` of an object that a failed function had read | **it dropped an unknown member.** All three SDKs dropped a function's readings with its writes. They now keep them, as they were before those writes |
+| a submitted input whose type has `UnmarshalJSON`, as for defaults | **it ran without a member that the type lacked,** since `DisallowUnknownFields` does not reach into such a type. A member that the type does not write again is now given another value, and must make a difference |
+| a booking that returns a NaN, or a string cut within a letter | the workflow aborted, but its undo was parked. The undo is now given that result whole |
+| parallel reads of a tool that was declared after the worker had connected | each workflow aborted, until the worker reconnected. The answer now says whether the overlap was allowed |
+
+A missing member of a submitted input stays zero. Adding a field whose zero means "as before" is how Go programs change a type, and requiring it would park every waiting submission. A renamed field is still caught by its old name.
+
+### A trigger's change was lost
+
+A run read an item with a stock of 10, stored an order whose trigger took 1, and updated the item's name. The stock was 10 again. An update is a put of the whole document, which every SDK builds on the run's last copy.
+Python and TypeScript also answered a second `get` from that copy.
+
+| option | verdict |
+| --- | --- |
+| read again before each update that follows any write | It doubles the calls of a loop of updates, on the embedded store too. And it misses a transactional function, whose writes all go after its reads |
+| always send `expect`, and merge on a refusal | Right, and it would commit where we refuse. But it doubles each put's bytes and needs a new loop in three SDKs |
+| merge in the lane | a guess, since a put does not say which members were meant |
+| **the lane refuses a put over a change that its run has not seen** | chosen. It is one rule for every client, and costs only tables with triggers a guard |
+
+A member that the trigger sets again at that very write does not count, or a row with `updated_at` could not be written twice. A `get` in Python or TypeScript now asks the gateway if any write has gone since its copy was read, as Go's always did.
+That can cost a call which it did not, on the embedded store too, and was not measured.

@@ -37,3 +37,6 @@ as it ran, so those now say so. From level 4 an old rule is kept in `level3*.go`
 
 The tests that only showed what level 2 did, or its switch, went with it. `TestWhatEarlierReleasesStoredOpensWhole` replaces `TestWhatThePreviousReleaseStoredGoesOnWorking`.
 It builds both releases, kills each, and looks for records, outcomes, submissions, and parked and owed effects, from a checkpoint and from the log.
+
+A second reader found two things that had gone with those tests and still hold. A change of the configuration names a workflow that is still committing under the last one,
+and a function that 0.1.0 stored may be declared again without the newer statements. Each has a test again. The other changes drop only what level 2 did, or start one level higher.
