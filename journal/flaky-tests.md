@@ -87,3 +87,17 @@ The next failures came only while eleven other tests shared the process. The thi
 - `TestADeadCallersQueuedAttemptsDoNotEachGetTheIdleLimit/paused before its repairs` failed in two runs, one of them on five cores, because its holder was aborted after the idle limit of 4 s. What delayed the holder was not established.
 - `TestDeclaredFunctionsAreBoundedAndCanBeForgottenTogether` failed once with under two cores. Its worker's offer lapses after a second of silence, which would explain it.
 - `TestAPeerThatNeverReadsIsHungUpOn` and `TestTheMetricsCountWhatHappenedAndHaveAllThatTheAlertsUse` each waited a minute in vain once, with under two cores.
+
+## What the fake clock showed
+
+On [the fake clock](ci.md#the-fake-clock), one symptom of a starved machine can be injected at a time.
+
+| test | cause | change |
+| --- | --- | --- |
+| `TestDetailsShowCallsStepsRepairsAndDeliveries` | The system was wrong. A gateway first connects to a follower when it has details for it. If that took over a second, it dropped them, though its queue had room. With dials that time out for 2 s, the workflow's details never came | The gateway keeps dialling, and details wait in their bounded queue. `TestDetailsOutlastAConnectionThatIsSlowToOpen` fails without that |
+| `TestADeadCallersQueuedAttemptsDoNotEachGetTheIdleLimit` | An attempt that waits for a service is kept alive only by its refresh, and a starved gateway starts one refresh in each round of its scheduler. The holder's queues behind those of 30 others. With rounds of 300 ms an attempt was aborted while the holder waited, and with 50 to 150 ms none was | It runs on the fake clock. **The weakness remains:** a starved gateway can have such an attempt aborted as idle, with an error that says to try again |
+| the tests of homes, `TestTheMetricsCountWhatHappenedAndHaveAllThatTheAlertsUse`, which adds one, and `TestDeclaredFunctionsAreBoundedAndCanBeForgottenTogether` | Elections and offers have limits of about a second. This was not injected | They run on the fake clock |
+
+These causes are still not established: `TestASnapshotIsPacedAndTheLogWaitsForIt`, `TestAPurchaseBehindAMailGetsANewHoldAndTheOldIsCancelled`, `TestTypeScriptVercelAI/kills`,
+`TestPythonAsyncioHost/short-lease/under-load` and `TestAPeerThatNeverReadsIsHungUpOn`. They stay on real time, with cores of their own.
+The SDKs' tests need real processes, and the last needs a write that blocks, which the network in memory does not have.

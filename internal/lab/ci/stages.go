@@ -34,7 +34,7 @@ var stages = []stage{
 	{name: "build", cores: 4, command: "make -s build"},
 	{name: "build-race", cores: 8, command: "go list -race " + tags + " -export -test -deps ./... > /dev/null"},
 
-	{name: "sdk", needs: installed, cores: 3, shards: 4, packages: "sdk/.*"},
+	{name: "sdk", needs: installed, cores: 3, shards: 5, packages: "sdk/.*"},
 	{name: "node", needs: installed, cores: 3, shards: 4, packages: "internal/node"},
 	{name: "fuzz", cores: 3, command: "make -s fuzz-fixed"},
 	{name: "lint-go", cores: 4, command: "make -s -k lint-go vulnerabilities"},
@@ -42,6 +42,9 @@ var stages = []stage{
 	{name: "faults", needs: built, cores: 4, packages: "internal/lab/faulttest"},
 	{name: "command", needs: installed, cores: 3, shards: 3, packages: "cmd/.*"},
 	{name: "repro", needs: installed, cores: 3, shards: 2, packages: "internal/lab/repro"},
+	{name: "deploy", needs: []string{"build"}, cores: 3, command: "make -s bin/helm && go -C release test -count=1 ./..."},
+	{name: "lint-scripts", needs: []string{"install-system", "install-python", "install-node"}, cores: 3,
+		command: "make -s -k lint-python lint-typescript lint-shell generated"},
 	{name: "postgres", needs: installed, cores: 3, packages: "internal/gateway/driver/pgdriver"},
 	{name: "drivers", needs: installed, cores: 3, packages: "internal/gateway/driver.*"},
 	{name: "gateway", needs: built, cores: 3, packages: "internal/(gateway|catalog).*"},
@@ -50,9 +53,6 @@ var stages = []stage{
 	{name: "guides", needs: installed, cores: 3, packages: "docs|examples/.*|models"},
 	{name: "rest", needs: installed, cores: 3, packages: ".*"},
 
-	{name: "deploy", needs: []string{"build"}, cores: 3, command: "make -s bin/helm && go -C release test -count=1 ./..."},
-	{name: "lint-scripts", needs: []string{"install-system", "install-python", "install-node"}, cores: 2,
-		command: "make -s -k lint-python lint-typescript lint-shell generated"},
 	{name: "sim-race", needs: []string{"build-race"}, cores: 3, command: "go test -race -vet=off -count=1 ./internal/lab/sim -run=^TestFixedSeeds$"},
 	{name: "peers", cores: 2, command: "go -C peers test -count=1 ./..."},
 	{name: "site", cores: 1, command: "make -s docs"},
