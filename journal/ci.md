@@ -24,7 +24,7 @@ the first five rows, so their times are too long. **No run on 32 cores was made 
 | --- | --- | --- | --- | --- | --- |
 | installs and builds | about 180 s, with lint | 1 to 6 | 82 at most | | 5 |
 | `node` | 366 s | 2 × 3 | 310, 270 | 926 | 4 |
-| the SDKs | about 180 s for Python | 2 × 3 | 468, 218 | 1,461 | 5 |
+| the SDKs | about 180 s for Python | 2 × 3 | 468, 218 | 1,461 | 6, of which one is for `TestPythonSuite`: it took 281 s, and later 343 |
 | `cmd/sluice` | 602 s | 2 × 3 | 255, 169 | 478 | 3 |
 | reproductions | about 180 s | 2 × 3 | 308, 141 | 833 | 2 |
 | drivers | | 3 | 247 | 159 | 2 |

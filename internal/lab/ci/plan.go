@@ -65,9 +65,13 @@ func (s stage) shard(tests suite, flags []string, cores int) (jobs []*job) {
 	if slices.ContainsFunc(flags, func(flag string) bool { return strings.HasPrefix(flag, "-run") }) {
 		shards = 1
 	}
-	hands := make([][]string, shards)
-	for i, name := range tests.names() {
-		hands[i%shards] = append(hands[i%shards], name)
+	hands, names, sharing := make([][]string, shards), tests.names(), shards
+	if i := slices.Index(names, s.long); i >= 0 && shards > 2 {
+		sharing--
+		hands[sharing], names = []string{s.long}, slices.Delete(names, i, i+1)
+	}
+	for i, name := range names {
+		hands[i%sharing] = append(hands[i%sharing], name)
 	}
 	cores = min(cores, s.cores)
 	for i, hand := range hands {

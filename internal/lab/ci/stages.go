@@ -9,6 +9,7 @@ type stage struct {
 
 	packages   string // a pattern. A package belongs to the first stage that matches it
 	shards     int    // how many jobs may share the tests
+	long       string // a test that has the last of those jobs to itself
 	parallel   int    // how many of a job's tests run at once, if not one for each core
 	instrument string // a flag of `go test` in place of -race
 	alone      bool   // it has the tests whose files are built only without -race, and follows all other stages
@@ -34,7 +35,7 @@ var stages = []stage{
 	{name: "build", cores: 4, command: "make -s build"},
 	{name: "build-race", cores: 8, command: "go list -race " + tags + " -export -test -deps ./... > /dev/null"},
 
-	{name: "sdk", needs: installed, cores: 3, shards: 5, packages: "sdk/.*"},
+	{name: "sdk", needs: installed, cores: 3, shards: 6, long: "TestPythonSuite", packages: "sdk/.*"},
 	{name: "node", needs: installed, cores: 3, shards: 4, packages: "internal/node"},
 	{name: "fuzz", cores: 3, command: "make -s fuzz-fixed"},
 	{name: "lint-go", cores: 4, command: "make -s -k lint-go vulnerabilities"},
