@@ -48,6 +48,10 @@ so each was retried for ever, with up to 128 attempts in two minutes, and their 
 | have the log narrow the next grant to the branches that have not said no | the log cannot tell a branch's `Fail` from its bug |
 | **the worker runs such a branch once more, alone** | chosen, for `DEADLOCK` and `OVERLOADED`. A workflow that is run directly retries its branches too. All 2,000 then settled |
 
+Two of the next 2,000 seeds did not settle. In one, the branch that ran again was not alone: the undos of the first filled a backlog of four, and turned it away each time. A branch's backlog now leaves out
+its own workflow's undos, for which its calls wait anyway. In the other, the first guess was that a submission which stops at its obstacle (W8) loses its place on the waiting list. To renew the place changed nothing,
+and was taken out again. Two requests for approval, which were shown to nobody, had filled `max_approvals` for 83 s, as happens while they wait for their turns (P15).
+
 ## Tests that were replaced
 
 | before | now |

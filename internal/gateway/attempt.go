@@ -57,6 +57,7 @@ type Attempt struct {
 	sealed          bool
 	submissions     []*wire.Submit // those of the run that is being committed
 	approved        string         // the digest of the last seal that was sent back after a yes
+	races           bool           // it is a submitted workflow's branch, so only the log can tell whether a backlog refuses it
 	adopted         bool           // it has waited for a person with no worker, and this gateway has none of its earlier facts
 	repair          *api.Repair    // set from the end of a stale run to the start of the next
 	outcome         *api.Outcome
@@ -130,6 +131,7 @@ func (g *Gateway) Begin(ctx context.Context, r *api.BeginRequest, permits func(t
 	t.approvalRequest, t.failedRead = reply.ApprovalRequest, reply.FailedRead
 	t.takeWhatWasKept(reply)
 	t.takeName(reply.WorkflowName)
+	t.races = reply.Races
 	return t, nil, nil
 }
 

@@ -293,7 +293,7 @@ func (t *Attempt) make(ctx context.Context, c *Call) (*api.Answer, error) {
 	case c.invalid != nil:
 		return nil, c.invalid
 	case c.Tool.Tier != catalog.Read:
-		if err := t.gateway.backlogged(c.Tool.Service); err != nil && t.run == 1 && !t.hasCalled(c.Tool.Service) {
+		if err := t.gateway.backlogged(c.Tool.Service); err != nil && t.run == 1 && !t.races && !t.hasCalled(c.Tool.Service) {
 			t.reportRefusal(wire.BacklogBound(c.Tool.Service.Name))
 			return nil, err
 		}

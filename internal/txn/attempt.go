@@ -88,6 +88,7 @@ func (m *Machine) begin(t *attempts.Attempt, begin *wire.Begin) *wire.Reply {
 	m.claims.ClaimScope(t, begin.Scope)
 	return m.withWhatWasKept(t, &wire.Reply{
 		PendingCalls: briefPendingCalls(t), Undoing: t.Undoing > 0, WorkflowName: m.submittedName(t.Id), FailedRead: m.submissions.Obstacle(t.Id).GetRead(),
+		Races:           m.submissions.Races(t.Id),
 		ApprovalRequest: m.approvals.Request(t).GetAsk().GetDigest(), ClockUs: m.log.ClockUs, Standing: t.Standing,
 	})
 }

@@ -1637,6 +1637,7 @@ type Reply struct {
 	LostLeases           []uint64                     `protobuf:"varint,10,rep,packed,name=lost_leases,json=lostLeases,proto3" json:"lost_leases,omitempty"`
 	Strangers            []uint32                     `protobuf:"varint,30,rep,packed,name=strangers,proto3" json:"strangers,omitempty"` // the heartbeats of a HeartbeatBatch, by index, that are not from their lease's owner
 	Lease                uint64                       `protobuf:"varint,11,opt,name=lease,proto3" json:"lease,omitempty"`
+	Races                bool                         `protobuf:"varint,1040,opt,name=races,proto3" json:"races,omitempty"`              // to a Begin or a peek: the attempt is one of a submitted workflow's branches
 	Gateways             []uint64                     `protobuf:"fixed64,260,rep,packed,name=gateways,proto3" json:"gateways,omitempty"` // those that offer a hosted service
 	Identity             *Identity                    `protobuf:"bytes,12,opt,name=identity,proto3" json:"identity,omitempty"`
 	Configuration        *Configuration               `protobuf:"bytes,100,opt,name=configuration,proto3" json:"configuration,omitempty"`
@@ -1866,6 +1867,13 @@ func (x *Reply) GetLease() uint64 {
 		return x.Lease
 	}
 	return 0
+}
+
+func (x *Reply) GetRaces() bool {
+	if x != nil {
+		return x.Races
+	}
+	return false
 }
 
 func (x *Reply) GetGateways() []uint64 {
@@ -9584,7 +9592,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"offered_by\x18\x84\x02 \x01(\tH\x00R\tofferedBy\x125\n" +
 	"\vhas_reached\x18\xb6\x02 \x01(\v2\x11.sluice.wire.MarkH\x00R\n" +
 	"hasReachedB\x06\n" +
-	"\x04body\"\xac\x11\n" +
+	"\x04body\"\xc3\x11\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awall_ms\x18\xc8\x06 \x01(\x03R\x06wallMs\x12&\n" +
@@ -9613,7 +9621,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	" \x03(\x04R\n" +
 	"lostLeases\x12\x1c\n" +
 	"\tstrangers\x18\x1e \x03(\rR\tstrangers\x12\x14\n" +
-	"\x05lease\x18\v \x01(\x04R\x05lease\x12\x1b\n" +
+	"\x05lease\x18\v \x01(\x04R\x05lease\x12\x15\n" +
+	"\x05races\x18\x90\b \x01(\bR\x05races\x12\x1b\n" +
 	"\bgateways\x18\x84\x02 \x03(\x06R\bgateways\x121\n" +
 	"\bidentity\x18\f \x01(\v2\x15.sluice.wire.IdentityR\bidentity\x12@\n" +
 	"\rconfiguration\x18d \x01(\v2\x1a.sluice.wire.ConfigurationR\rconfiguration\x123\n" +

@@ -1687,6 +1687,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xfa
 	}
+	if m.Races {
+		i--
+		if m.Races {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x41
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.MayCallAgain {
 		i--
 		if m.MayCallAgain {
@@ -11189,6 +11201,9 @@ func (m *Reply) SizeVT() (n int) {
 	if m.MayCallAgain {
 		n += 3
 	}
+	if m.Races {
+		n += 3
+	}
 	if m.Standing != nil {
 		l = m.Standing.SizeVT()
 		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -19144,6 +19159,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayCallAgain = bool(v != 0)
+		case 1040:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Races", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Races = bool(v != 0)
 		case 2911:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Standing", wireType)

@@ -1,5 +1,7 @@
 package submissions
 
+import "sluice/internal/transport/wire"
+
 // A grant may have several attempts side by side, which are the workflow's branches (W14). The log hears of a branch only when
 // that does something, so it cannot tell that all have ended. The end of one therefore leaves the grant to its worker. Otherwise:
 //
@@ -11,6 +13,9 @@ type Race struct {
 	Workflow string
 	Grant    uint64
 }
+
+// Races reports whether an attempt is one of the branches of a grant.
+func (s *Table) Races(id *wire.Attempt) bool { return s.Holds(id.Workflow, id.Grant).GetBranches() > 1 }
 
 // EndedRaces returns those that have ended since it was last called, which must be in the same entry.
 func (s *Table) EndedRaces() []Race {
