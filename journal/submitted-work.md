@@ -60,3 +60,4 @@ and was taken out again. Two requests for approval, which were shown to nobody, 
 | the simulator allowed a failure for want of a yes, if the wait was short, and checked its time | it allows no such failure, and makes both checks when the submission is parked. Its caller then cancels it |
 | `submission_waits_for_undos_from_before_an_upgrade` | its worker asks again after the switch, as real ones do. The output is the same |
 | two tests in `txn/submissions/memory_test.go` paused a row that had no grant | they grant it first, which the table demands |
+| the simulator's gateway kept an attempt after its Release, and in seed 6775148995608 was still refreshing two that had paused | it forgets the attempt, as the real API server does |

@@ -303,7 +303,11 @@ func (k *worker) release(a *api.Assignment, r *api.Release) {
 		k.world.workflowNamed(a.Workflow).submitted.mayFail = true
 	}
 	k.insist(func(d *session) response {
-		return respond(response{}, d.gateway.Release(d.ctx, wire.Copy(r), d.attempts[r.Attempt]))
+		ran := d.attempts[r.Attempt]
+		if ran != nil && ran.Grant() == r.Grant { // as in the API server
+			delete(d.attempts, r.Attempt)
+		}
+		return respond(response{}, d.gateway.Release(d.ctx, wire.Copy(r), ran))
 	})
 }
 
