@@ -60,3 +60,20 @@ the scripts `approval_is_outrun_by_a_busy_record` and `approval_is_validated_aft
   No system that keeps the tenth can meet that limit. So time for which a request is hidden no longer counts, up to ten times the time for which requests were attended. A run with no hidden request has the limit that it had.
   To show the request early on a quiet record was considered, but a rival could then spoil its yes.
 - The scenarios approve with `--json`, which does not wait, since they play the repair themselves afterwards.
+
+## The second reading
+
+- **The limit for settling was wrong, and not the system,** since a request that is not shown until its record has rested must wait for those 270 s. But its replacement was too kind.
+  It excused ten times the attended time even if nobody had waited, and so would have passed a record that rests for nothing. It now excuses the attended time, and nine times the time for which others waited.
+- The simulator's check of claims still fails a first request that keeps one, unless its id may have a late yes. Its check of lapses is as it was for a yes in time.
+  Its check of consent does not see a late yes that is used twice, or kept too long. Only `TestALateYesCountsOnceForTheSameEffectsOfItsID` does.
+- The seven tests that let `idle` pass expect what they did. `attended_test.go` and the script `approval_is_attended_after_a_spoiled_yes` have the prompt answers.
+- The outside check's trial `upgrade` gives its change of configuration 30 s, and judges the answer. Nothing promises a time for that. It took 0.8 s under load, and the trial now logs it.
+
+## The attempt to break it
+
+24 workflows over HTTP, half of them with two branches, each quoted one or two of three busy records. Gateways and leaders were killed 11 times and paused 5 times meanwhile.
+All committed within 152 s. Each sent one mail, which had been approved, and which quoted the values at its epoch. A request that was put under 0.2.0 was spoiled after `upgrade finish`, and committed at its second yes.
+
+100 late yeses raced a retry, and 63 of them a no too, while the leader was killed three times. No retry with other effects committed, and none whose yes was refused.
+But a no got the same error whether it had taken the yes back or had come too late. It now says when it has taken one back.

@@ -36,7 +36,24 @@ The same probe showed that a run could read a balance of 0, read a workflow's la
 | **Ask again if the run has an answer, or a record's value, that it did not have when the ledger was last asked** | Chosen. A repair for the balance alone has nothing new, so it asks no more |
 
 It costs such a run one request to its ledger. It costs nothing with `sole_writer`, for an accepted entry, or if the balance is read last.
-A run that learns something new each time, on a balance that moves each time, aborts after eight repairs with a retryable error. A record that changes and changes back while a ledger answers is not noticed.
+A run that learns something new each time, on a balance that moves each time, aborts after eight repairs with a retryable error.
+
+### A record that changes and changes back
+
+This was first thought to matter only while a ledger answers. It mattered for the whole run, and on real processes this committed:
+
+    a run reads "funded"           a workflow clears that, and another program empties the account
+    the run reads a balance of 0   the program pays in, and a workflow sets "funded" again
+
+| option | why not |
+| --- | --- |
+| Compare the record's last change with the balance's position | The log keeps none for embedded records. A hot record that always has enough would send the run back for ever |
+| The same, but accept a balance whose version is the same twice | A busy account and a hot record together still need a claim on that record for a whole request to the ledger |
+| **Have the log watch the run's answers from the time that it asks for a balance** | Chosen. Before each commit on such a record, the log checks a bound or a search, and takes any other answer to have changed. A run whose answers held pays no request |
+
+What another program changes and changes back is [still not seen](bugs/changed-back-by-another-program.md).
+
+Tidewater pays for neither rule. Its ledger has `sole_writer`, and its workflows only make entries, which `TestARunThatOnlyMakesEntriesLoadsNoBalance` shows to need no load even without that. The cost of a watch was not timed.
 
 ## The end of a run as a state machine
 
@@ -90,3 +107,14 @@ These pinned the withdrawn passes. They run unchanged on a cluster at level 3, i
 - `TestADeclineDoesNotJoinAReadToALaterReversibleCall`
 - `TestADeclineWhoseCheckLeavesADeclaredTraceEndsWithItsOwnReason`
 - `TestADeclineOnBusyBalancesIsFinalIfACallStood`
+
+### The second reading
+
+All 37 tests of that file were also run at level 4. Two pass there. One pins a silent tool at level 3, five pin a commit after a failed read, and the rest expect a repair, a repeated call or an error of the withdrawn passes.
+Their counterparts are the random test, the tests of `decline_opaque_test.go` and `decline_undo_test.go`, and `TestNoRunDeclinesOrPausesOnATrace`. Two stories had none, and now have:
+`TestADeclineNamesARefusedCreditThatHasFoundRoomAsUnchecked` and `TestAnAdoptedRunThatDeclinesHasAskedAgainSinceItsWait`.
+
+## The attempt to break it
+
+The outside check's probe `declines` judged 1,089 declines under 10 faults, and found nothing. Its list of unchecked tools is now a rule of its own.
+The record that changes and changes back was a wrong answer, and is mended above. The first cure missed a search whose record left an index by a blind write, since such a write names no old index key.

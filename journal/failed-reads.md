@@ -34,3 +34,11 @@ These pinned the withdrawn commit. They run unchanged on a cluster at level 3, i
 - `TestARivalThatLeavesAReadFailingCostsNoOrder`
 - `TestAnotherFailureAfterAYesCostsNoOrder`
 - `TestAFailureWithARequestIDCostsNoSecondYes`
+
+## The attempt to break it
+
+Three submitted Python workflows charged, caught their read's exception and returned, for two minutes in which the leader was killed twice and each gateway once. None committed until its read was answered.
+The outside check's new probe `withdrawn` does the same over HTTP, with an answer that is too large.
+
+The five tests above cannot have counterparts, since each commits after a failure. The two that expect the abort cover their stories.
+The simulator counts a commit after a raised read as a decline. That only keeps its database from expecting a commit for that verdict, and the replay still fails any such commit.

@@ -61,3 +61,15 @@ The seeds from 5·10^12 have a board whose scans show a workflow its own undone 
 - `TestADeclaredTraceIsForgottenWithItsOutcome` now makes a read, since a run with none would pass in any case, and waits three minutes longer.
 - `TestAnAttemptThatMeetsAnOutageKeepsItsCallsFromTheThirdTime`, `TestAnAttemptWithAScopeIsNotKeptOverAnOutage` and the script `submission_keeps_its_calls_over_an_outage` run unchanged at level 3.
   The test above and the script `submission_waits_for_its_bound` take their place at level 4.
+
+## The attempt to break it
+
+On three replicas and two gateways, a mock kept listing its cancelled orders. No retry committed on one: after a home was added, after 200 s, after a kill of every node, after a restore of both groups, or if its attempt was open at the backup.
+Nine submissions met an outage of two minutes, with four kills. Each was charged and refunded twice, and then committed with one charge.
+
+- **Thinking for longer than `record_memory` does no harm.** A first test said that it did: the read grew too old, so the commit undid the order on top of it. A cure was written, and taken out, since real processes
+  committed without it after 100 s. That test had left out the gateway's refreshes. An attempt that does miss them, as after the loss of its gateway, may still fail for its trace, which is safe.
+- **A call from level 3 whose tool was silent leaves no trace.** That is [open](bugs/silent-call-across-an-upgrade.md).
+- **With `true`, a retry that is given the same seat fails,** if the undo names only that seat. It cannot be told from a duplicate that is answered with the cancelled booking, so it stays, and the guide says so.
+
+The other changed tests are as strict as they were. No test has an outage with a scope at level 4, where a scope is no special case.

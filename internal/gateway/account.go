@@ -22,8 +22,9 @@ func (t *Attempt) loadBalance(ctx context.Context, c *Call) error {
 // readBalance has the service asked if the log demands that, and in any case with anew.
 func (t *Attempt) readBalance(ctx context.Context, c *Call, anew bool) (*wire.Base, error) {
 	var loaded *wire.Base
+	before, watch := t.beforeBalance(c, anew)
 	for range maxRounds {
-		read := &wire.Read{Base: &wire.Base{Resource: c.Resources[0]}, Account: true, Loaded: loaded}
+		read := &wire.Read{Base: &wire.Base{Resource: c.Resources[0]}, Account: true, Loaded: loaded, Watch: watch}
 		reply, err := t.log(ctx, &wire.Command{Body: &wire.Command_Read{Read: read}})
 		if err != nil {
 			return nil, err
@@ -32,7 +33,8 @@ func (t *Attempt) readBalance(ctx context.Context, c *Call, anew bool) (*wire.Ba
 		if b.State == wire.Base_KNOWN && (loaded != nil || !anew) {
 			return b, nil
 		}
-		if loaded, err = t.askForBalance(ctx, c, b.Position); err != nil {
+		watch = nil
+		if loaded, err = t.askForBalance(ctx, c, b.Position, before); err != nil {
 			return nil, err
 		}
 	}

@@ -175,7 +175,7 @@ func TestALateYesCountsOnceForTheSameEffectsOfItsID(t *testing.T) {
 			case "it is too old":
 				r.sleep(25 * time.Hour)
 			case "a no takes it back":
-				r.judge(expired, api.ApprovalDecision_DENY)
+				r.want("the no is told so", strings.Contains(r.judge(expired, api.ApprovalDecision_DENY).Error.GetMessage(), "taken back"), true)
 			case "the id differs":
 				a.request.Workflow = "b"
 			case "it has been used":

@@ -2,12 +2,14 @@ package gateway
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"sluice/api"
 	"sluice/internal/catalog"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/record"
+	"sluice/internal/txn/search"
 )
 
 // The log hears of another program's entry only when somebody asks the service. So a balance is asked for again at the
@@ -16,7 +18,8 @@ import (
 //	a run reads a balance of 0           another program pays in, and a workflow records that payment
 //	the run reads the record             it commits, or declines, on "paid, and nothing in the account"
 //
-// A balance that comes a second time was true together with all that the run has learnt in between.
+// The second answer was true together with all that the run had learnt by then, if that has stayed true. The log sees to
+// that: see txn/accounts/watch.go.
 
 const (
 	// maxDeclineMoves is how often a balance may have moved before a decline names it as unchecked, and asks no more.
@@ -28,6 +31,7 @@ const (
 // balances is what an attempt remembers of asking for them.
 type balances struct {
 	learnt map[string]map[learnt]bool // by account, what the run had when its service was last asked
+	run    uint32                     // in which a service was last asked
 	moves  int                        // how often a balance that was asked for again had changed
 	first  bool                       // another program's entry has spoilt a decline whose decider went first
 }
@@ -58,15 +62,68 @@ func (c *Call) readsRecords() bool {
 	return c.Search != nil || c.Op != nil && (c.Op.Kind == wire.Op_GET || c.Op.Min != nil || c.Op.Max != nil)
 }
 
+// beforeBalance returns what the run has learnt when it reads the balance of c's account, and the same for the log to watch.
+func (t *Attempt) beforeBalance(c *Call, anew bool) (before map[learnt]bool, watch *wire.Watch) {
+	if c.Tool.Records.SoleWriter {
+		return nil, nil
+	}
+	before, watch = map[learnt]bool{}, &wire.Watch{Anew: anew}
+	records := map[string]bool{}
+	for _, other := range t.calls {
+		all := t.learntBy(other)
+		for _, l := range all {
+			before[l] = true
+		}
+		if all == nil || other.Op != nil && records[other.Resources[0]] {
+			continue
+		}
+		if other.Op != nil {
+			records[other.Resources[0]] = true
+		}
+		watch.Answers = append(watch.Answers, t.watchedFor(other)...)
+	}
+	if t.gateway.watchesNoAnswers() {
+		return before, nil
+	}
+	return before, watch
+}
+
+// watchedFor describes a call's answer to the log, which cannot watch an account that has other writers.
+func (t *Attempt) watchedFor(c *Call) (all []*wire.Watched) {
+	resources := c.touches()
+	switch {
+	case c.Search != nil:
+		v := t.view(c)
+		if resources = []string{search.Resource(c.Search)}; v.listing != nil && !v.listing.Search.Decided {
+			all, resources = []*wire.Watched{{Resource: resources[0], Search: v.listing.Search}}, nil
+		}
+		if v.listing != nil {
+			resources = append(resources, v.reads()...)
+		}
+	case c.Op == nil:
+	case c.Tool.Records.Account && !c.Tool.Records.SoleWriter:
+		return nil
+	default:
+		if ops := t.opsOn(c.Resources[0]); record.Commutes(ops) {
+			bounds := &wire.Access{Base: &wire.Base{Resource: c.Resources[0]}, Ops: ops, Decided: c.Tool.Decider() != ""}
+			return []*wire.Watched{{Resource: c.Resources[0], Bounds: bounds}}
+		}
+	}
+	for _, resource := range resources {
+		all = append(all, &wire.Watched{Resource: resource})
+	}
+	return all
+}
+
 // askForBalance loads the balance of c's account from its service.
-func (t *Attempt) askForBalance(ctx context.Context, c *Call, position uint64) (*wire.Base, error) {
+func (t *Attempt) askForBalance(ctx context.Context, c *Call, position uint64, before map[learnt]bool) (*wire.Base, error) {
 	if c.Tool.Records.SoleWriter {
 		return t.loadFromService(ctx, c, position)
 	}
-	before := map[learnt]bool{}
-	for _, other := range t.calls {
-		for _, l := range t.learntBy(other) {
-			before[l] = true
+	if t.balances.run != t.run { // The log no longer watches the answers that only earlier runs had.
+		t.balances.run = t.run
+		for _, had := range t.balances.learnt {
+			maps.DeleteFunc(had, func(l learnt, _ bool) bool { return !before[l] })
 		}
 	}
 	noteTime := t.rechecks.startLoad(c.Resources[0])

@@ -335,3 +335,31 @@ func TestALastReadThatShowsTheSecondCostsNoCall(t *testing.T) {
 		r.want("the decline", <-a.startEnd(&api.CommitRequest{Decline: "no"}).done, "ABORTED REQUESTED")
 	})
 }
+
+func TestADeclineNamesARefusedCreditThatHasFoundRoomAsUnchecked(t *testing.T) {
+	onExactRig(t, fillTool, func(r *rig) {
+		r.ceiling, r.bareRefusals = 100, true
+		r.move("ann", 100)
+		a := r.begin("a")
+		r.want("the credit", a.call("fill", "ann", 5), "REFUSED")
+		r.want("the check", a.call("covers", "ann", 1), "true")
+		r.move("ann", -50)
+		a.call("profile", "ann", 0)
+		a.wantDecline("fill", "profile")
+	})
+}
+
+// Another program pays and ships while the person thinks. That is no part of what a decline leaves unchecked.
+func TestAnAdoptedRunThatDeclinesHasAskedAgainSinceItsWait(t *testing.T) {
+	for tool, unpaid := range map[string]string{"paid": "false", "refund": "REFUSED"} {
+		onRig(t, invoiceTools, func(r *rig) {
+			v, a := r.serveInvoice(), r.take()
+			r.want(tool, a.call(tool, "ann", 0), unpaid)
+			a.call("add_fee", "ann", 0)
+			r.must(a.ask("go on?", func() { v.paid, v.shipped = true, true }))
+			a = r.take()
+			r.want(tool+" has its old answer", a.call(tool, "ann", 0) == unpaid, false)
+			r.want("the decline", a.decline(), "ABORTED REQUESTED")
+		})
+	}
+}

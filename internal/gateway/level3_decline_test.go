@@ -10,6 +10,7 @@ import (
 
 	"sluice/api"
 	"sluice/internal/gateway/driver"
+	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 )
 
@@ -57,6 +58,22 @@ func TestASilentToolLeavesATraceOnlyFromLevel4(t *testing.T) {
 	if end := orderOnce(t, &shop{silent: true, rivalAfter: 1}, true); end != "COMMITTED" {
 		t.Errorf("the end is %s", end)
 	}
+}
+
+func TestASilentToolsCallThatIsUndoneAfterTheUpgradeLeavesATrace(t *testing.T) {
+	if knownbug.Open(t, "silent-call-across-an-upgrade", "the commit: got COMMITTED") {
+		return
+	}
+	atLevel3(t)
+	(&shop{silent: true, keepsTrace: true}).serve(t, func(r *rig) {
+		a := r.begin("a")
+		a.call("add_fee", "ann", 1)
+		r.finishUpgrade(true)
+		a.abort()
+		a = a.retry()
+		r.want("it finds an order", a.call("paid", "ann", 0), true)
+		r.want("the commit", a.commit(), metTrace)
+	})
 }
 
 func TestAFailureThatStillHoldsCostsNoRepair(t *testing.T) {

@@ -368,3 +368,28 @@ func TestNoRunCommitsOnACallThatItsServiceAnswersWithOneThatWasUndone(t *testing
 		})
 	}
 }
+
+// Other workflows write other records meanwhile, so only its refreshes keep the read from growing too old.
+func TestAWorkflowThatThinksForLongCommitsWithoutUndoingACallThatLeavesATrace(t *testing.T) {
+	for _, thinks := range []string{"before its order", "after its order", "both times"} {
+		s := &shop{declared: true, keepsTrace: true}
+		s.serve(t, func(r *rig) {
+			a, others := r.begin("a"), 0
+			think := func(unless string) {
+				for i := 0; i < 4 && thinks != unless; i++ {
+					others++
+					r.committed(fmt.Sprint("other", others), "put", fmt.Sprint("item", others), 1)
+					r.pass(r.gateway.RefreshEvery())
+					a.attempt.Refresh(r.Context())
+				}
+			}
+			r.want("it has an order", a.call("paid", "ann", 0), false)
+			think("after its order")
+			a.call("add_fee", "ann", 1)
+			think("before its order")
+			if end := a.commit(); end != "COMMITTED" || s.cancelled != 0 {
+				r.Errorf("one that thinks %s gets %s, after %d undos", thinks, end, s.cancelled)
+			}
+		})
+	}
+}

@@ -69,6 +69,7 @@ func (m *Machine) decide(t *attempts.Attempt, gateway uint64, seal *wire.Seal, m
 	if seal.Decider != nil {
 		return nil, m.intend(t, gateway, seal)
 	}
+	m.tellWatchers(t, seal)
 	m.commit(t, gateway, seal, nil)
 	return nil, nil
 }
@@ -80,7 +81,6 @@ func (m *Machine) commit(t *attempts.Attempt, gateway uint64, seal *wire.Seal, d
 		State: api.Outcome_COMMITTED, Attempt: t.Id.Attempt, Epoch: m.log.Next(), ResultJson: string(seal.Result),
 		ApprovedBy: m.approvals.ApprovedBy(t, seal),
 	}
-	m.overtakeKnownAnswers(t, seal)
 	run := sealedRun{t, gateway, seal}
 	for _, a := range seal.Records {
 		if owesWrites(a) {

@@ -96,6 +96,9 @@ func (m *Machine) deferCommand(t *attempts.Attempt, gateway uint64, command *wir
 func (m *Machine) conclude(t *attempts.Attempt, v *wire.Verdict, result []byte) {
 	seal, gateway := t.Seal(), t.Waits[0].Gateway
 	intent := m.intents.End(t)
+	if v.Kind == wire.Verdict_ACCEPTED && seal.Decline == nil {
+		m.tellWatchers(t, seal)
+	}
 	m.intents.Learn(seal, v)
 	holds := v.Kind == wire.Verdict_ACCEPTED || rehearsed(seal, v)
 	switch {

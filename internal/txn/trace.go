@@ -1,13 +1,10 @@
 package txn
 
 import (
-	"slices"
-
 	"sluice/api"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/attempts"
 	"sluice/internal/txn/outcome"
-	"sluice/internal/txn/record"
 )
 
 // This file tells package traces what happens to calls and answers.
@@ -32,24 +29,6 @@ func (m *Machine) noteTrace(t *attempts.Attempt, c *attempts.Call) {
 		m.traces.LeaveOnAll(t.Id.Workflow, c.Tool)
 	default:
 		m.traces.Leave(t.Id.Workflow, &c.PendingCall)
-	}
-}
-
-// overtakeKnownAnswers takes a seal that is about to commit.
-func (m *Machine) overtakeKnownAnswers(t *attempts.Attempt, seal *wire.Seal) {
-	if !m.traces.KnowsAnswers() {
-		return
-	}
-	for _, id := range seal.PendingCalls {
-		m.traces.Changed(t.PendingCall(id).Resources...)
-	}
-	for _, held := range seal.Held {
-		m.traces.Changed(held.Resources...)
-	}
-	for _, a := range seal.Records {
-		if slices.ContainsFunc(a.Ops, record.Writes) {
-			m.traces.Changed(a.Base.Resource)
-		}
 	}
 }
 

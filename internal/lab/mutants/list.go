@@ -532,8 +532,11 @@ var mutants = []mutant{
 	{name: "trace-becomes-known", file: "internal/txn/traces/traces.go", edits: []edit{
 		{"if !touches(row, told) && !knows", "if !knows"},
 	}},
-	{name: "known-answer-outlives-a-commit", file: "internal/txn/commit.go", edits: []edit{
-		{"m.overtakeKnownAnswers(t, seal)", ""},
+	{name: "known-answer-outlives-a-commit", file: "internal/txn/watch.go", edits: []edit{
+		{"m.traces.Changed(resource)", ""},
+	}},
+	{name: "record-changes-back-around-a-balance", file: "internal/txn/watch.go", edits: []edit{
+		{"m.accounts.BeforeChange(resource, m.holdsNow)", ""},
 	}},
 	{name: "stale-answer-becomes-known", file: "internal/txn/trace.go", edits: []edit{
 		{"if !m.changedSince(t, told.Resources, told.Since) {", "if true {"},

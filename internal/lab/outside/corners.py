@@ -17,9 +17,15 @@ from check import lines
 from cluster import GATEWAYS, members, post, until
 from faults import Gateways, OneAtATime, Replicas
 from probes import change, python, reaches, say_yes, standing, state, submit
+from verdicts import FAILED_READ, REPEATED, UNCHECKED
 
 RETRY_TIMEOUT, RETRY_FOR = 3, 10
 IMPATIENT = {'timeout = "1500ms"': f'timeout = "1500ms"\nretry_timeout = "{RETRY_TIMEOUT}s"'}
+ATTENDED = 8
+UNUSABLE = (  # its answer is too large
+    'unusable = { service = "db", tier = "read", resources = ["orders/{key}"], '
+    """request = { sql = "SELECT repeat($1::text, 4000000) AS text", params = ["{key}"] } }"""
+)
 
 
 def history(c, id):
@@ -139,7 +145,8 @@ def failing(c, _):
 
 def declines(c, _):
     """Another program counts up two rows, two balances and two tallies in turn. Workflows read some of them and
-    decline, while nodes fail. What they saw must have held at one moment of their attempt.
+    decline, while nodes fail. What they saw must have held at one moment of their attempt, but for the
+    tools that their outcome names as unchecked.
     """
     c.boot()
     reads = [("pg_get", "g1"), ("balance", "a1"), ("tally", "t1"), ("pg_get", "g2"), ("balance", "a2"), ("tally", "t2")]
@@ -196,7 +203,7 @@ def declines(c, _):
             unchecked = set(reply["outcome"].get("unchecked", ()))
             opaque = {tool for tool, _ in calls} & {"tally", "bump"}
             c.judge(
-                "a decline saw one moment",
+                UNCHECKED,
                 opaque <= unchecked <= opaque | ({"balance", "debit"} if repairs else set()),
                 [id, calls, "unchecked", sorted(unchecked), "after repairs", repairs],
             )
@@ -299,6 +306,61 @@ def outlasted(c, _):
             sorted(told[3:]) == ["-credit", "-debit", "-swap"] and told.index("-credit") < told.index("-debit"),
             [id, told],
         )
+
+
+def withdrawn(c, _):
+    """What is left of two promises that level 4 withdrew: a run catches a read's error, and a yes is spoiled."""
+    c.boot()
+    names = {"workflow": "caught", "attempt": 1}
+    c.ask("Begin", "g1", 30, **names)
+    calls = [("unusable", {"key": "t1"}), change("bump", "t2", "caught#1"), change("mail", "m1", "caught#2")]
+    answers = [c.ask("Call", "g1", 30, **names, tool=tool, arguments=arguments) for tool, arguments in calls]
+    end = c.ask("Commit", "g1", 30, **names, calls=1)  # only the mail counts, since the others fail
+    c.judge(FAILED_READ, state(end) == "ABORTED" and "its read unusable" in json.dumps(end), end)
+
+    def quote(id):
+        names = {"workflow": id, "attempt": 1}
+        n = c.ask("Call", "g1", 30, **names, tool="get", arguments={"key": "r1"})["answer"]["value"]["n"]
+        c.ask("Call", "g1", 30, **names, tool="wire", arguments=change("wire", "z", id, n)[1])
+        return c.ask("Commit", "g1", 30 * ATTENDED, **names, calls=2)
+
+    def sell(n):
+        began = time.time()
+        _, end = c.workflow(f"sale{n}", [("put", {"key": "r1", "value": {"n": n}})], patience=30)
+        assert state(end) == "COMMITTED", end
+        return time.time() - began
+
+    def shown():
+        return c.insist("ListApprovals").get("pending", [])
+
+    def approve():
+        for request in shown():
+            c.insist("Judge", workflow=request["workflow"], digest=request["digest"], kind="APPROVE")
+
+    sell(1)
+    with ThreadPoolExecutor(3) as pool:
+        c.ask("Begin", "g1", 30, workflow="quote", attempt=1)
+        first = pool.submit(quote, "quote")
+        assert until(shown, 30), "nobody is asked"
+        waited = sell(2)
+        c.judge("a waiting workflow blocks nobody", waited < ATTENDED / 2, waited)
+        approve()
+        assert "repair" in first.result(), first.result()
+        second = pool.submit(quote, "quote")
+        assert until(shown, 30), "nobody is asked again"
+        since, waited = time.time(), sell(3)  # the person is away
+        c.judge(REPEATED, waited < ATTENDED + 3, ["a sale waited for", waited])
+        approve()
+        assert "repair" in second.result(), second.result()
+        third = pool.submit(quote, "quote")
+        assert until(shown, 20 * ATTENDED), "the request's turn never came"
+        c.judge(REPEATED, time.time() - since > 10 * (waited - 2), [waited, "and again after", time.time() - since])
+        sale = pool.submit(sell, 4)
+        until(lambda: sale.done() or "sale4" in json.dumps(c.insist("ListWorkflows")), 3)
+        approve()
+        c.judge(REPEATED, state(third.result()) == "COMMITTED", third.result())
+        sale.result()
+    c.judge(FAILED_READ, history(c, "caught") == [], answers)
 
 
 def refusals(c, _):
@@ -752,6 +814,7 @@ PROBES = {
         },
     ),
     "declines": (declines, {}),
+    "withdrawn": (withdrawn, {"words": {"IDLE": f"{ATTENDED}s", "[tools]": "[tools]\n" + UNUSABLE}}),
     "refusals": (refusals, {}),
     "kept": (kept, {"words": IMPATIENT}),
     "shares": (shares, {"words": {"# RUNTIME": "max_approvals = 16"}}),

@@ -387,7 +387,8 @@ def upgrade(c, seconds):
         replace(name, c.tools.binary)
     del c.words[traces]
     version = c.insist("GetConfiguration").get("version", 0)
-    stated = c.ask("Configure", "g1", 30, text=c.configuration(), replaces=version)
+    began, stated = time.time(), c.ask("Configure", "g1", 30, text=c.configuration(), replaces=version)
+    c.log("configured", seconds=time.time() - began)
     c.judge("an upgrade can be made under load", "failed" not in stated, str(stated)[:600])
     c.services(
         "/control", down=["post", "shop"]

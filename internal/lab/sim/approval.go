@@ -128,9 +128,10 @@ func (w *world) judge(a *api.Approval) *api.ApprovalDecision {
 
 // checkApprovalRequests sees that an attempt which waits for a person claims nothing, unless it has asked again after a yes, less than `idle` ago.
 func (a *audit) checkApprovalRequests() {
-	var attended, hidden bool
-	defer func() { a.turns.note(a.world.now, attended, hidden) }()
-	for _, open := range a.open() {
+	var attended, blocking, hidden bool
+	defer func() { a.turns.note(a.world.now, attended, blocking, hidden) }()
+	all := a.open()
+	for _, open := range all {
 		if open.Approval == nil {
 			hidden = hidden || slices.ContainsFunc(open.Waits, func(w *api.Wait) bool { return w.Resource == approvals.Person })
 			continue
@@ -138,7 +139,7 @@ func (a *audit) checkApprovalRequests() {
 		c := &a.world.attempts[open.Attempt-1].consent
 		hadYes := len(c.approved) > 0 || a.world.attempts[open.Attempt-1].flow.hasLateYes(nil)
 		repeated := hadYes && open.Approval.AgeMs < a.world.plan.Idle.Milliseconds()
-		attended = attended || repeated
+		attended, blocking = attended || repeated, blocking || repeated && isAwaited(open, all)
 		switch c.asked = true; {
 		case !open.Sealed || len(open.Claims) == 0:
 		case repeated:
@@ -149,12 +150,21 @@ func (a *audit) checkApprovalRequests() {
 	}
 }
 
-// turnTimes is for how long some repeated request has been attended, and for how long one has waited for its turn.
-type turnTimes struct{ attended, hidden, notedAt time.Duration }
+func isAwaited(holder *api.Workflow, all []*api.Workflow) bool {
+	return slices.ContainsFunc(all, func(other *api.Workflow) bool {
+		return slices.ContainsFunc(other.Waits, func(w *api.Wait) bool { return w.Holder == holder.Workflow })
+	})
+}
 
-func (t *turnTimes) note(now time.Duration, attended, hidden bool) {
+// turnTimes is for how long some repeated request has been attended, has kept others waiting, and has waited for its turn.
+type turnTimes struct{ attended, blocking, hidden, notedAt time.Duration }
+
+func (t *turnTimes) note(now time.Duration, attended, blocking, hidden bool) {
 	if attended {
 		t.attended += now - t.notedAt
+	}
+	if blocking {
+		t.blocking += now - t.notedAt
 	}
 	if hidden {
 		t.hidden += now - t.notedAt
@@ -162,8 +172,9 @@ func (t *turnTimes) note(now time.Duration, attended, hidden bool) {
 	t.notedAt = now
 }
 
-// owed is the time by which P15 itself has put off the end of a run: a request must wait for up to ten times as long as others were attended.
-func (t *turnTimes) owed() time.Duration { return min(t.hidden, 10*t.attended) }
+// owed is the time by which P15 itself has put off the end of a run. A request must wait while another is attended,
+// and then for nine times as long as that has kept others waiting.
+func (t *turnTimes) owed() time.Duration { return min(t.hidden, t.attended+9*t.blocking) }
 
 // checkLapse takes a request that expired, which only the person may be to blame for.
 // Otherwise the next attempt would hide one that expires early, or a yes that is lost.

@@ -125,7 +125,7 @@ func (x Op_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Op_Kind.Descriptor instead.
 func (Op_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{31, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{33, 0}
 }
 
 type Decider_Kind int32
@@ -174,7 +174,7 @@ func (x Decider_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decider_Kind.Descriptor instead.
 func (Decider_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{42, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{44, 0}
 }
 
 type Verdict_Kind int32
@@ -232,7 +232,7 @@ func (x Verdict_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Verdict_Kind.Descriptor instead.
 func (Verdict_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{49, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{51, 0}
 }
 
 // What a json or jsonb parameter of its statement, or of its undo, makes of a string.
@@ -282,7 +282,7 @@ func (x Payload_Strings) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Payload_Strings.Descriptor instead.
 func (Payload_Strings) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75, 0}
 }
 
 type Links_Followers int32
@@ -331,7 +331,7 @@ func (x Links_Followers) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Links_Followers.Descriptor instead.
 func (Links_Followers) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77, 0}
 }
 
 type Result_Kind int32
@@ -383,7 +383,7 @@ func (x Result_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Kind.Descriptor instead.
 func (Result_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{84, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86, 0}
 }
 
 // Entry is the payload of one Raft entry, and the only way that time reaches
@@ -3035,6 +3035,7 @@ type Read struct {
 	Account              bool                   `protobuf:"varint,60,opt,name=account,proto3" json:"account,omitempty"`                                                      // the reply is ASK_SERVICE until the service has answered this attempt, and then
 	Loaded               *Base                  `protobuf:"bytes,61,opt,name=loaded,proto3" json:"loaded,omitempty"`                                                         // is the service's answer, with the position of that reply
 	QueueUntilUs         int64                  `protobuf:"varint,4,opt,name=queue_until_us,json=queueUntilUs,proto3" json:"queue_until_us,omitempty"`                       // if set, it is a queued read: until then it waits for older attempts that have read the record
+	Watch                *Watch                 `protobuf:"bytes,1000,opt,name=watch,proto3" json:"watch,omitempty"`                                                         // from level 4, on an account's read that has no `loaded`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -3104,6 +3105,127 @@ func (x *Read) GetQueueUntilUs() int64 {
 	return 0
 }
 
+func (x *Read) GetWatch() *Watch {
+	if x != nil {
+		return x.Watch
+	}
+	return nil
+}
+
+// Watch has the answers that a run has had when it reads a balance: see txn/accounts/watch.go.
+type Watch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Answers       []*Watched             `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
+	Anew          bool                   `protobuf:"varint,2,opt,name=anew,proto3" json:"anew,omitempty"` // the service is to be asked in any case
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Watch) Reset() {
+	*x = Watch{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Watch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Watch) ProtoMessage() {}
+
+func (x *Watch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Watch.ProtoReflect.Descriptor instead.
+func (*Watch) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Watch) GetAnswers() []*Watched {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
+func (x *Watch) GetAnew() bool {
+	if x != nil {
+		return x.Anew
+	}
+	return false
+}
+
+type Watched struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Resource string                 `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
+	// Unless the answer is one of these, any commit on the resource may have changed it.
+	Bounds        *Access `protobuf:"bytes,2,opt,name=bounds,proto3" json:"bounds,omitempty"` // operations that were told only yes or no
+	Search        *Search `protobuf:"bytes,3,opt,name=search,proto3" json:"search,omitempty"` // of embedded records
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Watched) Reset() {
+	*x = Watched{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Watched) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Watched) ProtoMessage() {}
+
+func (x *Watched) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Watched.ProtoReflect.Descriptor instead.
+func (*Watched) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Watched) GetResource() string {
+	if x != nil {
+		return x.Resource
+	}
+	return ""
+}
+
+func (x *Watched) GetBounds() *Access {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
+func (x *Watched) GetSearch() *Search {
+	if x != nil {
+		return x.Search
+	}
+	return nil
+}
+
 // OpaqueRead waits until others' effects on the resources are settled and delivered.
 type OpaqueRead struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3117,7 +3239,7 @@ type OpaqueRead struct {
 
 func (x *OpaqueRead) Reset() {
 	*x = OpaqueRead{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[20]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3129,7 +3251,7 @@ func (x *OpaqueRead) String() string {
 func (*OpaqueRead) ProtoMessage() {}
 
 func (x *OpaqueRead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[20]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3142,7 +3264,7 @@ func (x *OpaqueRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpaqueRead.ProtoReflect.Descriptor instead.
 func (*OpaqueRead) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{20}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OpaqueRead) GetResources() []string {
@@ -3188,7 +3310,7 @@ type LogCall struct {
 
 func (x *LogCall) Reset() {
 	*x = LogCall{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[21]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3200,7 +3322,7 @@ func (x *LogCall) String() string {
 func (*LogCall) ProtoMessage() {}
 
 func (x *LogCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[21]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3213,7 +3335,7 @@ func (x *LogCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogCall.ProtoReflect.Descriptor instead.
 func (*LogCall) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{21}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LogCall) GetPendingCall() *PendingCall {
@@ -3272,7 +3394,7 @@ type PendingCall struct {
 
 func (x *PendingCall) Reset() {
 	*x = PendingCall{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[22]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3284,7 +3406,7 @@ func (x *PendingCall) String() string {
 func (*PendingCall) ProtoMessage() {}
 
 func (x *PendingCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[22]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3297,7 +3419,7 @@ func (x *PendingCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingCall.ProtoReflect.Descriptor instead.
 func (*PendingCall) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{22}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PendingCall) GetName() []byte {
@@ -3492,7 +3614,7 @@ type Undo struct {
 
 func (x *Undo) Reset() {
 	*x = Undo{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[23]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3504,7 +3626,7 @@ func (x *Undo) String() string {
 func (*Undo) ProtoMessage() {}
 
 func (x *Undo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[23]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3517,7 +3639,7 @@ func (x *Undo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undo.ProtoReflect.Descriptor instead.
 func (*Undo) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{23}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Undo) GetEffects() []uint64 {
@@ -3567,7 +3689,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[24]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3579,7 +3701,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[24]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3592,7 +3714,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{24}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Seal) GetNumber() uint32 {
@@ -3811,7 +3933,7 @@ type Told struct {
 
 func (x *Told) Reset() {
 	*x = Told{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[25]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3823,7 +3945,7 @@ func (x *Told) String() string {
 func (*Told) ProtoMessage() {}
 
 func (x *Told) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[25]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3836,7 +3958,7 @@ func (x *Told) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Told.ProtoReflect.Descriptor instead.
 func (*Told) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{25}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Told) GetRoute() string {
@@ -3877,7 +3999,7 @@ type Answers struct {
 
 func (x *Answers) Reset() {
 	*x = Answers{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[26]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3889,7 +4011,7 @@ func (x *Answers) String() string {
 func (*Answers) ProtoMessage() {}
 
 func (x *Answers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[26]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3902,7 +4024,7 @@ func (x *Answers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answers.ProtoReflect.Descriptor instead.
 func (*Answers) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{26}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Answers) GetWorkflow() string {
@@ -3932,7 +4054,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[27]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3944,7 +4066,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[27]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3957,7 +4079,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{27}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Standing) GetCalls() []*Standing_Call {
@@ -4003,7 +4125,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[28]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4015,7 +4137,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[28]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4028,7 +4150,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{28}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Ask) GetPreview() *api.Preview {
@@ -4090,7 +4212,7 @@ type Access struct {
 
 func (x *Access) Reset() {
 	*x = Access{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[29]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4102,7 +4224,7 @@ func (x *Access) String() string {
 func (*Access) ProtoMessage() {}
 
 func (x *Access) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[29]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4115,7 +4237,7 @@ func (x *Access) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Access.ProtoReflect.Descriptor instead.
 func (*Access) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{29}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Access) GetBase() *Base {
@@ -4190,7 +4312,7 @@ type Search struct {
 
 func (x *Search) Reset() {
 	*x = Search{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[30]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4202,7 +4324,7 @@ func (x *Search) String() string {
 func (*Search) ProtoMessage() {}
 
 func (x *Search) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[30]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4215,7 +4337,7 @@ func (x *Search) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Search.ProtoReflect.Descriptor instead.
 func (*Search) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{30}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Search) GetCollection() string {
@@ -4282,7 +4404,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[31]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4294,7 +4416,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[31]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4307,7 +4429,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{31}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Op) GetKind() Op_Kind {
@@ -4385,7 +4507,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[32]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4397,7 +4519,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[32]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4410,7 +4532,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{32}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Held) GetService() string {
@@ -4547,7 +4669,7 @@ type Stale struct {
 
 func (x *Stale) Reset() {
 	*x = Stale{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[33]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4559,7 +4681,7 @@ func (x *Stale) String() string {
 func (*Stale) ProtoMessage() {}
 
 func (x *Stale) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[33]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4572,7 +4694,7 @@ func (x *Stale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stale.ProtoReflect.Descriptor instead.
 func (*Stale) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{33}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Stale) GetHadClaims() bool {
@@ -4677,7 +4799,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[34]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4689,7 +4811,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[34]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4702,7 +4824,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{34}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Refusal) GetBound() string {
@@ -4730,7 +4852,7 @@ type KeepAlive struct {
 
 func (x *KeepAlive) Reset() {
 	*x = KeepAlive{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4742,7 +4864,7 @@ func (x *KeepAlive) String() string {
 func (*KeepAlive) ProtoMessage() {}
 
 func (x *KeepAlive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4755,7 +4877,7 @@ func (x *KeepAlive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAlive.ProtoReflect.Descriptor instead.
 func (*KeepAlive) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{35}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *KeepAlive) GetAbsent() bool {
@@ -4787,7 +4909,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4799,7 +4921,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4812,7 +4934,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{36}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Abort) GetReason() *api.Error {
@@ -4869,7 +4991,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4881,7 +5003,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4894,7 +5016,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{37}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Submit) GetRequest() *api.SubmitRequest {
@@ -4929,7 +5051,7 @@ type Excuse struct {
 
 func (x *Excuse) Reset() {
 	*x = Excuse{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4941,7 +5063,7 @@ func (x *Excuse) String() string {
 func (*Excuse) ProtoMessage() {}
 
 func (x *Excuse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4954,7 +5076,7 @@ func (x *Excuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Excuse.ProtoReflect.Descriptor instead.
 func (*Excuse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{38}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Excuse) GetWorkflow() string {
@@ -4982,7 +5104,7 @@ type PauseWithReads struct {
 
 func (x *PauseWithReads) Reset() {
 	*x = PauseWithReads{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4994,7 +5116,7 @@ func (x *PauseWithReads) String() string {
 func (*PauseWithReads) ProtoMessage() {}
 
 func (x *PauseWithReads) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5007,7 +5129,7 @@ func (x *PauseWithReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseWithReads.ProtoReflect.Descriptor instead.
 func (*PauseWithReads) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{39}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PauseWithReads) GetRelease() *api.Release {
@@ -5039,7 +5161,7 @@ type BuriedRead struct {
 
 func (x *BuriedRead) Reset() {
 	*x = BuriedRead{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5051,7 +5173,7 @@ func (x *BuriedRead) String() string {
 func (*BuriedRead) ProtoMessage() {}
 
 func (x *BuriedRead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5064,7 +5186,7 @@ func (x *BuriedRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuriedRead.ProtoReflect.Descriptor instead.
 func (*BuriedRead) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{40}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *BuriedRead) GetName() []byte {
@@ -5114,7 +5236,7 @@ type Take struct {
 
 func (x *Take) Reset() {
 	*x = Take{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5126,7 +5248,7 @@ func (x *Take) String() string {
 func (*Take) ProtoMessage() {}
 
 func (x *Take) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5139,7 +5261,7 @@ func (x *Take) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Take.ProtoReflect.Descriptor instead.
 func (*Take) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{41}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Take) GetRequest() *api.Take {
@@ -5176,7 +5298,7 @@ type Decider struct {
 
 func (x *Decider) Reset() {
 	*x = Decider{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5188,7 +5310,7 @@ func (x *Decider) String() string {
 func (*Decider) ProtoMessage() {}
 
 func (x *Decider) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5201,7 +5323,7 @@ func (x *Decider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decider.ProtoReflect.Descriptor instead.
 func (*Decider) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{42}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Decider) GetKind() Decider_Kind {
@@ -5247,7 +5369,7 @@ type Intents struct {
 
 func (x *Intents) Reset() {
 	*x = Intents{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5259,7 +5381,7 @@ func (x *Intents) String() string {
 func (*Intents) ProtoMessage() {}
 
 func (x *Intents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5272,7 +5394,7 @@ func (x *Intents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intents.ProtoReflect.Descriptor instead.
 func (*Intents) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{43}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Intents) GetService() string {
@@ -5331,7 +5453,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5343,7 +5465,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5356,7 +5478,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{44}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Intent) GetNumber() uint64 {
@@ -5408,7 +5530,7 @@ type StoppedIntent struct {
 
 func (x *StoppedIntent) Reset() {
 	*x = StoppedIntent{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5420,7 +5542,7 @@ func (x *StoppedIntent) String() string {
 func (*StoppedIntent) ProtoMessage() {}
 
 func (x *StoppedIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5433,7 +5555,7 @@ func (x *StoppedIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedIntent.ProtoReflect.Descriptor instead.
 func (*StoppedIntent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{45}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *StoppedIntent) GetService() string {
@@ -5486,7 +5608,7 @@ type Verdicts struct {
 
 func (x *Verdicts) Reset() {
 	*x = Verdicts{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5498,7 +5620,7 @@ func (x *Verdicts) String() string {
 func (*Verdicts) ProtoMessage() {}
 
 func (x *Verdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5511,7 +5633,7 @@ func (x *Verdicts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdicts.ProtoReflect.Descriptor instead.
 func (*Verdicts) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{46}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Verdicts) GetService() string {
@@ -5566,7 +5688,7 @@ type Steps struct {
 
 func (x *Steps) Reset() {
 	*x = Steps{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5578,7 +5700,7 @@ func (x *Steps) String() string {
 func (*Steps) ProtoMessage() {}
 
 func (x *Steps) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5591,7 +5713,7 @@ func (x *Steps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Steps.ProtoReflect.Descriptor instead.
 func (*Steps) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{47}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Steps) GetSteps() []*Step {
@@ -5621,7 +5743,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5633,7 +5755,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5646,7 +5768,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{48}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Step) GetResource() string {
@@ -5717,7 +5839,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5729,7 +5851,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5742,7 +5864,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{49}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Verdict) GetKind() Verdict_Kind {
@@ -5811,7 +5933,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5823,7 +5945,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5836,7 +5958,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{50}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Row) GetResource() string {
@@ -5866,7 +5988,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5878,7 +6000,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5891,7 +6013,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{51}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Join) GetSettings() *Settings {
@@ -5936,7 +6058,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5948,7 +6070,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5961,7 +6083,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Configure) GetRequest() *api.ConfigureRequest {
@@ -6013,7 +6135,7 @@ type EarlierSchema struct {
 
 func (x *EarlierSchema) Reset() {
 	*x = EarlierSchema{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6025,7 +6147,7 @@ func (x *EarlierSchema) String() string {
 func (*EarlierSchema) ProtoMessage() {}
 
 func (x *EarlierSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6038,7 +6160,7 @@ func (x *EarlierSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierSchema.ProtoReflect.Descriptor instead.
 func (*EarlierSchema) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{53}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *EarlierSchema) GetTool() string {
@@ -6087,7 +6209,7 @@ type EarlierRequests struct {
 
 func (x *EarlierRequests) Reset() {
 	*x = EarlierRequests{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6099,7 +6221,7 @@ func (x *EarlierRequests) String() string {
 func (*EarlierRequests) ProtoMessage() {}
 
 func (x *EarlierRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6112,7 +6234,7 @@ func (x *EarlierRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierRequests.ProtoReflect.Descriptor instead.
 func (*EarlierRequests) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{54}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *EarlierRequests) GetRequest() []string {
@@ -6140,7 +6262,7 @@ type EarlierOutcomeMemory struct {
 
 func (x *EarlierOutcomeMemory) Reset() {
 	*x = EarlierOutcomeMemory{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6152,7 +6274,7 @@ func (x *EarlierOutcomeMemory) String() string {
 func (*EarlierOutcomeMemory) ProtoMessage() {}
 
 func (x *EarlierOutcomeMemory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6165,7 +6287,7 @@ func (x *EarlierOutcomeMemory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierOutcomeMemory.ProtoReflect.Descriptor instead.
 func (*EarlierOutcomeMemory) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{55}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *EarlierOutcomeMemory) GetRaisedWallMs() int64 {
@@ -6204,7 +6326,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6216,7 +6338,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6229,7 +6351,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Configuration) GetVersion() uint64 {
@@ -6340,7 +6462,7 @@ type Declare struct {
 
 func (x *Declare) Reset() {
 	*x = Declare{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6352,7 +6474,7 @@ func (x *Declare) String() string {
 func (*Declare) ProtoMessage() {}
 
 func (x *Declare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6365,7 +6487,7 @@ func (x *Declare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declare.ProtoReflect.Descriptor instead.
 func (*Declare) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Declare) GetReplaces() uint64 {
@@ -6435,7 +6557,7 @@ type DroppedTool struct {
 
 func (x *DroppedTool) Reset() {
 	*x = DroppedTool{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6447,7 +6569,7 @@ func (x *DroppedTool) String() string {
 func (*DroppedTool) ProtoMessage() {}
 
 func (x *DroppedTool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6460,7 +6582,7 @@ func (x *DroppedTool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DroppedTool.ProtoReflect.Descriptor instead.
 func (*DroppedTool) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *DroppedTool) GetName() string {
@@ -6538,7 +6660,7 @@ type EarlierLifetime struct {
 
 func (x *EarlierLifetime) Reset() {
 	*x = EarlierLifetime{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6550,7 +6672,7 @@ func (x *EarlierLifetime) String() string {
 func (*EarlierLifetime) ProtoMessage() {}
 
 func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6563,7 +6685,7 @@ func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierLifetime.ProtoReflect.Descriptor instead.
 func (*EarlierLifetime) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *EarlierLifetime) GetService() string {
@@ -6599,7 +6721,7 @@ type LoweredLifetime struct {
 
 func (x *LoweredLifetime) Reset() {
 	*x = LoweredLifetime{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6611,7 +6733,7 @@ func (x *LoweredLifetime) String() string {
 func (*LoweredLifetime) ProtoMessage() {}
 
 func (x *LoweredLifetime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6624,7 +6746,7 @@ func (x *LoweredLifetime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoweredLifetime.ProtoReflect.Descriptor instead.
 func (*LoweredLifetime) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *LoweredLifetime) GetRoute() string {
@@ -6657,7 +6779,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6669,7 +6791,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6682,7 +6804,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
 }
 
 type Identity struct {
@@ -6695,7 +6817,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6707,7 +6829,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6720,7 +6842,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Identity) GetCluster() string {
@@ -6760,7 +6882,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6772,7 +6894,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6785,7 +6907,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Settings) GetLeaseUs() int64 {
@@ -6904,7 +7026,7 @@ type EmbeddedCollection struct {
 
 func (x *EmbeddedCollection) Reset() {
 	*x = EmbeddedCollection{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6916,7 +7038,7 @@ func (x *EmbeddedCollection) String() string {
 func (*EmbeddedCollection) ProtoMessage() {}
 
 func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6929,7 +7051,7 @@ func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmbeddedCollection.ProtoReflect.Descriptor instead.
 func (*EmbeddedCollection) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *EmbeddedCollection) GetName() string {
@@ -6962,7 +7084,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6974,7 +7096,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6987,7 +7109,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Route) GetName() string {
@@ -7053,7 +7175,7 @@ type ServiceLimits struct {
 
 func (x *ServiceLimits) Reset() {
 	*x = ServiceLimits{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7065,7 +7187,7 @@ func (x *ServiceLimits) String() string {
 func (*ServiceLimits) ProtoMessage() {}
 
 func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7078,7 +7200,7 @@ func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLimits.ProtoReflect.Descriptor instead.
 func (*ServiceLimits) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ServiceLimits) GetName() string {
@@ -7141,7 +7263,7 @@ type HeartbeatBatch struct {
 
 func (x *HeartbeatBatch) Reset() {
 	*x = HeartbeatBatch{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7153,7 +7275,7 @@ func (x *HeartbeatBatch) String() string {
 func (*HeartbeatBatch) ProtoMessage() {}
 
 func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7166,7 +7288,7 @@ func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatBatch.ProtoReflect.Descriptor instead.
 func (*HeartbeatBatch) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *HeartbeatBatch) GetLeases() []uint64 {
@@ -7236,7 +7358,7 @@ type Offers struct {
 
 func (x *Offers) Reset() {
 	*x = Offers{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7248,7 +7370,7 @@ func (x *Offers) String() string {
 func (*Offers) ProtoMessage() {}
 
 func (x *Offers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7261,7 +7383,7 @@ func (x *Offers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offers.ProtoReflect.Descriptor instead.
 func (*Offers) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Offers) GetNumber() uint64 {
@@ -7288,7 +7410,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7300,7 +7422,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7313,7 +7435,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Offer) GetService() string {
@@ -7347,7 +7469,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7359,7 +7481,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7372,7 +7494,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Forward) GetFrom() uint64 {
@@ -7435,7 +7557,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7447,7 +7569,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7460,7 +7582,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Ticket) GetReport() *Report {
@@ -7488,7 +7610,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7500,7 +7622,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7513,7 +7635,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Grant) GetWorker() string {
@@ -7543,7 +7665,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7555,7 +7677,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7568,7 +7690,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Payload) GetTool() string {
@@ -7645,7 +7767,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7657,7 +7779,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7670,7 +7792,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Effect) GetId() uint64 {
@@ -7993,7 +8115,7 @@ type Links struct {
 
 func (x *Links) Reset() {
 	*x = Links{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8005,7 +8127,7 @@ func (x *Links) String() string {
 func (*Links) ProtoMessage() {}
 
 func (x *Links) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8018,7 +8140,7 @@ func (x *Links) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Links.ProtoReflect.Descriptor instead.
 func (*Links) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Links) GetInherited() bool {
@@ -8488,7 +8610,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8500,7 +8622,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8513,7 +8635,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Write) GetResource() string {
@@ -8549,7 +8671,7 @@ type Reference struct {
 
 func (x *Reference) Reset() {
 	*x = Reference{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8561,7 +8683,7 @@ func (x *Reference) String() string {
 func (*Reference) ProtoMessage() {}
 
 func (x *Reference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8574,7 +8696,7 @@ func (x *Reference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reference.ProtoReflect.Descriptor instead.
 func (*Reference) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Reference) GetIndex() uint32 {
@@ -8620,7 +8742,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8632,7 +8754,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8645,7 +8767,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Job) GetGrant() uint64 {
@@ -8695,7 +8817,7 @@ type Assigned struct {
 
 func (x *Assigned) Reset() {
 	*x = Assigned{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8707,7 +8829,7 @@ func (x *Assigned) String() string {
 func (*Assigned) ProtoMessage() {}
 
 func (x *Assigned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8720,7 +8842,7 @@ func (x *Assigned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assigned.ProtoReflect.Descriptor instead.
 func (*Assigned) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Assigned) GetGateway() uint64 {
@@ -8760,7 +8882,7 @@ type Send struct {
 
 func (x *Send) Reset() {
 	*x = Send{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8772,7 +8894,7 @@ func (x *Send) String() string {
 func (*Send) ProtoMessage() {}
 
 func (x *Send) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8785,7 +8907,7 @@ func (x *Send) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Send.ProtoReflect.Descriptor instead.
 func (*Send) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Send) GetEffect() uint64 {
@@ -8846,7 +8968,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8858,7 +8980,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8871,7 +8993,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Report) GetEffect() uint64 {
@@ -8939,7 +9061,7 @@ type Postponement struct {
 
 func (x *Postponement) Reset() {
 	*x = Postponement{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8951,7 +9073,7 @@ func (x *Postponement) String() string {
 func (*Postponement) ProtoMessage() {}
 
 func (x *Postponement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8964,7 +9086,7 @@ func (x *Postponement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
 func (*Postponement) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Postponement) GetPauseUs() int64 {
@@ -9034,7 +9156,7 @@ type Failing struct {
 
 func (x *Failing) Reset() {
 	*x = Failing{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9046,7 +9168,7 @@ func (x *Failing) String() string {
 func (*Failing) ProtoMessage() {}
 
 func (x *Failing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9059,7 +9181,7 @@ func (x *Failing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failing.ProtoReflect.Descriptor instead.
 func (*Failing) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{83}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Failing) GetCount() uint32 {
@@ -9143,7 +9265,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9155,7 +9277,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9168,7 +9290,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{84}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Result) GetKind() Result_Kind {
@@ -9290,7 +9412,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9302,7 +9424,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9315,7 +9437,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{85}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Receipt) GetBase() *Base {
@@ -9365,7 +9487,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9377,7 +9499,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9390,7 +9512,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Digest) GetLeadership() uint64 {
@@ -9427,7 +9549,7 @@ type Standing_Call struct {
 
 func (x *Standing_Call) Reset() {
 	*x = Standing_Call{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9439,7 +9561,7 @@ func (x *Standing_Call) String() string {
 func (*Standing_Call) ProtoMessage() {}
 
 func (x *Standing_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9452,7 +9574,7 @@ func (x *Standing_Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing_Call.ProtoReflect.Descriptor instead.
 func (*Standing_Call) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{27, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{29, 0}
 }
 
 func (x *Standing_Call) GetEffect() uint64 {
@@ -9733,13 +9855,21 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\tUNSETTLED\x10\x02\"N\n" +
 	"\x05Probe\x12'\n" +
 	"\x05bases\x18\x01 \x03(\v2\x11.sluice.wire.BaseR\x05bases\x12\x1c\n" +
-	"\tcongested\x18\x02 \x01(\bR\tcongested\"\xd3\x01\n" +
+	"\tcongested\x18\x02 \x01(\bR\tcongested\"\xfe\x01\n" +
 	"\x04Read\x12%\n" +
 	"\x04base\x18\x01 \x01(\v2\x11.sluice.wire.BaseR\x04base\x123\n" +
 	"\x15configuration_version\x18\x03 \x01(\x04R\x14configurationVersion\x12\x18\n" +
 	"\aaccount\x18< \x01(\bR\aaccount\x12)\n" +
 	"\x06loaded\x18= \x01(\v2\x11.sluice.wire.BaseR\x06loaded\x12$\n" +
-	"\x0equeue_until_us\x18\x04 \x01(\x03R\fqueueUntilUsJ\x04\b\x02\x10\x03\"\x8f\x01\n" +
+	"\x0equeue_until_us\x18\x04 \x01(\x03R\fqueueUntilUs\x12)\n" +
+	"\x05watch\x18\xe8\a \x01(\v2\x12.sluice.wire.WatchR\x05watchJ\x04\b\x02\x10\x03\"K\n" +
+	"\x05Watch\x12.\n" +
+	"\aanswers\x18\x01 \x03(\v2\x14.sluice.wire.WatchedR\aanswers\x12\x12\n" +
+	"\x04anew\x18\x02 \x01(\bR\x04anew\"\x7f\n" +
+	"\aWatched\x12\x1a\n" +
+	"\bresource\x18\x01 \x01(\tR\bresource\x12+\n" +
+	"\x06bounds\x18\x02 \x01(\v2\x13.sluice.wire.AccessR\x06bounds\x12+\n" +
+	"\x06search\x18\x03 \x01(\v2\x13.sluice.wire.SearchR\x06search\"\x8f\x01\n" +
 	"\n" +
 	"OpaqueRead\x12\x1c\n" +
 	"\tresources\x18\x01 \x03(\tR\tresources\x12\x14\n" +
@@ -10412,7 +10542,7 @@ func file_internal_transport_wire_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 90)
+var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 92)
 var file_internal_transport_wire_log_proto_goTypes = []any{
 	(Base_State)(0),                     // 0: sluice.wire.Base.State
 	(Op_Kind)(0),                        // 1: sluice.wire.Op.Kind
@@ -10441,148 +10571,150 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*Base)(nil),                        // 24: sluice.wire.Base
 	(*Probe)(nil),                       // 25: sluice.wire.Probe
 	(*Read)(nil),                        // 26: sluice.wire.Read
-	(*OpaqueRead)(nil),                  // 27: sluice.wire.OpaqueRead
-	(*LogCall)(nil),                     // 28: sluice.wire.LogCall
-	(*PendingCall)(nil),                 // 29: sluice.wire.PendingCall
-	(*Undo)(nil),                        // 30: sluice.wire.Undo
-	(*Seal)(nil),                        // 31: sluice.wire.Seal
-	(*Told)(nil),                        // 32: sluice.wire.Told
-	(*Answers)(nil),                     // 33: sluice.wire.Answers
-	(*Standing)(nil),                    // 34: sluice.wire.Standing
-	(*Ask)(nil),                         // 35: sluice.wire.Ask
-	(*Access)(nil),                      // 36: sluice.wire.Access
-	(*Search)(nil),                      // 37: sluice.wire.Search
-	(*Op)(nil),                          // 38: sluice.wire.Op
-	(*Held)(nil),                        // 39: sluice.wire.Held
-	(*Stale)(nil),                       // 40: sluice.wire.Stale
-	(*Refusal)(nil),                     // 41: sluice.wire.Refusal
-	(*KeepAlive)(nil),                   // 42: sluice.wire.KeepAlive
-	(*Abort)(nil),                       // 43: sluice.wire.Abort
-	(*Submit)(nil),                      // 44: sluice.wire.Submit
-	(*Excuse)(nil),                      // 45: sluice.wire.Excuse
-	(*PauseWithReads)(nil),              // 46: sluice.wire.PauseWithReads
-	(*BuriedRead)(nil),                  // 47: sluice.wire.BuriedRead
-	(*Take)(nil),                        // 48: sluice.wire.Take
-	(*Decider)(nil),                     // 49: sluice.wire.Decider
-	(*Intents)(nil),                     // 50: sluice.wire.Intents
-	(*Intent)(nil),                      // 51: sluice.wire.Intent
-	(*StoppedIntent)(nil),               // 52: sluice.wire.StoppedIntent
-	(*Verdicts)(nil),                    // 53: sluice.wire.Verdicts
-	(*Steps)(nil),                       // 54: sluice.wire.Steps
-	(*Step)(nil),                        // 55: sluice.wire.Step
-	(*Verdict)(nil),                     // 56: sluice.wire.Verdict
-	(*Row)(nil),                         // 57: sluice.wire.Row
-	(*Join)(nil),                        // 58: sluice.wire.Join
-	(*Configure)(nil),                   // 59: sluice.wire.Configure
-	(*EarlierSchema)(nil),               // 60: sluice.wire.EarlierSchema
-	(*EarlierRequests)(nil),             // 61: sluice.wire.EarlierRequests
-	(*EarlierOutcomeMemory)(nil),        // 62: sluice.wire.EarlierOutcomeMemory
-	(*Configuration)(nil),               // 63: sluice.wire.Configuration
-	(*Declare)(nil),                     // 64: sluice.wire.Declare
-	(*DroppedTool)(nil),                 // 65: sluice.wire.DroppedTool
-	(*EarlierLifetime)(nil),             // 66: sluice.wire.EarlierLifetime
-	(*LoweredLifetime)(nil),             // 67: sluice.wire.LoweredLifetime
-	(*Leave)(nil),                       // 68: sluice.wire.Leave
-	(*Identity)(nil),                    // 69: sluice.wire.Identity
-	(*Settings)(nil),                    // 70: sluice.wire.Settings
-	(*EmbeddedCollection)(nil),          // 71: sluice.wire.EmbeddedCollection
-	(*Route)(nil),                       // 72: sluice.wire.Route
-	(*ServiceLimits)(nil),               // 73: sluice.wire.ServiceLimits
-	(*HeartbeatBatch)(nil),              // 74: sluice.wire.HeartbeatBatch
-	(*Offers)(nil),                      // 75: sluice.wire.Offers
-	(*Offer)(nil),                       // 76: sluice.wire.Offer
-	(*Forward)(nil),                     // 77: sluice.wire.Forward
-	(*Ticket)(nil),                      // 78: sluice.wire.Ticket
-	(*Grant)(nil),                       // 79: sluice.wire.Grant
-	(*Payload)(nil),                     // 80: sluice.wire.Payload
-	(*Effect)(nil),                      // 81: sluice.wire.Effect
-	(*Links)(nil),                       // 82: sluice.wire.Links
-	(*Write)(nil),                       // 83: sluice.wire.Write
-	(*Reference)(nil),                   // 84: sluice.wire.Reference
-	(*Job)(nil),                         // 85: sluice.wire.Job
-	(*Assigned)(nil),                    // 86: sluice.wire.Assigned
-	(*Send)(nil),                        // 87: sluice.wire.Send
-	(*Report)(nil),                      // 88: sluice.wire.Report
-	(*Postponement)(nil),                // 89: sluice.wire.Postponement
-	(*Failing)(nil),                     // 90: sluice.wire.Failing
-	(*Result)(nil),                      // 91: sluice.wire.Result
-	(*Receipt)(nil),                     // 92: sluice.wire.Receipt
-	(*Digest)(nil),                      // 93: sluice.wire.Digest
-	nil,                                 // 94: sluice.wire.Command.TimeoutsMsEntry
-	nil,                                 // 95: sluice.wire.Command.LifetimesMsEntry
-	(*Standing_Call)(nil),               // 96: sluice.wire.Standing.Call
-	(*api.GetSubmissionRequest)(nil),    // 97: sluice.v1.GetSubmissionRequest
-	(*api.SteerRequest)(nil),            // 98: sluice.v1.SteerRequest
-	(*api.RecordSteps)(nil),             // 99: sluice.v1.RecordSteps
-	(*api.Release)(nil),                 // 100: sluice.v1.Release
-	(*api.ResolveRequest)(nil),          // 101: sluice.v1.ResolveRequest
-	(*api.ApprovalDecision)(nil),        // 102: sluice.v1.ApprovalDecision
-	(*api.GetOutcomeRequest)(nil),       // 103: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 104: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 105: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 106: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 107: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 108: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 109: sluice.v1.ListSubmissionsRequest
-	(*api.ListResolutionsRequest)(nil),  // 110: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 111: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 112: sluice.v1.ListApprovalsRequest
-	(*api.Error)(nil),                   // 113: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 114: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 115: sluice.v1.Status
-	(*api.HotResource)(nil),             // 116: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 117: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 118: sluice.v1.ListWorkflowsResponse
-	(*api.Submission)(nil),              // 119: sluice.v1.Submission
-	(*api.Assignment)(nil),              // 120: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 121: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 122: sluice.v1.ListApprovalsResponse
-	(*api.Preview)(nil),                 // 123: sluice.v1.Preview
-	(*api.SubmitRequest)(nil),           // 124: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 125: sluice.v1.Take
-	(*api.ConfigureRequest)(nil),        // 126: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 127: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 128: sluice.v1.Declaration
-	(*api.Invocation)(nil),              // 129: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 130: sluice.v1.Return
+	(*Watch)(nil),                       // 27: sluice.wire.Watch
+	(*Watched)(nil),                     // 28: sluice.wire.Watched
+	(*OpaqueRead)(nil),                  // 29: sluice.wire.OpaqueRead
+	(*LogCall)(nil),                     // 30: sluice.wire.LogCall
+	(*PendingCall)(nil),                 // 31: sluice.wire.PendingCall
+	(*Undo)(nil),                        // 32: sluice.wire.Undo
+	(*Seal)(nil),                        // 33: sluice.wire.Seal
+	(*Told)(nil),                        // 34: sluice.wire.Told
+	(*Answers)(nil),                     // 35: sluice.wire.Answers
+	(*Standing)(nil),                    // 36: sluice.wire.Standing
+	(*Ask)(nil),                         // 37: sluice.wire.Ask
+	(*Access)(nil),                      // 38: sluice.wire.Access
+	(*Search)(nil),                      // 39: sluice.wire.Search
+	(*Op)(nil),                          // 40: sluice.wire.Op
+	(*Held)(nil),                        // 41: sluice.wire.Held
+	(*Stale)(nil),                       // 42: sluice.wire.Stale
+	(*Refusal)(nil),                     // 43: sluice.wire.Refusal
+	(*KeepAlive)(nil),                   // 44: sluice.wire.KeepAlive
+	(*Abort)(nil),                       // 45: sluice.wire.Abort
+	(*Submit)(nil),                      // 46: sluice.wire.Submit
+	(*Excuse)(nil),                      // 47: sluice.wire.Excuse
+	(*PauseWithReads)(nil),              // 48: sluice.wire.PauseWithReads
+	(*BuriedRead)(nil),                  // 49: sluice.wire.BuriedRead
+	(*Take)(nil),                        // 50: sluice.wire.Take
+	(*Decider)(nil),                     // 51: sluice.wire.Decider
+	(*Intents)(nil),                     // 52: sluice.wire.Intents
+	(*Intent)(nil),                      // 53: sluice.wire.Intent
+	(*StoppedIntent)(nil),               // 54: sluice.wire.StoppedIntent
+	(*Verdicts)(nil),                    // 55: sluice.wire.Verdicts
+	(*Steps)(nil),                       // 56: sluice.wire.Steps
+	(*Step)(nil),                        // 57: sluice.wire.Step
+	(*Verdict)(nil),                     // 58: sluice.wire.Verdict
+	(*Row)(nil),                         // 59: sluice.wire.Row
+	(*Join)(nil),                        // 60: sluice.wire.Join
+	(*Configure)(nil),                   // 61: sluice.wire.Configure
+	(*EarlierSchema)(nil),               // 62: sluice.wire.EarlierSchema
+	(*EarlierRequests)(nil),             // 63: sluice.wire.EarlierRequests
+	(*EarlierOutcomeMemory)(nil),        // 64: sluice.wire.EarlierOutcomeMemory
+	(*Configuration)(nil),               // 65: sluice.wire.Configuration
+	(*Declare)(nil),                     // 66: sluice.wire.Declare
+	(*DroppedTool)(nil),                 // 67: sluice.wire.DroppedTool
+	(*EarlierLifetime)(nil),             // 68: sluice.wire.EarlierLifetime
+	(*LoweredLifetime)(nil),             // 69: sluice.wire.LoweredLifetime
+	(*Leave)(nil),                       // 70: sluice.wire.Leave
+	(*Identity)(nil),                    // 71: sluice.wire.Identity
+	(*Settings)(nil),                    // 72: sluice.wire.Settings
+	(*EmbeddedCollection)(nil),          // 73: sluice.wire.EmbeddedCollection
+	(*Route)(nil),                       // 74: sluice.wire.Route
+	(*ServiceLimits)(nil),               // 75: sluice.wire.ServiceLimits
+	(*HeartbeatBatch)(nil),              // 76: sluice.wire.HeartbeatBatch
+	(*Offers)(nil),                      // 77: sluice.wire.Offers
+	(*Offer)(nil),                       // 78: sluice.wire.Offer
+	(*Forward)(nil),                     // 79: sluice.wire.Forward
+	(*Ticket)(nil),                      // 80: sluice.wire.Ticket
+	(*Grant)(nil),                       // 81: sluice.wire.Grant
+	(*Payload)(nil),                     // 82: sluice.wire.Payload
+	(*Effect)(nil),                      // 83: sluice.wire.Effect
+	(*Links)(nil),                       // 84: sluice.wire.Links
+	(*Write)(nil),                       // 85: sluice.wire.Write
+	(*Reference)(nil),                   // 86: sluice.wire.Reference
+	(*Job)(nil),                         // 87: sluice.wire.Job
+	(*Assigned)(nil),                    // 88: sluice.wire.Assigned
+	(*Send)(nil),                        // 89: sluice.wire.Send
+	(*Report)(nil),                      // 90: sluice.wire.Report
+	(*Postponement)(nil),                // 91: sluice.wire.Postponement
+	(*Failing)(nil),                     // 92: sluice.wire.Failing
+	(*Result)(nil),                      // 93: sluice.wire.Result
+	(*Receipt)(nil),                     // 94: sluice.wire.Receipt
+	(*Digest)(nil),                      // 95: sluice.wire.Digest
+	nil,                                 // 96: sluice.wire.Command.TimeoutsMsEntry
+	nil,                                 // 97: sluice.wire.Command.LifetimesMsEntry
+	(*Standing_Call)(nil),               // 98: sluice.wire.Standing.Call
+	(*api.GetSubmissionRequest)(nil),    // 99: sluice.v1.GetSubmissionRequest
+	(*api.SteerRequest)(nil),            // 100: sluice.v1.SteerRequest
+	(*api.RecordSteps)(nil),             // 101: sluice.v1.RecordSteps
+	(*api.Release)(nil),                 // 102: sluice.v1.Release
+	(*api.ResolveRequest)(nil),          // 103: sluice.v1.ResolveRequest
+	(*api.ApprovalDecision)(nil),        // 104: sluice.v1.ApprovalDecision
+	(*api.GetOutcomeRequest)(nil),       // 105: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 106: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 107: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 108: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 109: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 110: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 111: sluice.v1.ListSubmissionsRequest
+	(*api.ListResolutionsRequest)(nil),  // 112: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 113: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 114: sluice.v1.ListApprovalsRequest
+	(*api.Error)(nil),                   // 115: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 116: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 117: sluice.v1.Status
+	(*api.HotResource)(nil),             // 118: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 119: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 120: sluice.v1.ListWorkflowsResponse
+	(*api.Submission)(nil),              // 121: sluice.v1.Submission
+	(*api.Assignment)(nil),              // 122: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 123: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 124: sluice.v1.ListApprovalsResponse
+	(*api.Preview)(nil),                 // 125: sluice.v1.Preview
+	(*api.SubmitRequest)(nil),           // 126: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 127: sluice.v1.Take
+	(*api.ConfigureRequest)(nil),        // 128: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 129: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 130: sluice.v1.Declaration
+	(*api.Invocation)(nil),              // 131: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 132: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	8,   // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
 	9,   // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
 	22,  // 2: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
 	13,  // 3: sluice.wire.Command.lookup:type_name -> sluice.wire.Lookup
-	94,  // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
-	95,  // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
+	96,  // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
+	97,  // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
 	23,  // 6: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
 	26,  // 7: sluice.wire.Command.read:type_name -> sluice.wire.Read
-	27,  // 8: sluice.wire.Command.opaque_read:type_name -> sluice.wire.OpaqueRead
-	28,  // 9: sluice.wire.Command.log_call:type_name -> sluice.wire.LogCall
-	30,  // 10: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
-	31,  // 11: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
-	42,  // 12: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
-	43,  // 13: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
-	44,  // 14: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
-	97,  // 15: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
-	98,  // 16: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
-	48,  // 17: sluice.wire.Command.take:type_name -> sluice.wire.Take
-	99,  // 18: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
-	100, // 19: sluice.wire.Command.release:type_name -> sluice.v1.Release
-	46,  // 20: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
-	45,  // 21: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
-	58,  // 22: sluice.wire.Command.join:type_name -> sluice.wire.Join
-	59,  // 23: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
-	64,  // 24: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
-	77,  // 25: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
-	74,  // 26: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
-	79,  // 27: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	87,  // 28: sluice.wire.Command.send:type_name -> sluice.wire.Send
-	88,  // 29: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	101, // 30: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	29,  // 8: sluice.wire.Command.opaque_read:type_name -> sluice.wire.OpaqueRead
+	30,  // 9: sluice.wire.Command.log_call:type_name -> sluice.wire.LogCall
+	32,  // 10: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
+	33,  // 11: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
+	44,  // 12: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
+	45,  // 13: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
+	46,  // 14: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
+	99,  // 15: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
+	100, // 16: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
+	50,  // 17: sluice.wire.Command.take:type_name -> sluice.wire.Take
+	101, // 18: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
+	102, // 19: sluice.wire.Command.release:type_name -> sluice.v1.Release
+	48,  // 20: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
+	47,  // 21: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
+	60,  // 22: sluice.wire.Command.join:type_name -> sluice.wire.Join
+	61,  // 23: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
+	66,  // 24: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
+	79,  // 25: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
+	76,  // 26: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
+	81,  // 27: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	89,  // 28: sluice.wire.Command.send:type_name -> sluice.wire.Send
+	90,  // 29: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	103, // 30: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
 	10,  // 31: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	68,  // 32: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
-	41,  // 33: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
-	102, // 34: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
-	53,  // 35: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
+	70,  // 32: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	43,  // 33: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
+	104, // 34: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
+	55,  // 35: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
 	21,  // 36: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
 	14,  // 37: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
 	15,  // 38: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
@@ -10591,48 +10723,48 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	20,  // 41: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
 	22,  // 42: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
 	25,  // 43: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
-	37,  // 44: sluice.wire.Query.search:type_name -> sluice.wire.Search
-	27,  // 45: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	86,  // 46: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	103, // 47: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	104, // 48: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	105, // 49: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	106, // 50: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	107, // 51: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	108, // 52: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	109, // 53: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	110, // 54: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	111, // 55: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	112, // 56: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	33,  // 57: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
+	39,  // 44: sluice.wire.Query.search:type_name -> sluice.wire.Search
+	29,  // 45: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
+	88,  // 46: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	105, // 47: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	106, // 48: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	107, // 49: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	108, // 50: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	109, // 51: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	110, // 52: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	111, // 53: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	112, // 54: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	113, // 55: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	114, // 56: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	35,  // 57: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
 	12,  // 58: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	113, // 59: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	114, // 60: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	115, // 59: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	116, // 60: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
 	24,  // 61: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
-	29,  // 62: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	85,  // 63: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
-	40,  // 64: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	80,  // 65: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
-	47,  // 66: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
-	34,  // 67: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
-	69,  // 68: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	63,  // 69: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	115, // 70: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	116, // 71: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	117, // 72: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	118, // 73: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	81,  // 74: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	52,  // 75: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	119, // 76: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	119, // 77: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	120, // 78: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	121, // 79: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	122, // 80: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	31,  // 62: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
+	87,  // 63: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	42,  // 64: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
+	82,  // 65: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
+	49,  // 66: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
+	36,  // 67: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
+	71,  // 68: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	65,  // 69: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	117, // 70: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	118, // 71: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	119, // 72: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	120, // 73: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	83,  // 74: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	54,  // 75: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
+	121, // 76: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	121, // 77: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	122, // 78: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	123, // 79: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	124, // 80: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
 	13,  // 81: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
 	17,  // 82: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
 	21,  // 83: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
 	18,  // 84: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	93,  // 85: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	95,  // 85: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
 	16,  // 86: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
 	14,  // 87: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
 	19,  // 88: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
@@ -10642,101 +10774,105 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	24,  // 92: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
 	24,  // 93: sluice.wire.Read.base:type_name -> sluice.wire.Base
 	24,  // 94: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	22,  // 95: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
-	29,  // 96: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	32,  // 97: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
-	91,  // 98: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
-	36,  // 99: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	27,  // 100: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
-	37,  // 101: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
-	39,  // 102: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	44,  // 103: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	113, // 104: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	35,  // 105: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	49,  // 106: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	47,  // 107: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
-	34,  // 108: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
-	32,  // 109: sluice.wire.Seal.told:type_name -> sluice.wire.Told
-	32,  // 110: sluice.wire.Answers.told:type_name -> sluice.wire.Told
-	96,  // 111: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	123, // 112: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	24,  // 113: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	38,  // 114: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	1,   // 115: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	56,  // 116: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	113, // 117: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	80,  // 118: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
-	113, // 119: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
-	47,  // 120: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	124, // 121: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	100, // 122: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	47,  // 123: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	27,  // 124: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	91,  // 125: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	125, // 126: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	2,   // 127: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	51,  // 128: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	56,  // 129: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	55,  // 130: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	38,  // 131: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	91,  // 132: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	3,   // 133: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	57,  // 134: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	70,  // 135: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	69,  // 136: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	126, // 137: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	70,  // 138: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	60,  // 139: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	67,  // 140: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	65,  // 141: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	61,  // 142: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	72,  // 143: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	127, // 144: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	66,  // 145: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	67,  // 146: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	65,  // 147: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	60,  // 148: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	62,  // 149: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	128, // 150: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	128, // 151: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	70,  // 152: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	65,  // 153: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	73,  // 154: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	72,  // 155: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	71,  // 156: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	75,  // 157: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	93,  // 158: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	76,  // 159: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	129, // 160: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	130, // 161: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	88,  // 162: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	87,  // 163: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	4,   // 164: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	83,  // 165: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	84,  // 166: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	91,  // 167: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	90,  // 168: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	82,  // 169: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	38,  // 170: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	29,  // 171: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	5,   // 172: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	81,  // 173: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	50,  // 174: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	77,  // 175: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	91,  // 176: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	89,  // 177: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	90,  // 178: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	91,  // 179: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	6,   // 180: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	56,  // 181: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	24,  // 182: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	27,  // 183: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	91,  // 184: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	185, // [185:185] is the sub-list for method output_type
-	185, // [185:185] is the sub-list for method input_type
-	185, // [185:185] is the sub-list for extension type_name
-	185, // [185:185] is the sub-list for extension extendee
-	0,   // [0:185] is the sub-list for field type_name
+	27,  // 95: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
+	28,  // 96: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
+	38,  // 97: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
+	39,  // 98: sluice.wire.Watched.search:type_name -> sluice.wire.Search
+	22,  // 99: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
+	31,  // 100: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
+	34,  // 101: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
+	93,  // 102: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	38,  // 103: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	29,  // 104: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
+	39,  // 105: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
+	41,  // 106: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	46,  // 107: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	115, // 108: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	37,  // 109: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	51,  // 110: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	49,  // 111: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	36,  // 112: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
+	34,  // 113: sluice.wire.Seal.told:type_name -> sluice.wire.Told
+	34,  // 114: sluice.wire.Answers.told:type_name -> sluice.wire.Told
+	98,  // 115: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	125, // 116: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	24,  // 117: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	40,  // 118: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	1,   // 119: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	58,  // 120: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	115, // 121: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	82,  // 122: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
+	115, // 123: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	49,  // 124: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
+	126, // 125: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	102, // 126: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	49,  // 127: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	29,  // 128: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	93,  // 129: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	127, // 130: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	2,   // 131: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	53,  // 132: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	58,  // 133: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	57,  // 134: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	40,  // 135: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	93,  // 136: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	3,   // 137: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	59,  // 138: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	72,  // 139: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	71,  // 140: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	128, // 141: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	72,  // 142: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	62,  // 143: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	69,  // 144: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	67,  // 145: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	63,  // 146: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	74,  // 147: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	129, // 148: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	68,  // 149: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	69,  // 150: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	67,  // 151: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	62,  // 152: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	64,  // 153: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	130, // 154: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	130, // 155: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	72,  // 156: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	67,  // 157: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	75,  // 158: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	74,  // 159: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	73,  // 160: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	77,  // 161: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	95,  // 162: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	78,  // 163: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	131, // 164: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	132, // 165: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	90,  // 166: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	89,  // 167: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	4,   // 168: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	85,  // 169: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	86,  // 170: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	93,  // 171: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	92,  // 172: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	84,  // 173: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	40,  // 174: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	31,  // 175: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	5,   // 176: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	83,  // 177: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	52,  // 178: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	79,  // 179: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	93,  // 180: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	91,  // 181: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	92,  // 182: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	93,  // 183: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	6,   // 184: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	58,  // 185: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	24,  // 186: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	29,  // 187: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	93,  // 188: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	189, // [189:189] is the sub-list for method output_type
+	189, // [189:189] is the sub-list for method input_type
+	189, // [189:189] is the sub-list for extension type_name
+	189, // [189:189] is the sub-list for extension extendee
+	0,   // [0:189] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -10804,20 +10940,20 @@ func file_internal_transport_wire_log_proto_init() {
 		(*Query_OfferedBy)(nil),
 		(*Query_HasReached)(nil),
 	}
-	file_internal_transport_wire_log_proto_msgTypes[22].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[24].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[31].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[74].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[75].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[81].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[84].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[26].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[33].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[76].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[77].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[83].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[86].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_log_proto_rawDesc), len(file_internal_transport_wire_log_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   90,
+			NumMessages:   92,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

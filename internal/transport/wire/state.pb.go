@@ -2162,6 +2162,9 @@ type BalanceUseRow struct {
 	Readings         []*Reading             `protobuf:"bytes,1,rep,name=readings,proto3" json:"readings,omitempty"`
 	LastBalance      *Base                  `protobuf:"bytes,2,opt,name=last_balance,json=lastBalance,proto3" json:"last_balance,omitempty"`                 // the committed balance that it was last told, of any account
 	UnexplainedFalls uint32                 `protobuf:"varint,3,opt,name=unexplained_falls,json=unexplainedFalls,proto3" json:"unexplained_falls,omitempty"` // its repairs that an undeclared fee would explain
+	Watched          []*Watched             `protobuf:"bytes,1000,rep,name=watched,proto3" json:"watched,omitempty"`                                         // see txn/accounts/watch.go
+	Watcher          uint64                 `protobuf:"varint,1001,opt,name=watcher,proto3" json:"watcher,omitempty"`                                        // the attempt's birth, once it has sent a Watch
+	OvertakenAt      uint64                 `protobuf:"varint,1002,opt,name=overtaken_at,json=overtakenAt,proto3" json:"overtaken_at,omitempty"`             // when one of those may last have been false
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -2213,6 +2216,27 @@ func (x *BalanceUseRow) GetLastBalance() *Base {
 func (x *BalanceUseRow) GetUnexplainedFalls() uint32 {
 	if x != nil {
 		return x.UnexplainedFalls
+	}
+	return 0
+}
+
+func (x *BalanceUseRow) GetWatched() []*Watched {
+	if x != nil {
+		return x.Watched
+	}
+	return nil
+}
+
+func (x *BalanceUseRow) GetWatcher() uint64 {
+	if x != nil {
+		return x.Watcher
+	}
+	return 0
+}
+
+func (x *BalanceUseRow) GetOvertakenAt() uint64 {
+	if x != nil {
+		return x.OvertakenAt
 	}
 	return 0
 }
@@ -3634,6 +3658,7 @@ type Reading struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
 	AnsweredAt    uint64                 `protobuf:"varint,2,opt,name=answered_at,json=answeredAt,proto3" json:"answered_at,omitempty"` // when the service last answered the attempt about it; 0 if it must be asked
+	AskedAt       uint64                 `protobuf:"varint,1000,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`       // when it was asked for that answer, or 0 at level 3
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3678,6 +3703,13 @@ func (x *Reading) GetAccount() string {
 func (x *Reading) GetAnsweredAt() uint64 {
 	if x != nil {
 		return x.AnsweredAt
+	}
+	return 0
+}
+
+func (x *Reading) GetAskedAt() uint64 {
+	if x != nil {
+		return x.AskedAt
 	}
 	return 0
 }
@@ -4658,11 +4690,14 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\fDecisionsRow\x129\n" +
 	"\tdecisions\x18\x01 \x03(\v2\x1b.sluice.v1.ApprovalDecisionR\tdecisions\x12\x1a\n" +
 	"\bcommands\x18\x02 \x03(\x06R\bcommands\x12$\n" +
-	"\rlate_commands\x18\xe8\a \x03(\x06R\flateCommands\"\xa4\x01\n" +
+	"\rlate_commands\x18\xe8\a \x03(\x06R\flateCommands\"\x94\x02\n" +
 	"\rBalanceUseRow\x120\n" +
 	"\breadings\x18\x01 \x03(\v2\x14.sluice.wire.ReadingR\breadings\x124\n" +
 	"\flast_balance\x18\x02 \x01(\v2\x11.sluice.wire.BaseR\vlastBalance\x12+\n" +
-	"\x11unexplained_falls\x18\x03 \x01(\rR\x10unexplainedFalls\"[\n" +
+	"\x11unexplained_falls\x18\x03 \x01(\rR\x10unexplainedFalls\x12/\n" +
+	"\awatched\x18\xe8\a \x03(\v2\x14.sluice.wire.WatchedR\awatched\x12\x19\n" +
+	"\awatcher\x18\xe9\a \x01(\x04R\awatcher\x12\"\n" +
+	"\fovertaken_at\x18\xea\a \x01(\x04R\vovertakenAt\"[\n" +
 	"\x11ContradictionsRow\x12#\n" +
 	"\rother_writers\x18\x01 \x03(\tR\fotherWriters\x12!\n" +
 	"\ffalse_bounds\x18\x02 \x03(\tR\vfalseBounds\"\xe3\x01\n" +
@@ -4812,11 +4847,12 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\tUnchanged\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x18\n" +
-	"\athrough\x18\x03 \x01(\x04R\athrough\"D\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\"`\n" +
 	"\aReading\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1f\n" +
 	"\vanswered_at\x18\x02 \x01(\x04R\n" +
-	"answeredAt\"\xe4\x02\n" +
+	"answeredAt\x12\x1a\n" +
+	"\basked_at\x18\xe8\a \x01(\x04R\aaskedAt\"\xe4\x02\n" +
 	"\n" +
 	"OutcomeRow\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\x12\x16\n" +
@@ -4966,14 +5002,15 @@ var file_internal_transport_wire_state_proto_goTypes = []any{
 	(*api.ApprovalDecision)(nil), // 62: sluice.v1.ApprovalDecision
 	(*Payload)(nil),              // 63: sluice.wire.Payload
 	(*Base)(nil),                 // 64: sluice.wire.Base
-	(*api.Error)(nil),            // 65: sluice.v1.Error
-	(*Ask)(nil),                  // 66: sluice.wire.Ask
-	(*Op)(nil),                   // 67: sluice.wire.Op
-	(*Command)(nil),              // 68: sluice.wire.Command
-	(*api.Outcome)(nil),          // 69: sluice.v1.Outcome
-	(*Effect)(nil),               // 70: sluice.wire.Effect
-	(Result_Kind)(0),             // 71: sluice.wire.Result.Kind
-	(*Offers)(nil),               // 72: sluice.wire.Offers
+	(*Watched)(nil),              // 65: sluice.wire.Watched
+	(*api.Error)(nil),            // 66: sluice.v1.Error
+	(*Ask)(nil),                  // 67: sluice.wire.Ask
+	(*Op)(nil),                   // 68: sluice.wire.Op
+	(*Command)(nil),              // 69: sluice.wire.Command
+	(*api.Outcome)(nil),          // 70: sluice.v1.Outcome
+	(*Effect)(nil),               // 71: sluice.wire.Effect
+	(Result_Kind)(0),             // 72: sluice.wire.Result.Kind
+	(*Offers)(nil),               // 73: sluice.wire.Offers
 }
 var file_internal_transport_wire_state_proto_depIdxs = []int32{
 	50, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
@@ -5008,24 +5045,25 @@ var file_internal_transport_wire_state_proto_depIdxs = []int32{
 	62, // 29: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
 	39, // 30: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
 	64, // 31: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
-	65, // 32: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
-	30, // 33: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
-	66, // 34: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
-	67, // 35: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	68, // 36: sluice.wire.Wait.command:type_name -> sluice.wire.Command
-	37, // 37: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
-	69, // 38: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
-	27, // 39: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
-	11, // 40: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
-	70, // 41: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
-	71, // 42: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
-	72, // 43: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
-	48, // 44: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	65, // 32: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
+	66, // 33: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
+	30, // 34: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
+	67, // 35: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
+	68, // 36: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	69, // 37: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	37, // 38: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
+	70, // 39: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	27, // 40: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
+	11, // 41: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
+	71, // 42: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
+	72, // 43: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
+	73, // 44: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	48, // 45: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_state_proto_init() }

@@ -2081,6 +2081,34 @@ func (m *BalanceUseRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OvertakenAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OvertakenAt))
+		i--
+		dAtA[i] = 0x3e
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.Watcher != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Watcher))
+		i--
+		dAtA[i] = 0x3e
+		i--
+		dAtA[i] = 0xc8
+	}
+	if len(m.Watched) > 0 {
+		for iNdEx := len(m.Watched) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Watched[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3e
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if m.UnexplainedFalls != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnexplainedFalls))
 		i--
@@ -3449,6 +3477,13 @@ func (m *Reading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AskedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AskedAt))
+		i--
+		dAtA[i] = 0x3e
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.AnsweredAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AnsweredAt))
@@ -4992,6 +5027,18 @@ func (m *BalanceUseRow) SizeVT() (n int) {
 	if m.UnexplainedFalls != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnexplainedFalls))
 	}
+	if len(m.Watched) > 0 {
+		for _, e := range m.Watched {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.Watcher != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Watcher))
+	}
+	if m.OvertakenAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OvertakenAt))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5539,6 +5586,9 @@ func (m *Reading) SizeVT() (n int) {
 	}
 	if m.AnsweredAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AnsweredAt))
+	}
+	if m.AskedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AskedAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11136,6 +11186,78 @@ func (m *BalanceUseRow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1000:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Watched", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Watched = append(m.Watched, &Watched{})
+			if err := m.Watched[len(m.Watched)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 1001:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Watcher", wireType)
+			}
+			m.Watcher = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Watcher |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1002:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OvertakenAt", wireType)
+			}
+			m.OvertakenAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OvertakenAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14646,6 +14768,25 @@ func (m *Reading) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AnsweredAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1000:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AskedAt", wireType)
+			}
+			m.AskedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AskedAt |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -10,6 +10,7 @@ import (
 	"sluice/internal/txn/claims"
 	"sluice/internal/txn/cluster"
 	"sluice/internal/txn/outbox"
+	"sluice/internal/txn/overlap"
 	"sluice/internal/txn/record"
 	"sluice/internal/txn/resources"
 	"sluice/internal/txn/table"
@@ -40,6 +41,8 @@ type Table struct {
 	uses         *table.Table[uint64, wire.BalanceUseRow, *wire.BalanceUseRow] // by the attempt's birth
 	contradicted table.Single[wire.ContradictionsRow, *wire.ContradictionsRow]
 
+	watchers overlap.Index[uint64] // the attempts' births, by the resources of their watched answers
+
 	debits map[string]*debitQueue // an index, by account. None is empty
 	dirty  []string               // accounts whose queue may be able to move. It is empty between commands
 }
@@ -63,7 +66,10 @@ func Load(set *table.Set, log *cluster.State, owner Owner, parts Parts) *Table {
 	ac := &Table{
 		log: log, owner: owner, resources: parts.Resources, attempts: parts.Attempts, claims: parts.Claims, outbox: parts.Outbox,
 		trackers: table.LoadSlab[tracker](set, 'b'), uses: table.Resident[uint64, wire.BalanceUseRow](set, 'g'),
-		contradicted: table.LoadSingle[wire.ContradictionsRow](set, 'a'), debits: map[string]*debitQueue{},
+		contradicted: table.LoadSingle[wire.ContradictionsRow](set, 'a'), debits: map[string]*debitQueue{}, watchers: overlap.NewIndex[uint64](),
+	}
+	for use := range ac.uses.All() {
+		ac.indexWatched(use)
 	}
 	for w, t := range ac.claims.Waiting() {
 		ac.Enqueue(t, w)
@@ -112,6 +118,7 @@ func (ac *Table) End(t *attempts.Attempt) {
 	for _, reading := range use.Readings {
 		ac.resources.Unpin(ac.resources.Get(reading.Account))
 	}
+	ac.unindexWatched(use)
 	ac.uses.Delete(t.Born)
 }
 

@@ -26,10 +26,16 @@ func (ac *Table) Read(t *attempts.Attempt, read *wire.Read) (*wire.Reply, *claim
 		return &wire.Reply{Error: ac.resources.ExternalWrite(r, t.Id)}, nil
 	}
 	reading := ac.reading(t, r)
+	if read.Watch != nil && (read.Watch.Anew || ac.Overtaken(t, r.Name)) {
+		return ac.sendToService(t, read), nil
+	}
 	if loaded := read.Loaded; loaded != nil {
 		read.Loaded = nil // the command may be run again after a wait
 		balance, _ := record.Number(loaded.Value, "")
 		reading.AnsweredAt = ac.log.Position
+		if ac.use(t).Watcher != 0 {
+			reading.AskedAt = loaded.Position
+		}
 		ac.takeBalance(ac.track(r), balance, loaded.Version, loaded.Position)
 		ac.reconcile(r)
 		ac.resources.NoteFreed(r)
@@ -42,7 +48,12 @@ func (ac *Table) Read(t *attempts.Attempt, read *wire.Read) (*wire.Reply, *claim
 		o.Reconciliation = ac.tracker(r).GetRunning().GetStartedAt()
 		return nil, o
 	}
-	return &wire.Reply{Bases: []*wire.Base{ac.resources.AskService(r.Name)}}, nil
+	return ac.sendToService(t, read), nil
+}
+
+func (ac *Table) sendToService(t *attempts.Attempt, read *wire.Read) *wire.Reply {
+	ac.watch(t, read)
+	return &wire.Reply{Bases: []*wire.Base{ac.resources.AskService(read.Base.GetResource())}}
 }
 
 // Tell notes the committed balance that an attempt is about to be told.

@@ -21,7 +21,10 @@ func (ap *Table) Decide(command uint64, v *api.ApprovalDecision) (approved *atte
 	branches := ap.attempts.Branches(v.Workflow)
 	asks := func(t *attempts.Attempt) bool { return ap.Request(t) != nil }
 	i := slices.IndexFunc(branches, func(t *attempts.Attempt) bool { return asks(t) && ap.Request(t).Ask.Digest == v.Digest })
-	if i < 0 && ap.takeLateAnswer(v) {
+	if i < 0 && v.Kind != api.ApprovalDecision_APPROVE && ap.takeLateNo(v) {
+		return nil, nil, cluster.Failure(api.Error_NOT_FOUND, "that request of workflow %.256q has expired. Its late yes has now been taken back, but a retry may ask again", v.Workflow)
+	}
+	if i < 0 && v.Kind == api.ApprovalDecision_APPROVE && ap.takeLateYes(v) {
 		ap.keepAnswer(command, v)
 		ap.answers.Row.LateCommands = cluster.KeepLast(ap.answers.Row.LateCommands, command, keptDecisions)
 		for _, t := range branches {

@@ -62,18 +62,25 @@ func (ap *Table) findExpired(workflow string, chosen func(*wire.ExpiredRequest) 
 	return nil
 }
 
-// takeLateAnswer takes an answer that fits no open request, and reports whether it is a yes that is now kept. A no takes such a yes back.
-func (ap *Table) takeLateAnswer(v *api.ApprovalDecision) bool {
+// takeLateYes takes a yes that fits no open request, and reports whether it is now kept.
+func (ap *Table) takeLateYes(v *api.ApprovalDecision) bool {
 	request := ap.findExpired(v.Workflow, func(r *wire.ExpiredRequest) bool { return r.Digest == v.Digest })
-	switch {
-	case request != nil && v.Kind != api.ApprovalDecision_APPROVE:
-		ap.ForgetExpired(v.Workflow)
-	case request != nil && request.Yes == nil:
-		ap.expired.Edit(v.Workflow)
-		request.Yes, request.UntilUs = v, ap.log.ClockUs+request.WaitUs
-		return true
+	if request == nil || request.Yes != nil {
+		return false
 	}
-	return false
+	ap.expired.Edit(v.Workflow)
+	request.Yes, request.UntilUs = v, ap.log.ClockUs+request.WaitUs
+	return true
+}
+
+// takeLateNo takes a no that fits no open request, and reports whether it has taken a late yes back.
+func (ap *Table) takeLateNo(v *api.ApprovalDecision) bool {
+	request := ap.findExpired(v.Workflow, func(r *wire.ExpiredRequest) bool { return r.Digest == v.Digest })
+	hadYes := request.GetYes() != nil
+	if request != nil {
+		ap.ForgetExpired(v.Workflow)
+	}
+	return hadYes
 }
 
 // UseLateYes gives an attempt the late yes that its id has for the effects of an Ask, and reports whether there was one.

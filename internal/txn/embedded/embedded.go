@@ -154,6 +154,18 @@ func (s *Store) Write(a *wire.Access) {
 	}
 }
 
+// IndexKeys returns the index keys under which a record is now found.
+func (s *Store) IndexKeys(resource string) (keys []string) {
+	collection, _, _ := strings.Cut(resource, "/")
+	value := s.Get(resource)
+	for _, field := range s.fields[collection] {
+		if term := search.TermOf(value, field); term != "" {
+			keys = append(keys, search.IndexKey(collection, term))
+		}
+	}
+	return keys
+}
+
 // keys returns the keys that a search finds. It is not ready if the search needs an index that is not whole.
 func (s *Store) keys(q *wire.Search) (keys []string, ready bool) {
 	rows, start := s.records, q.Collection+"/"
