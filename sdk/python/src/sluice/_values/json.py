@@ -77,7 +77,7 @@ def is_plain(value: Any) -> bool:
 
 def encode_input(value: Any, *, ordered: bool = False) -> str:
     """Returns the JSON by which an id knows its input. `Reject(1)` must not be told of the commit of `Approve(1)`."""
-    text, types = encode(value, ordered=ordered), types_in(value)
+    text, types = encode(value, ordered=ordered), [] if is_plain(value) else types_in(value)
     return encode({"$types": types, "input": Verbatim(text)}) if types else text
 
 
