@@ -37,6 +37,11 @@ So Tidewater lost 58%, and **the aim of two thirds was missed.** At 60 workflows
 for each, against 3.7 at a quarter of full scale. The prototype had measured 21.4 and 7.7 ms with only the walk removed, so the walk is nearly all of the gain.
 On the second load the prototype took 1.5 to 1.8 ms. The difference is mostly that this SDK loads each value back before it trusts its JSON, which is a seventh of the profile, and notes steps for the history.
 
+A second profile of Tidewater, at 8.4 ms on a busy machine, is flat: no function of the SDK has over 1.5% to itself. A workflow wakes its event loop 29 times, mostly for its own pauses.
+One waste was plain. A pure step's input was walked twice for the names of its classes, even if it was plain JSON, which was 7% of the profile.
+Without that walk, `encode_input` takes 0.65 to 0.75 µs for `None`, against 2.8 to 4.2, and 93 to 98 µs for twenty messages, against 159 to 197.
+At twenty calls for each workflow that is about 0.06 ms, or under 1%, since a profiler inflates small calls. It was not timed on Tidewater, whose runs differ by more. The aim is still missed.
+
 ## Where the prototype was wrong
 
 These were found by reading it, and each has a test.
@@ -61,12 +66,12 @@ These were found by reading it, and each has a test.
 | a field's one name in arguments | its own, as the published schema has it. An alias is refused, by a second parse with `extra="forbid"` | the alias. That changes each such function's contract, and logged calls could not be undone. This replaced 211 lines |
 | a list of models that a validator rearranges | refused, if its items have unset fields | matching items by content, which is a guess |
 | `expect` on `put` | only after the function's own change, when it cannot be dropped anyway. The put is then sent at once | keeping it back too. A later read in the function would see a document that nobody had checked |
-| `app.run` or `start` inside a workflow | commits on its own | a context variable only to refuse it. That is the same guess, and refuses a long-lived task that a workflow happened to start |
+| `app.run` or `start` inside a workflow | at first it committed on its own. It is now refused on the function's own stack: see [below](#the-attempt-to-break-it) | a context variable only to refuse it. That is the same guess, and refuses a long-lived task that a workflow happened to start |
 
 **Bytes.** Pydantic spells bytes as UTF-8, and an outer `TypeAdapter` cannot overrule a model. Its own `"base64"` is the URL-safe alphabet, which Go does not read. Decoding
 after validation would show base64 to validators and `max_length`. So the type's JSON Schema says where bytes are, and they are converted there on the way in and out.
 A place that may hold bytes or a string is refused at the declaration. So are secrets, iterators and excluded required fields in a result.
-A result that is too large, or holds a NaN, is still found only after the effect.
+A result that is too large, or holds a NaN, is still found only after the effect, and its undo is then given the rest.
 
 **Fit.** `extra="forbid"` also rejects what a model with `extra="allow"` keeps, and a union reports the members of every class that did not match. So a reported name counts only if the loaded value has it less often than the JSON.
 
@@ -96,3 +101,57 @@ Each pinned a promise that the contract withdraws. The new cases are named for t
 | `withdrawn_setting.py`: a statement beside a function is an error | the run is repaired, and the two take turns |
 | the runner's step in the background | Python refuses it before it begins, so the runner itself says that it is thinking. At first it did not wait for that thread, and one sale committed before the thread had touched its `tx` |
 | the history's scenario has a step's bare input | it also takes `{"input": ...}`. A declared step shows its arguments' names, by which secrets are hidden |
+
+### A second reader's verdict
+
+| change | verdict |
+| --- | --- |
+| the history's `{"input": ...}` | looser, since any language could show either spelling. Each now has exactly one |
+| the runner's step in the background | as strict about the outcome, but in Python it now shows only that another thread is refused. `forgotten_await_of_a_step` has the return with a step unfinished |
+| `withdrawn_setting.py` | as strict: exactly one repair, and 39, which has both the write and the statement |
+| the four cases that are now refused | each asserts its own error |
+| the outside check's workers | no easier. A step's key now has `result` too, but that follows from `given`. `discard` and then `set` is still one blind `put`. Functions side by side now take turns, which is the rule, and their calls of tools still overlap |
+| the bench's worker | no easier. Its one change is `pure=True` on a step whose name has the run's number, so no run reuses it |
+
+## The attempt to break it
+
+Somebody who wrote none of it ran ordinary programs from the guides. Each fix has a test that fails without it.
+
+| program | what happened | now |
+| --- | --- | --- |
+| `app.run(lambda tx: charge(tx))` in a helper of a workflow, as the error for a missing `tx` suggests | **a repair charged twice** | refused |
+| `update(tx, key, address={**old.model_dump(), "city": "Oslo"})`, where `zip_code` has an alias; or a misspelt member | **the field was erased**, where `set` refuses | refused |
+| `update(tx, key, due=0)`, where a validator derives an indexed `status` | **`find(status="open")` returned the paid invoice.** A computed total stayed stale in the JSON, and a validator that sorts two members lost one | members that the type changes are written too |
+| `update` to another class of a union, with a `default_factory` | each read made the default anew | it is stored |
+| `asyncio.timeout` around a slow call of a submitted workflow | parked at its first try, unlike in Go and TypeScript | it costs a try |
+| a booking returns a NaN, a label of 400 kB, or bytes with a serializer and no validator | its undo was parked | the undo is given the rest |
+| a booking returns a `bytearray` or a `memoryview` as `bytes` | the same | carried |
+| bytes with a serializer outside a model, or one that wraps | the same, at every call | refused at the declaration |
+
+**Nesting needs no guess.** A `tx` already knows its task or thread. While its function runs, whatever else runs there is beneath it on the stack.
+Nothing is inherited, so a pool's task is never refused. The price is that `gather(child.start_async())` is not refused either, and commits on its own.
+Allowing a nested workflow that has an id was rejected: that is the usual way to start a child elsewhere, and its mail would go for an aborted order.
+
+**The undo of a lost result** had three options.
+
+| option | why not |
+| --- | --- |
+| the undo's worker runs the call again under its key, for the real result | it needs a key, and after the key's lifetime it would book again and cancel only the second |
+| the calling worker keeps the result in memory | the undo may run in any worker, and this one may die |
+| send the rest, with a mark for each lost part, as TypeScript does | chosen |
+
+A mark has a blank, such as `""`, so that Pydantic can load the result around it. The blank is then replaced by an object whose use parks the undo, even if that catches the error.
+Python cannot see `is None`, or that the object is only stored. If the type refuses the blank, derives another field from it, or loads as another class, the undo is parked as before.
+So is that of a result which does not fit its hint. Bytes with no hint still reach an undo as their base64.
+
+**What held.** Two workers ran random async programs on six hot records: functions and `tx.all` three deep, caught errors, time limits of 3 to 500 ms, plain functions on threads, questions,
+approvals, an `add` before an `update`, and two branches for every third. Each program stored the list of what it believed it had done. That was compared with its caller's result, the records, and a service's own log.
+
+| cluster | workflows | committed | charges that stand, and undone | answers, yeses | differences |
+| --- | --- | --- | --- | --- | --- |
+| `sluice dev` | 567 | 365 | 100, 124 | 51, 26 | 0 |
+| three nodes of 0.2.0, each killed and upgraded, then `upgrade finish`, a pause and a kill. Workers were killed three times and paused twice | 1,819 | 1,148 | 305, 408 | 147, 79 | 0 |
+
+The rest raised or timed out on purpose, and left nothing. No input or argument lost its unset fields, and no question got another's answer.
+A first run of the second row gave no verdict, since the check itself returned more than a result may hold.
+The first programs of 0.2.0's README, tutorial and three guides each failed at once with the new line. Its program for a plain `Client` ran unchanged.
