@@ -63,6 +63,11 @@ A packet takes up to a millisecond, or workers in a closed loop would never let 
 It saves no time. These tests are bound by the heartbeats of up to twelve replicas, which cost the same for each simulated second. Several took twice as long as before under the race detector,
 on shared cores. The gain is that a slow machine cannot change their outcome. The bound of four tests of homes at once is gone.
 
+## The mutants
+
+The whole quick run was not repeated. Of the 274 breaks, 28 were tried: nearly all of those in the router, the API server, the homes and the leases, which the tests on the fake clock bear on.
+All were caught, three of them by such a test. The control did not get as far as the end of the nodes' suite.
+
 ## Wrong guesses
 
 - `checkptr` for this module alone, to spare a third compilation of Pebble, fails inside a generic map of Pebble's. It is on for all packages.

@@ -15,6 +15,9 @@ About a hundred of them each played one interleaving on a quiet cluster, and `ou
 All 64 pass with `claims = "lazy"` and with `"begin"`, in four and a half minutes for each. Their waits and limits are the audit's.
 The services that both configurations had keep `outside`'s time-out of 1.5 s, where the audit had 0.6 s.
 
+Two probes then met new rules, and changed with them. Giving up an effect now names the fate of its followers. A rival now waits for a repeated request for `idle`,
+and the record then rests for nine times as long. So the probe of a preview that comes back has a trial of its own, `consent_again`, with an `idle` of 1 s. It wants the same answers.
+
 ## Where each part went
 
 | in the audit | now |

@@ -11,6 +11,7 @@ SUITES: dict[str, Suite] = {
     "turns": turns.probe,
     "backlogs": backlogs.probe,
     "consent": approvals.probe,
+    "consent_again": approvals.briefly_attended,
     "absent_callers": callers.probe,
     "operations": operations.probe,
 }

@@ -8,6 +8,8 @@ from cluster import members
 from .desk import FIRST_BALANCE, Attempt, Desk, Json, Suite, end, eventually, expect, meanwhile
 
 probe = Suite({"# RUNTIME": "max_approvals = 3"})
+# A rival waits for a repeated request for `idle`, and the next request then waits for nine times as long.
+briefly_attended = Suite({"IDLE": "1s"})
 
 
 def asks(d: Desk, a: Attempt, other_than: str = "") -> tuple[Future[Any], Json]:
@@ -44,7 +46,7 @@ def changed_effects_ask_again_whoever_repeats_the_old_yes(d: Desk) -> None:
         expect(d.standing(f"{key} None", f"{key} 9"), [f"{key} 9"])
 
 
-@probe("D44")
+@briefly_attended("D44")
 def a_preview_that_comes_back_can_be_answered(d: Desk) -> None:
     d.once("put", "back", value="A")
     a = d.open()

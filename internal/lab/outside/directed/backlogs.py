@@ -119,10 +119,13 @@ def a_refused_effect_parks_with_its_followers(d: Desk) -> None:
 @probe("D10")
 def giving_up_frees_the_followers_and_sends_nothing(d: Desk) -> None:
     a, parked = park_with_a_follower(d, "given up")
-    expect([d.resolve(parked, "GIVE_UP"), d.resolve(parked, "RETRY")], ["ANSWERED", "NOT_FOUND"])
+    give_up = "GIVE_UP_AND_SEND_FOLLOWERS"
+    expect(
+        [d.resolve(parked, action) for action in ("GIVE_UP", give_up, "RETRY")], ["INVALID", "ANSWERED", "NOT_FOUND"]
+    )
     d.drain()
     kept = [r["action"] for r in d.c.insist("ListResolutions")["resolutions"] if r["effect"] == parked["effect"]]
-    expect([d.standing("given up", "given up follower"), kept, d.parked(a)], [["given up follower"], ["GIVE_UP"], []])
+    expect([d.standing("given up", "given up follower"), kept, d.parked(a)], [["given up follower"], [give_up], []])
 
 
 @probe("D6")
