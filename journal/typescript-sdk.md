@@ -37,14 +37,14 @@ since a run now keeps the records that it has seen. The parts were not measured 
 | **The agent keeps its caller's `tx` until there is evidence that it has finished** | Chosen. Rule 2 then does the rest: the next use of that `tx`, or the return, aborts and says why |
 
 A request joins an unfinished agent only if its prompt goes on from that agent's last turn. So another model's answer cannot finish it. A response that ends an agent is judged inside its step, and is not recorded,
-or each try would be given the same cut answer. An agent that stops at `stopWhen` has no such response: it aborts, and a submission is parked.
+or each try would be given the same cut answer. An agent that stops at `stopWhen` has no such response, so its last turn's record is withdrawn.
 
 A failure of `generateText` reaches the caller, so the agent throws like any function. `textStream` hides errors, so in a stream the same failure ends the workflow.
 
 ## What still guesses
 
 A tool of an agent without the adapter can capture its workflow's `tx`. To the SDK that is the workflow making a call. The design keeps the guard, which had needed asynchronous context.
-It now reads the asynchronous stack, only at a change, and only while the AI SDK says that some tool is running. A bundler that renames or moves `executeTool` hides the tool, and the guard then says nothing.
+It now reads the asynchronous stack, only at a change, and only while the AI SDK says that some tool is running. A queue or a callback between the tool and its call ends that stack, and the guard then says nothing.
 Sluice's own `tools()` do not depend on it.
 
 The first version took any frame named `executeTool`, which is a common name in programs' own loops. It also passed the adapter's own tools only by luck, since a promise with two handlers ends V8's asynchronous stack.
@@ -58,7 +58,7 @@ Replacing that queue showed it. The adapter now has a marked frame of its own.
 - **`update` refuses `undefined`.** `{ coupon: undefined }` means "remove it", and `{ email: input.email }` means "leave it". Either reading would commit a wrong record for the other.
 - **A default is frozen only if two parses share it.** To freeze all that a schema adds would break `.default([])` and a `push`, in an irreversible function, after the commit. The old code read Zod's internals.
 - **The fit of an input** needs three signs that a member is dropped: the parsed value lacks it, the JSON Schema does not list it, and the parse is the same without it. The first alone refuses a renaming transform,
-  and the first two refuse a `preprocess` that reads an old name. A member that only a later choice of an untagged union lists is still dropped unseen.
+  and the first two refuse a `preprocess` that reads an old name.
 - **Calls keep their order while a schema is asked.** We guessed that rule 2 had made order a matter of course. The old test of [async-schema-reorders-calls](bugs/async-schema-reorders-calls.md), moved into `tx.all`, shipped before it packed.
 - **Bytes arrive as base64,** since no type exists at run time to restore them. For the same reason it is the compiler, and not the worker's start, that refuses a result with a `Date` or a `Map`.
   If one is returned all the same, or is too large, the undo gets the rest of it. A lost part throws when it is read, because `cancel(undefined)` would count as done.
@@ -87,3 +87,48 @@ The outside check's trial `wild`, with seed 11 and 12 faults, had no violation i
 | a result that is a `Map` or a `Date` fails a submission for good | `durable.test.ts`: it costs a try |
 | an agent's tool that fails after a change ends in "after it had changed something" | the workflow ends with the tool's own error, and the refund is checked as before |
 | a withdrawn setting, with a call beside a function or left to its caller | the first is a `tx.all`, which must commit the right stock. The second is refused by rule 2, and is deleted |
+
+### A second reading
+
+| change | verdict |
+| --- | --- |
+| a random or timed default is accepted | Looser. The test expected Tuesday to commit after a yes to Monday, and a question with the input's random id was asked for ever. A pause now keeps the input's defaults, and the test expects what was approved |
+| the withdrawn setting beside a function | Looser. No function was open during the call, and its stock of 50 could not show a lost write. It has its old interleaving again, and writes 40 |
+| the withdrawn setting whose call is left to the caller | Rightly deleted, but nothing pinned that refusal for a change. `handles.test.ts` now does |
+| the bench's `rethink` step is pure | No easier. Its name has the run's number, so it is never reused. Python's is pure too |
+| outside's worker.mjs | As strict. The same calls overlap, now in `tx.all`, and a `delete` with a `set` is still one put |
+| closed bugs that share a case | Fair where the rule has removed the API. This was checked by their names and the new cases' text: the old programs cannot run |
+
+## The attempt to break it
+
+Ordinary programs ran against `sluice dev` and a mock shop. Each row has a test that failed before its fix.
+
+| the program | what it did | the rule now |
+| --- | --- | --- |
+| a fallback wraps the model after `recorded` | it answered for an agent whose writes had been dropped, and that committed | the loop's model must be the recorded one |
+| `onFinish` makes a call, which is refused | the AI SDK ignored the error, and the rest committed | a callback's error ends the workflow. To count only Sluice's errors would miss a `JSON.parse` ahead of a write |
+| a tool throws `Fail` | the model was told, and said "Done" | it ends the workflow |
+| add a line, total, add a line, total | the first total committed | as in Python, a function that only wrote records runs again if what it read has changed |
+| a function dislikes its agent's answer and throws, and the conversation goes on | its model believed in dropped writes | a layer knows that it was dropped, whoever threw |
+| a model numbers each response's calls from 0 | an id in the history let a rerun charge twice, and nested agents were refused | a call is known by its agent, and by how often its prompt had that id |
+| `set` extends a list whose items have a newer member | the member was lost | it is refused, as in `update` |
+| an untagged union with its narrower choice first | an input lost a member | a member is suspect if any form that fits lacks it |
+| sloppy code assigns to a record | it was ignored | each member has a setter that throws. [A member that is added](bugs/sloppy-code-adds-a-member.md) still is |
+| a bundle of an agent without the adapter | it committed, even unminified | a frame is known by where its function starts |
+| an old workflow makes no call | it took `tx` for its input | a function with one parameter may declare no input. A trap on `tx` would miss `{ name }`, which a `tx` has too |
+| an agent stops at its limit, or at a refused final tool | it was parked at once, and not repaired after a stale read | it has thrown, and the record of its last turn is withdrawn |
+| `await result.text` in a provider's outage | the outage was taken for the program's error | it ends the attempt as an outage |
+| a function's `Promise.all` of reads fails, and its caller goes on | the commit was refused, for a call in flight | the seal waits for it |
+| a booking returns an instance of a class | its undo was parked | the undo is given its fields and getters. One with `toJSON` still arrives in that form: to pass that over parked a refund in the scenarios |
+
+The setters have a price. To freeze an order of 13 values took 3 µs, and takes 20. A list of 1,536 numbers took 0.1 ms, and takes 1.4.
+
+These held: ArkType's defaults and morphs in each kind of function and in records, `update` across the choices of a union, two pauses and a stream in `tx.all`, and a cut answer, which was asked again on each try and after an operator's retry.
+`anAgentIsCutShort` now accepts only that ending.
+
+After all but the fix of `Fail`, 597 submitted agents ran through 5 kills and 5 pauses of workers, and 5 pauses of nodes. They were split evenly between `generateText`, UI streams and loops of their own.
+Every call had the id `call_0`, 3% of responses were cut, 8% of last turns ran into the limit, and a fifth of the agents paused. Each committed with one charge standing, one booking and one write of its record.
+Two had not ended 100 s after the load, and did so when they were looked at again. The last of them was waiting for its fifth try.
+
+Two things were left. If `branches` share one `send`, the loser's `Retraction` clears the winner's text too, so the guide says to give each its own.
+An import of `idempotencyKey` still fails without showing the new line, for the reason above.

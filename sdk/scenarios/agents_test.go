@@ -136,30 +136,12 @@ func anAgentIsCutShort(a *agency) {
 	a.submit()
 	a.asked(0).calls(a.call("charge"))
 	a.asked(1).says("Now I will bo", "length")
-	ended := make(chan error, 1)
-	go func() {
-		_, err := client.Await[string](a.t.Context(), a.client, a.order)
-		ended <- err
-	}()
-	leftOnly := func(effects ...string) {
-		equal(a.t, "the effects", a.shop.Effects(a.order), effects)
-		equal(a.t, "the events", a.events(), []string{})
-		Await(a.t, "the retraction", func() bool { return a.text() == "" || strings.HasSuffix(a.text(), "<retracted>") })
-	}
-	select {
-	case err := <-ended:
-		if !strings.Contains(fmt.Sprint(err), "did not finish") {
-			a.t.Fatalf("an answer that was cut short gave %v", err)
-		}
-		a.rig.Drain(a.t)
-		leftOnly("charge()", "refund()")
-	case again := <-a.requests:
-		equal(a.t, "the results that the next try shows", len(again.results), 1)
-		leftOnly("charge()", "refund()", "charge()")
-		again.says("Done.", "stop")
-		a.returns("Done.", "charge()", "refund()", "charge()")
-		must(a.t, <-ended)
-	}
+	again := a.asked(1) // by the next try, which has the first turn from the record
+	equal(a.t, "the effects", a.shop.Effects(a.order), []string{"charge()", "refund()", "charge()"})
+	equal(a.t, "the events", a.events(), []string{})
+	Await(a.t, "the retraction", func() bool { return a.text() == "" || strings.HasSuffix(a.text(), "<retracted>") })
+	again.says("Done.", "stop")
+	a.returns("Done.", "charge()", "refund()", "charge()")
 }
 
 func anAgentIsDenied(a *agency) {

@@ -105,13 +105,30 @@ export function recorded<const S extends Settings>(tx: Tx, settings: S, options:
   const model = Object.defineProperty(recordModel(settings.model, caller, goal), "specificationVersion", start);
   const prepare = settings.prepareStep ?? settings.experimental_prepareStep;
   const prepareStep = async (step: { model: unknown }) => {
+    // A fallback or a cache around the recorded model would answer for an agent that has thrown.
+    if (step.model !== model) caller.state.refuse("the agent's model was replaced, so Sluice cannot see its answers: wrap or choose the model before you pass it to recorded");
+    if (!prepare) return undefined;
     const agent = await Agent.on(caller).tx;
-    const prepared = await agent.lend("prepareStep", () => agent.enter("prepareStep", (own) => prepare!(withTx(step, own))));
+    const prepared = await agent.lend("prepareStep", () => agent.enter("prepareStep", (own) => prepare(withTx(step, own))));
     return prepared?.model && prepared.model !== model ? { ...prepared, model: recordModel(prepared.model, caller, goal) } : prepared;
   };
   const repair = settings.experimental_repairToolCall && { experimental_repairToolCall: watchRepair(caller, settings.experimental_repairToolCall) };
   // The adapter retries inside its step. Once a request has failed there, the agent has thrown.
-  return { onError, ...settings, model, tools: adapted, maxRetries: 0, ...(prepare && { prepareStep }), ...repair };
+  return { onError, ...settings, ...watchCallbacks(caller, settings), model, tools: adapted, maxRetries: 0, prepareStep, ...repair };
+}
+
+/** The SDK ignores the error of a callback such as onFinish, so the workflow would commit without the rest of that callback's work. */
+function watchCallbacks({ state }: TxHandle, settings: object): object {
+  const watch = (callback: (event: unknown) => unknown) => async (event: unknown) => {
+    try {
+      await callback(event);
+    } catch (error) {
+      state.decline(error);
+      throw error;
+    }
+  };
+  const callbacks = Object.entries(settings).filter(([name, value]) => /^(experimental_)?on\w*(Start|Finish)$/.test(name) && typeof value === "function");
+  return Object.fromEntries(callbacks.map(([name, callback]) => [name, watch(callback)]));
 }
 
 function namesOf(listed: ToolName[], option: string, given: ToolSet): string[] {

@@ -47,6 +47,8 @@ const oldLines: [line: (tx: any, old: any) => unknown, advice: string][] = [
   [(_, old) => old.provisional(ignore), "tx.provisional(send)"],
   [(_, old) => old.afterCommit(ignore), "tx.afterCommit(fn)"],
   [(_, old) => old.bind(ignore), "charge(tx, input)"],
+  [(_, old) => new old.App().workflow("greet", z.object({ name: z.string() }), ({ name }: any) => `Hello, ${name}`), "(tx, input) =>"],
+  [(_, old) => new old.App().transactional("total", z.any(), (lines: any) => lines.length), "(tx, input) =>"],
   [() => (recorded as any)({ model: "any" }), "recorded(tx, settings)"],
   [() => (separateTasks as any)(ignore), "separateTasks(tx, "],
   [(_, old) => new old.App().reversible("book", z.object({}), ignore, { undo: ignore, dedupe: "key", resources: [] }), "{ undoLeavesTrace: false }"],
@@ -127,6 +129,7 @@ const overlaps: Record<string, [workflow: (tx: Tx, key: string) => Promise<unkno
   "timeout-around-a-nested-job": [(tx, order) => within(inFunction(tx, (inner) => inner.call("charge", { order }))).then(() => tx.call("book", { order })), /busy with inner/],
   "pending-call-fails-a-caught-refusal": [(tx, key) => Promise.all([tx.call("book", { order: key }), add(tx, [key, -1]).catch(ignore)]), /Await that first/],
   "half-a-function: forEach(async)": [(tx, key) => inFunction(tx, (inner) => [`${key}/1`].forEach((each) => void money.get(inner, each).catch(ignore))), /inner returned before it had awaited money.get/],
+  "a function that leaves its call to its caller": [(tx, order) => inFunction(tx, (inner) => [inner.call("charge", { order }).catch(ignore)]).then(([call]) => call), /inner returned before it had awaited a call of charge/],
   "a function that uses its caller's tx": [(tx, key) => inFunction(tx, () => money.get(tx, key)), /use that function's own tx/],
   "nested-step: a step within a step": [(tx) => tx.step("draft", null, () => think(tx), { pure: true }), /busy with step draft/],
   "skipped-write: a write within a step": [(tx, key) => tx.step("draft", null, () => money.set(tx, key, 2), { pure: true }), /busy with step draft/],
@@ -159,6 +162,17 @@ test("drained-queue-loses-a-race: reads may overlap and race", async () => {
     return Promise.all(reads);
   });
   assert.deepEqual(value, [7, 10, false]);
+});
+
+test("a workflow goes on after a function whose Promise.all has left a read running", async (t) => {
+  const [own, key, returned] = [makeApp(t), unique(), new Latch()];
+  const price = own.read(unique(), z.boolean(), (slow) => (slow ? returned.promise.then(() => stored(unique())) : soldOut()));
+  await own.run(async (tx) => {
+    await assert.rejects(inFunction(tx, (inner) => Promise.all([price(inner, false), price(inner, true)])), /sold out/);
+    await money.set(tx, key, 1);
+    returned.set();
+  });
+  assert.equal(await stored(key), 1);
 });
 
 test("many-sets-beside-a-call: 200 sets and a call take turns in tx.all", async () => {

@@ -1,6 +1,8 @@
 // Rule 4 of docs/contract.md. A case is named for its file in journal/bugs, and record_tools.test.ts has those that need a tool.
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { runInThisContext } from "node:vm";
+import { inspect } from "node:util";
 import { z } from "zod";
 import { App, type Tx } from "../src/index.js";
 import { inFunction, makeApp, unique } from "./shop.js";
@@ -13,6 +15,7 @@ const anything = app.records("anything", z.any());
 const items = app.records("items", z.preprocess((item: any) => ("qty" in item ? { count: item.qty } : item), z.object({ count: z.number() })));
 const prices = app.records("prices", z.object({ price: z.number().transform((cents) => cents / 100), sold: z.boolean() }));
 const wallets = app.records("wallets", z.object({ wallet: z.object({ vouchers: z.array(z.string()) }).default({ vouchers: [] }) }));
+const routes = app.records("routes", z.array(Place));
 class Account {
   constructor(public entries: number[]) {}
 }
@@ -47,6 +50,24 @@ for (const [name, assign] of Object.entries(assignments)) {
     assert.deepEqual(await raw(key), foreign);
   });
 }
+
+test("an assignment to a record throws in sloppy code too, and a record can be cloned and printed", async () => {
+  const key = await given();
+  const { value: order } = await app.run((tx) => orders.get(tx, key));
+  for (const line of ["order.shipped = true", "order.to.city += '!'", "order.stops[0] = null"]) {
+    assert.throws(() => runInThisContext(`(order) => { ${line}; }`)(order), /write a record with update/);
+  }
+  assert.deepEqual(structuredClone(order), order);
+  assert.equal(inspect(order), inspect(structuredClone(order)));
+});
+
+test("nested-member-dropped: set does not replace a list that has been read without some of its items' members", async () => {
+  const extend = (key: string) => app.run(async (tx) => routes.set(tx, key, [...(await routes.get(tx, key))!, { city: "Son" }]));
+  const [newer, known] = [await given([foreign.to], "routes"), await given(foreign.stops, "routes")];
+  await assert.rejects(extend(newer), /this change would lose them/);
+  await extend(known);
+  assert.deepEqual([await raw(newer, "routes"), await raw(known, "routes")], [[foreign.to], [...foreign.stops, { city: "Son" }]]);
+});
 
 test("schema-default-shared-between-workflows: a record's default is read-only, as is a record of a class", async () => {
   const [wallet, account] = [await given({}, "wallets"), await given({ entries: [] }, "accounts")];

@@ -89,6 +89,32 @@ test("open, close, open ends open, while charge, mail, charge charges once", asy
   await order.settlesAs("charge()", "charge(other)");
 });
 
+const sums: Record<string, (tx: Tx, order: string) => Promise<(number | undefined)[]>> = {
+  get: (tx, order) => Promise.all(["a", "b"].map((line) => counts.get(tx, `${order}/${line}`))),
+  has: (tx, order) => Promise.all(["a", "b"].map(async (line) => ((await counts.has(tx, `${order}/${line}`)) ? 5 : 0))),
+  find: async (tx, order) => [...(await counts.find(tx, {}, { prefix: `${order}/` })).values()],
+};
+for (const [how, linesOf] of Object.entries(sums)) {
+  test(`a function that only writes records is run again if what it read with ${how} has changed`, async () => {
+    const [order, totals] = [unique(), [] as number[]];
+    const total = withTx(async (tx) => {
+      totals.push((await linesOf(tx, order)).reduce<number>((sum, cents = 0) => sum + cents, 0));
+      await counts.set(tx, order, totals.at(-1)!);
+    });
+    const turns = [`${order}/a`, `${order}/b`, unique()].map((line): Turn => [["set", { order: line, n: 5 }], ["total", {}]]);
+    await play(scripted(...turns, "Done."), {}, { total });
+    assert.deepEqual([await stored(order), totals], [10, [5, 10]]);
+  });
+}
+
+test("a function that adds to its own write is never run again for what it read", async () => {
+  const order = unique();
+  const append = withTx(async (tx) => counts.set(tx, `${order}/${(await sums.find(tx, order)).length}`, (await counts.get(tx, order)) ?? 1));
+  await assert.rejects(play(scripted([["append", {}], ["set", { order, n: 2 }], ["append", {}]], "Done."), {}, { append }), /a repeat or a new call/);
+  await play(scripted([["append", {}], ["append", {}]], "Done."), {}, { append });
+  assert.deepEqual((await app.run((tx) => sums.find(tx, order))).value, [1]);
+});
+
 test("a read and a refused call are run again", async () => {
   const order = new Order();
   const take: Turn = [["take", { order: order.id, n: 1 }]];

@@ -30,7 +30,7 @@ const Booking = z.object({ day: z.string().default(() => today), id: z.string().
 const book = app.workflow("book", Booking, async (tx, { day, id }) => {
   const steady = await fresh(tx, null);
   const mail = await echo(tx, [day, id]);
-  tx.pause(steady.word);
+  tx.pause([steady.word, id]);
   return [mail, [day, id]];
 });
 
@@ -130,13 +130,21 @@ test("stream-opened-in-a-step, approval-loses-history: a stream and afterCommit 
   assert.deepEqual([shown, drafts.size], [["It is paid."], 1]);
 });
 
-test("workflow-input-default-made-anew, fingerprint-asks-for-ever, first-use-fails-a-question, input-differs-between-workers: an input is known by its JSON", async () => {
+test("workflow-input-default-made-anew, fingerprint-asks-for-ever, first-use-fails-a-question, input-differs-between-workers: an input is known by its JSON, and keeps its defaults", async () => {
   const handle = await book.start({ link: "a=1" });
   const status = await paused(handle);
   today = "Tuesday";
   await app.answer(status, true);
-  const [mailed, booked] = await handle.result(AbortSignal.timeout(120_000));
-  assert.deepEqual([mailed, booked[0]], [booked, "Tuesday"]);
+  assert.equal((await handle.status(120_000)).state, "COMMITTED");
+  const approved = ["Monday", (status.question as string[])[1]];
+  assert.deepEqual(await handle.result(), [approved, approved]);
+});
+
+test("a default is not transformed again after a pause", async (t) => {
+  const Fee = z.object({ cents: z.number().default(5).transform((euros) => euros * 100) });
+  const handle = await makeApp(t).workflow(unique(), Fee, (tx, { cents }) => [cents, tx.pause("go on?")]).start({});
+  await app.answer(await paused(handle), true);
+  assert.deepEqual(await handle.result(), [500, true]);
 });
 
 test("nested-step: each of several equal questions has its own answer, also in tx.all", async () => {

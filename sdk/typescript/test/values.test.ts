@@ -6,7 +6,7 @@ import { test } from "node:test";
 import { setImmediate as nextTurn } from "node:timers/promises";
 import { z } from "zod";
 import { App, CallError, Placeholder, type Tx } from "../src/index.js";
-import { erasable, expectEffects, held, makeApp, maxWaitMs, repaired, unique } from "./shop.js";
+import { erasable, expectEffects, held, makeApp, maxWaitMs, repaired, unique, until } from "./shop.js";
 
 const app = makeApp();
 const call = async (tool: string, args: object) => (await app.run((tx) => tx.call(tool, args))).value;
@@ -222,9 +222,40 @@ for (const [what, label] of Object.entries({ "too large": Buffer.alloc(300_000),
     await assert.rejects(own.run((tx) => book(tx, "17")), /has taken effect, but/);
     const [booking] = await cancelled;
     assert.equal(booking.number, "B-17");
-    assert.throws(() => booking.parts[0].label, /has lost its member label/);
+    assert.throws(() => booking.parts[0].label, /needs the member label/);
   });
 }
+
+class Booking {
+  readonly #number = "B-17";
+  readonly seats = ["1a"];
+  readonly client = new EventEmitter();
+  get number() {
+    return this.#number;
+  }
+  cancel() {}
+}
+for (const Result of [Booking, Map]) {
+  test(`refund-lost-to-a-type: an undo is run if the whole result is a ${Result.name}`, async (t) => {
+    const [own, given] = [makeApp(t), [] as any[]];
+    const book = own.reversible(unique(), z.string(), (): any => new Result(), { ...erasable, undo: (result) => void given.push(result) });
+    await assert.rejects(own.run((tx) => book(tx, "17")), /has taken effect, but/);
+    await until(() => given.length > 0);
+    if (Result === Map) assert.throws(() => Array.from(given[0]), /needs the member/);
+    else assert.deepEqual([given[0].number, given[0].seats], ["B-17", ["1a"]]);
+    for (const name of Result === Map ? ["get"] : ["cancel", "client"]) assert.throws(() => given[0][name], /needs the member/);
+  });
+}
+
+test("an input is refused if its union would drop a member that a later choice has", async (t) => {
+  const [own, Load] = [makeApp(t), z.object({ ref: z.string() })];
+  const Hazardous = Load.extend({ hazardous: z.boolean() });
+  const schemas = [z.union([Load, Hazardous]), z.union([Hazardous, Load]), z.union([Hazardous.transform(({ hazardous }) => ({ risky: hazardous })), Load])];
+  const [narrow, wide, renaming] = schemas.map((load) => own.workflow(unique(), z.object({ loads: z.array(load) }), (_, { loads }) => loads));
+  const loads = [{ ref: "1", hazardous: true }];
+  await assert.rejects(narrow.start({ loads }), /loads\.0\.hazardous/);
+  assert.deepEqual([await (await wide.start({ loads })).result(), await (await renaming.start({ loads })).result()], [loads, [{ risky: true }]]);
+});
 
 test("a configured tool has types, and a change whose result does not fit them ends the workflow", async () => {
   const [order, Order] = [unique(), z.object({ order: z.string(), text: z.string().default("hi") })];

@@ -1,7 +1,7 @@
 // An agent is a function: it has its caller's tx to itself, and happens whole or not at all. It knows no framework.
 //
 // The framework's loop is the caller's to start, so its end cannot be seen. The agent therefore keeps the tx until there is
-// evidence that it has finished. After a loop that has merely stopped, the caller's next use of that tx, or its return, aborts.
+// evidence that it has finished. After a loop that has merely stopped, the caller's next use of that tx, or its return, ends the workflow.
 import type { TxHandle } from "../handle/handle.js";
 import { Conversations, type Turn } from "./conversation.js";
 
@@ -12,6 +12,8 @@ export class Agent {
   missing = (): string => "it had not asked its model yet, or its stream was not read, or its prompt or settings were rejected";
   /** Its model's last response, and the provider's pauses in that, from all of which the next request must go on. */
   last?: { turn: Turn; pauses: string[] };
+  /** Withdraws the record of that response, until another is asked for. Each try would otherwise stop at the same one. */
+  forgetLast?: () => void;
   readonly conversations: Conversations;
   /** Its own tx, once its turn has come. */
   readonly tx: Promise<TxHandle>;
@@ -26,7 +28,8 @@ export class Agent {
           this.#end = { finish, fail };
           begin(tx);
         });
-      this.#ended = caller.lend({ toString: () => `an agent that did not finish: ${this.missing()}` }, () => caller.enter("the agent", body));
+      const loop = { toString: () => `an agent that did not finish: ${this.missing()}`, stopped: () => this.forgetLast?.() };
+      this.#ended = caller.lend(loop, () => caller.enter("the agent", body));
       this.#ended.catch(refuse);
     });
     this.tx.catch(() => {}); // whoever asks for it is told
@@ -48,7 +51,7 @@ export class Agent {
 
   /** Ends the agent as a function that has thrown, with an error that is sure to reach its caller. */
   async fail(error: unknown): Promise<void> {
-    this.conversations.dropped.add((await this.tx).layer);
+    await this.tx;
     unfinished.delete(this.caller);
     this.#end!.fail(error);
     await this.#ended.catch(() => {});

@@ -1,4 +1,5 @@
 // What the models of one run have asked for, and what came of it. It knows no framework.
+import type { Write } from "../handle/documents.js";
 import type { Layer } from "../handle/layer.js";
 import type { Run } from "../run/run.js";
 import { sameJson, sameValue } from "../values/json.js";
@@ -22,10 +23,14 @@ export interface ToolUse {
 export class Turn {
   readonly uses: ToolUse[];
 
-  /** @param earlier the turns of its conversation, which are those whose results its model or an earlier one was shown */
+  /**
+   * @param earlier the turns of its conversation, which are those whose results its model or an earlier one was shown
+   * @param resultIds the id of each result in its prompt
+   */
   constructor(
     calls: Pick<ToolUse, "id" | "tool" | "argumentsJson">[],
     readonly earlier: ReadonlySet<Turn>,
+    readonly resultIds: readonly string[],
   ) {
     this.uses = calls.map((call) => ({ ...call, turn: this }));
   }
@@ -44,10 +49,9 @@ const byRun = new WeakMap<Run, Conversations>();
 export class Conversations {
   /** The arguments that repairToolCall gave, by a call's id and its own. They are null if it gave several. */
   readonly repairs = new Map<string, string | null>();
-  /** The layers of separateTasks, and of the agents that have thrown. */
+  /** The layers of separateTasks. */
   readonly separate = new Set<Layer>();
-  readonly dropped = new Set<Layer>();
-  readonly #latest = new Map<string, ToolUse>(); // by id, since some models reuse ids
+  readonly #uses = new Map<string, { use: ToolUse; caller: object }[]>(); // by id, since some models number the calls of each response from 0
   readonly #entered = new Map<Layer, ToolUse>(); // in the order in which their tools were run
 
   static of(run: Run): Conversations {
@@ -55,13 +59,20 @@ export class Conversations {
     return byRun.get(run)!;
   }
 
-  /** Returns the call that has an id, if a model of this run asked for it. */
-  use(id: string): ToolUse | undefined {
-    return this.#latest.get(id);
+  /** Returns the last call with an id that an agent of one tx has asked for. */
+  use(id: string, caller: object): ToolUse | undefined {
+    return this.#uses.get(id)?.findLast((asked) => asked.caller === caller)?.use;
   }
 
-  hear(turn: Turn): void {
-    for (const use of turn.uses) this.#latest.set(use.id, use);
+  /** Returns the call of this run whose result is the last with an id in a prompt. An id that the call's own prompt had as often is history. */
+  shown(id: string, resultIds: readonly string[], last?: Turn): ToolUse | undefined {
+    const uses = (this.#uses.get(id) ?? []).map(({ use }) => use);
+    const countIn = (ids: readonly string[]) => ids.filter((each) => each === id).length;
+    return uses.findLast(({ turn }) => last?.knows(turn)) ?? uses.findLast(({ turn }) => countIn(resultIds) > countIn(turn.resultIds));
+  }
+
+  hear(turn: Turn, caller: object): void {
+    for (const use of turn.uses) this.#uses.set(use.id, [...(this.#uses.get(use.id) ?? []), { use, caller }]);
   }
 
   enter(use: ToolUse, layer: Layer): void {
@@ -72,9 +83,9 @@ export class Conversations {
     return chain.some((layer) => this.separate.has(layer));
   }
 
-  /** Reports whether a call has changed something, and its agent has then thrown. */
+  /** Reports whether a call has changed something, and its agent or a caller of that has then thrown. */
   isDropped(use: ToolUse): boolean {
-    return hasChanged(use) && use.done!.layer!.chain.some((layer) => this.dropped.has(layer));
+    return hasChanged(use) && use.done!.layer!.chain.some((layer) => layer.dropped);
   }
 
   /** Finds the same call earlier in its conversation, if that has made a change which stands. */
@@ -83,11 +94,23 @@ export class Conversations {
     const layer = twin?.done?.layer;
     if (!layer) return undefined;
     if (layer.effects().some((effect) => !effect.repeat)) return twin;
-    // It has only written records. If a later call has changed those it is run again, so that "open, close, open" ends open.
-    for (const { collection, key, document } of layer.written.values()) {
-      if (!sameJson(document, await now.current(collection, key))) return undefined;
+    return (await this.#runsAgain(twin, layer, now)) ? undefined : twin;
+  }
+
+  /** Judges a call that has only written records. "Open, close, open" must end open, and "add, total, add, total" with the second total. */
+  async #runsAgain(first: ToolUse, layer: Layer, now: Layer): Promise<boolean> {
+    const { written, seen } = layer;
+    if (written.size === 0 || (await anyDiffers(written, now))) return true;
+    const isFound = (record: Write) => seen.searches.some((finds) => finds(record));
+    const entered = [...this.#entered.keys()];
+    const later = entered.slice(entered.indexOf(layer)).filter(({ chain }) => !chain.some((each) => each === layer || each.dropped));
+    const isOutdated = later.some((each) => [...each.written.values()].some(isFound)) || (await anyDiffers(new Map([...seen.records, ...written]), now));
+    if (isOutdated && [...written].some(([resource, write]) => seen.records.has(resource) || isFound(write))) {
+      // A second run would read what the first wrote, and so might add to it.
+      const advice = "Give the tool an argument that says what it acts on, or declare repeat: true";
+      now.run.refuse(`the model called ${first.tool} again with the same arguments, but a record that it read has changed, so that may be a repeat or a new call. ${advice}`);
     }
-    return layer.written.size > 0 ? twin : undefined;
+    return isOutdated;
   }
 
   /**
@@ -110,6 +133,11 @@ export class Conversations {
 
 export function hasChanged({ done }: ToolUse): boolean {
   return !!done?.layer && done.layer.written.size + done.layer.effects().length > 0;
+}
+
+async function anyDiffers(records: ReadonlyMap<string, Write>, now: Layer): Promise<boolean> {
+  for (const { collection, key, document } of records.values()) if (!sameJson(document, await now.current(collection, key))) return true;
+  return false;
 }
 
 function isSameCall(a: ToolUse, b: ToolUse): boolean {

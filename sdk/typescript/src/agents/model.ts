@@ -1,7 +1,7 @@
 // Makes each request to a model of the Vercel AI SDK a recorded step, and each response evidence of whether its agent has finished.
 import { isDeepStrictEqual } from "node:util";
 import { gateway, type LanguageModel, wrapLanguageModel } from "ai";
-import { AbortedError, describe, Fail, SluiceError } from "../errors.js";
+import { AbortedError, causeOf, describe, Fail, SluiceError } from "../errors.js";
 import type { TxHandle } from "../handle/handle.js";
 import { digest } from "../link/assignment.js";
 import { Agent } from "./agent.js";
@@ -111,6 +111,7 @@ class Exchange {
       };
       const report = (error: unknown) => {
         this.caller.state.decline(error); // textStream hides an error from the caller
+        if (causeOf(error)?.retryable) this.caller.state.owner.life.cancel(error); // and the result's text puts another in its place, which is no outage
         return live ? pass({ type: "error", error }) : fail(error);
       };
       void this.#exchange("streamed model", () => persistently(ask, this.#signal, () => !live), responseOf)
@@ -128,13 +129,15 @@ class Exchange {
     const { result, turn } = await tx.lend("a request to a model", async () => {
       const earlier = this.#conversation();
       agent.missing = () => "a model request had not been answered";
+      agent.forgetLast = undefined;
       let judged: Turn | undefined;
       const fn = async () => {
         const fresh = await ask();
         judged = await this.#judge(responseOf(fresh), earlier);
         return toJson(fresh);
       };
-      const recorded: T = JSON.parse(await tx.record({ name, inputJson: `"${digest(this.model.provider, toJson(settings))}"`, pure: true, fn }));
+      const inputJson = `"${digest(this.model.provider, toJson(settings))}"`;
+      const recorded: T = JSON.parse(await tx.record({ name, inputJson, pure: true, fn, onResult: (forget) => (agent.forgetLast = forget) }));
       return { result: recorded, turn: judged ?? (await this.#judge(responseOf(recorded), earlier)) };
     });
     await this.#hear(turn, pausesIn(responseOf(result)));
@@ -144,13 +147,12 @@ class Exchange {
   /** Returns the turns that the prompt goes on from. It aborts if the prompt would mislead the model about what has happened. */
   #conversation(): Set<Turn> {
     const [{ conversations, last, missing }, { prompt }, { state }] = [this.#agent, this.request, this.caller];
-    const results = prompt.flatMap((message) => (message.role === "tool" ? message.content : [])).filter((part) => part.type === "tool-result");
-    const shown: ToolUse[] = [];
-    for (const [id, { output }] of new Map(results.map((result) => [result.toolCallId, result]))) {
-      const use = conversations.use(id);
+    const [shown, resultIds] = [[] as ToolUse[], this.#resultIds()];
+    for (const [id, { output }] of new Map(resultsIn(prompt).map((result) => [result.toolCallId, result]))) {
+      const use = conversations.shown(id, resultIds, last?.turn);
       if (!use) continue;
       shown.push(use);
-      if (conversations.isDropped(use)) state.refuse(`the writes of ${use.tool} were dropped when its agent threw, and this prompt tells of them. Start the agent again without those messages`);
+      if (conversations.isDropped(use)) state.refuse(`the writes of ${use.tool} were dropped when its agent or a function around that threw, and this prompt tells of them. Start the agent again without those messages`);
       if (use.turn !== last?.turn) continue;
       if (hasChanged(use) && !isDeepStrictEqual(gist(output), gist(use.output))) {
         state.refuse(`the result of ${use.tool} was replaced, so the model cannot know what it changed. Pass such a result on as it is`);
@@ -164,9 +166,13 @@ class Exchange {
     return new Set([...shown.map((use) => use.turn), ...(last ? [last.turn] : [])].flatMap((turn) => [turn, ...turn.earlier]));
   }
 
+  #resultIds(): string[] {
+    return resultsIn(this.request.prompt).map((result) => result.toolCallId);
+  }
+
   /** Throws unless the agent may finish at a response, or go on from it. */
   async #judge(response: Response, earlier: Set<Turn>): Promise<Turn> {
-    const turn = new Turn(callsIn(response), earlier);
+    const turn = new Turn(callsIn(response), earlier, this.#resultIds());
     if (turn.uses.some((use) => use.tool === abortTool)) return turn; // even if that call is malformed
     if (new Set(turn.uses.map((use) => use.id)).size < turn.uses.length) {
       // A tool is told only its call's id, so a person would approve one call's arguments for the other.
@@ -190,11 +196,15 @@ class Exchange {
       const cause = new SluiceError("REQUESTED", `the model asked to abort: ${abort.argumentsJson}`);
       state.decline(new AbortedError(state.owner.job.id, new Fail(cause.message, { cause })));
     }
-    agent.conversations.hear(turn);
+    agent.conversations.hear(turn, this.caller);
     agent.last = { turn, pauses: [...pauses.keys()] };
     if (turn.uses.length === 0 && !pause) await agent.finish();
     else agent.missing = () => pause ?? notFinal(this.goal, turn) ?? "its last tool had not returned";
   }
+}
+
+function resultsIn(prompt: Request["prompt"]): { toolCallId: string; output: unknown }[] {
+  return prompt.flatMap((message) => (message.role === "tool" ? message.content : [])).filter((part) => part.type === "tool-result");
 }
 
 function endsResponse(part: Part): boolean {

@@ -2,7 +2,7 @@
 import { isDeepStrictEqual } from "node:util";
 import { asSchema, parsePartialJson, type Tool, type ToolExecutionOptions } from "ai";
 import { Turns } from "../context.js";
-import { BadKey, CallError, causeOf, describe, MissingTx, Refused, RefusedError } from "../errors.js";
+import { BadKey, CallError, causeOf, describe, Fail, MissingTx, Refused, RefusedError } from "../errors.js";
 import type { TxHandle } from "../handle/handle.js";
 import { onSluicesBehalf } from "../handle/unadapted.js";
 import { Placeholder } from "../run/answer.js";
@@ -69,7 +69,7 @@ export class Toolbox {
     const execute = (input: unknown, options: ToolExecutionOptions) =>
       onSluicesBehalf(() => this.#turns.take(() => this.#execute(name, tool, input, options).catch((error) => this.#refusalOf(error))));
     const toModelOutput: Tool["toModelOutput"] = async (call) => {
-      const [output, use] = [await present(tool, call), this.#conversations.use(call.toolCallId)];
+      const [output, use] = [await present(tool, call), this.#conversations.use(call.toolCallId, this.caller)];
       if (use) [use.output, use.refused] = [output, call.output instanceof Refusal];
       return output;
     };
@@ -78,7 +78,7 @@ export class Toolbox {
 
   async #execute(name: string, tool: Marked, input: unknown, options: ToolExecutionOptions): Promise<unknown> {
     const [conversations, { state }] = [this.#conversations, this.caller];
-    const use = conversations.use(options.toolCallId) ?? state.refuse(`${name} was called, but no model of this run had asked for it`);
+    const use = conversations.use(options.toolCallId, this.caller) ?? state.refuse(`${name} was called, but no model of this run had asked for it`);
     if (hasChanged(use)) {
       const advice = "Retry a tool only if it was refused, and otherwise pass its result on";
       state.refuse(`${name} was run again after it had changed something through Sluice, and both runs would take effect. ${advice}`);
@@ -129,7 +129,7 @@ export class Toolbox {
 
   #refusalOf(error: unknown): Refusal {
     const { state } = this.caller;
-    if (error instanceof MissingTx) state.decline(error); // the SDK would only tell the model of this mistake in the program
+    if (error instanceof MissingTx || error instanceof Fail) state.decline(error); // the SDK would only tell the model of a mistake in the program, or of a final no
     state.check(); // which throws if the tool had changed something
     // Nothing that a model can mend, so the workflow is tried again.
     if (causeOf(error)?.retryable && !causeOf(error)?.raised) state.abort(error);

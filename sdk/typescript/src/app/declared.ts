@@ -7,8 +7,8 @@ import type { Tx } from "../run/tx.js";
 import { withItsDefaults } from "../values/defaults.js";
 import { frozenCopy } from "../values/frozen.js";
 import { encode, throughJson } from "../values/json.js";
-import { parse, parseInput, type Schema } from "../values/schema.js";
-import { checkInput, finished, refuseGenerator } from "../values/values.js";
+import { outlineOf, parse, parseInput, type Schema } from "../values/schema.js";
+import { checkInput, finished, parseNow, refuseGenerator } from "../values/values.js";
 import type { HostedFunction } from "./functions.js";
 
 /** The optional settings of a transactional function, or of a configured tool. */
@@ -42,8 +42,18 @@ function check(name: string, schema: Schema<any, unknown>, fn?: unknown): void {
   refuseGenerator(fn, name);
 }
 
+/** Refuses a function that does not take the input which it declares. That is how 0.2 wrote one, which would now take its tx for its input. */
+export function requireBothParameters(name: string, schema: Schema<any, unknown>, fn: (...args: never[]) => unknown): void {
+  if (fn.length !== 1) return;
+  const { $schema: _, type, properties = {}, ...rest } = outlineOf(schema) ?? {};
+  const holdsNothing = type === "object" ? Object.keys(properties!).length === 0 && !rest.additionalProperties : type === "null";
+  if (holdsNothing || (!type && !rest.anyOf && parseNow(schema, undefined) && !parseNow(schema, {}))) return;
+  throw new TypeError(`${name} has an input, so its function needs two parameters, with no defaults: write (tx, input) => …`);
+}
+
 export function defineTransactional(name: string, schema: Schema<any, any>, fn: (tx: Tx, input: any) => unknown, options: FunctionOptions = {}): HostedFunction<any, any> {
   check(name, schema, fn);
+  requireBothParameters(name, schema, fn);
   const { description = "", repeat = false } = options;
   const call = (tx: Tx, given: any) => {
     const caller = handleOf(tx, `await ${name}(tx, input)`);

@@ -1,14 +1,19 @@
 // Workflows that can be submitted by name. docs/durable.md is the guide.
 import { SluiceError } from "../errors.js";
 import { handleOf } from "../handle/handle.js";
+import { digest } from "../link/assignment.js";
 import type { Schedule, Status, SubmitOptions } from "../link/submissions.js";
 import type { Tx } from "../run/tx.js";
-import { snapshot, throughJson } from "../values/json.js";
+import { withSingleDefaults } from "../values/defaults.js";
+import { decode, encode, sameJson, snapshot, throughJson } from "../values/json.js";
 import { parseWhole } from "../values/outline.js";
-import { parseInput, type Schema } from "../values/schema.js";
+import { parse, parseInput, type Schema } from "../values/schema.js";
 import { checkInput, encodeResult, type Returned } from "../values/values.js";
 import type { Client } from "../worker/client.js";
 import { checkPersistence, type Offer } from "../worker/server.js";
+import { requireBothParameters } from "./declared.js";
+
+const pausedInput = digest("the input, with its defaults"); // the key of a record
 
 /** The optional settings of a workflow. */
 export type WorkflowOptions = Pick<Offer, "scope" | "timeoutMs" | "tries" | "branches">;
@@ -41,6 +46,7 @@ export function defineWorkflow<In, Out, R>(
   options?: WorkflowOptions,
 ): { offer: Offer; workflow: SubmittableWorkflow<In, Returned<R>> } {
   checkPersistence(options);
+  requireBothParameters(name, schema, fn);
   const path = `the input of ${name}`;
   const handle = (id: string): Handle<Returned<R>> => ({
     id,
@@ -72,10 +78,23 @@ export function defineWorkflow<In, Out, R>(
     });
   };
 
-  const run = async (tx: Tx, input: unknown) => {
-    const result = await fn(tx, await parseInput(schema, input));
-    encodeResult(result, `the result of ${name}`); // which throws unless a Handle would get it back as it is
-    return result;
+  /** A pause keeps the input's defaults. A new id or time would otherwise make a new question, or commit what nobody has approved. */
+  const run = async (tx: Tx, given: unknown) => {
+    const assignment = handleOf(tx, `${name}(tx, input)`).state.owner.job.assignment!;
+    const kept = assignment.recorded.get(pausedInput);
+    const parseGiven = () => parseInput(schema, snapshot(given));
+    const input = await (kept ? parseInput(schema, decode(kept)).catch(parseGiven) : parseGiven()); // another release may not take them
+    const filled = withSingleDefaults(given, input);
+    try {
+      const result = await fn(tx, input);
+      encodeResult(result, `the result of ${name}`); // which throws unless a Handle would get it back as it is
+      return result;
+    } finally {
+      if (assignment.pause && !sameJson(filled, given)) {
+        const again = await parse(schema, snapshot(filled)).catch(() => undefined); // a transform may change its own result
+        if (sameJson(filled, withSingleDefaults(given, again))) assignment.record(path, pausedInput, encode(filled, path));
+      }
+    }
   };
   return { offer: { ...options, name, schema, fn: run }, workflow: { name, start, submit, handle } };
 }

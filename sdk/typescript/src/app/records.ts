@@ -76,7 +76,9 @@ export class Records<T> {
   has(tx: Tx, key: string): Promise<boolean> {
     const handle = handleOf(tx, `await ${this.name}.has(tx, key)`);
     return handle.read(`${this.name}.has`, async () => {
-      const exists = (await handle.layer.read(this.name, this.#checked(key))) !== null;
+      const document = await handle.layer.read(this.name, this.#checked(key));
+      const exists = document !== null;
+      handle.layer.addSeen({ collection: this.name, key, document });
       if (exists) handle.trail.hear(`has ${this.name}/${key}`, true);
       else await this.#give(handle, key, null); // which is all that there is to read
       return exists;
@@ -93,6 +95,8 @@ export class Records<T> {
         throw new TypeError(`${this.name}/${key} has been read, and set would rewrite the members that you have not changed: ${advice}`);
       }
       await this.#requireAsRead(current, key, readings);
+      const list = readings.find(Array.isArray);
+      if (list && hasUnknown(list, await this.#knownOf(key, list))) throw wouldLoseMembers(`${this.name}/${key}`);
       return { document: await this.#documentOf(key, taken) };
     });
   }
@@ -159,6 +163,7 @@ export class Records<T> {
     const resource = `${this.name}/${key}`;
     if (!handle.firstReadings.has(resource)) handle.firstReadings.set(resource, document);
     handle.layer.readings.set(resource, document);
+    handle.layer.addSeen({ collection: this.name, key, document });
     handle.trail.hear(resource, document);
     return document === null ? undefined : frozenRecord<T>(await this.#load(`the record ${resource}`, document));
   }
@@ -222,17 +227,27 @@ export class Records<T> {
     return isObject(sent) && isObject(loaded) ? { ...sent, ...loaded } : loaded;
   }
 
+  /** Returns as much of a stored record as its schema knows. */
+  #knownOf(key: string, stored: unknown): Promise<any> {
+    const path = `${this.name}/${key}`;
+    return this.#load(path, stored).then((value) => throughJson(value, path), () => ({}));
+  }
+
   /** Is documentOf for the members of an update. */
   async #membersOf(key: string, stored: Record<string, unknown>, members: Record<string, unknown>): Promise<object> {
     const [path, names] = [`${this.name}/${key}`, Object.keys(members)];
     const nested = names.filter((name) => Object(stored[name]) === stored[name]);
-    const known = nested.length > 0 ? await this.#load(path, stored).then((value) => throughJson(value, path), () => ({})) : {};
+    const known = nested.length > 0 ? await this.#knownOf(key, stored) : {};
     const lossy = nested.find((name) => hasUnknown(stored[name], known[name]));
-    if (lossy) throw new TypeError(`${path}.${lossy} has members that its schema here does not know, and this change would lose them: add them to the schema, or delete the record first`);
+    if (lossy) throw wouldLoseMembers(`${path}.${lossy}`);
     const back: any = await this.#load(`the new value of ${path}`, { ...stored, ...throughJson(members, path) });
     requireReadBack(members, { ...back }, path);
     return Object.fromEntries(names.map((name) => [name, throughJson(back[name], path)]));
   }
+}
+
+function wouldLoseMembers(path: string): TypeError {
+  return new TypeError(`${path} has members that its schema here does not know, and this change would lose them: add them to the schema, or delete the record first`);
 }
 
 function requireReadBack(value: unknown, back: unknown, path: string): void {

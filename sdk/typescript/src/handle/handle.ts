@@ -15,7 +15,13 @@ import { runStep, type Step, Trail } from "./steps.js";
 import { isInAnUnadaptedTool, onSluicesBehalf } from "./unadapted.js";
 
 /** What a tx is asked to do, as an error would name it. */
-export type Task = string | { toString(): string };
+export type Task = string | Loop;
+
+/** A task whose end cannot be seen, such as an agent. If its caller goes on while it has the tx, it has stopped, and counts as having thrown. */
+interface Loop {
+  toString(): string;
+  stopped(): void;
+}
 
 /** Returns the first argument of a call, or throws an error that shows how that call is written. */
 export function handleOf(tx: unknown, line: string): TxHandle {
@@ -100,13 +106,25 @@ export class TxHandle implements Tx {
   end(): void {
     this.#ending = "returned";
     const left = this.#unfinished();
-    if (left && !this.state.declined) this.state.refuse(`${this.name} returned before it had awaited ${left.toString()}`);
+    if (left && !this.state.declined) this.#refuseBeside(left, `${this.name} returned before it had awaited ${left.toString()}`);
   }
 
   /** Follows its function's error. What is still running may yet change something, so the caller cannot be told that nothing has. */
   endWithError(error: unknown): void {
     this.#ending = "thrown";
-    if (this.#busyWith) this.state.decline(error);
+    if (this.#busyWith) this.#abandon(this.#busyWith, error);
+  }
+
+  #abandon(task: Task, error: unknown): void {
+    if (typeof task !== "string" && !this.state.declined && !this.state.owner.life.over) task.stopped();
+    this.state.decline(error);
+  }
+
+  /** An overlap is a mistake in the program. A loop may have stopped for a stale answer or a model's whim, so it is validated, and tried again. */
+  #refuseBeside(occupant: Task, message: string): void {
+    if (typeof occupant === "string") this.state.refuse(message);
+    this.#abandon(occupant, new SluiceError("INVALID", message));
+    this.state.check();
   }
 
   #requireFree(task: Task, occupant?: Task): void {
@@ -118,7 +136,7 @@ export class TxHandle implements Tx {
     }
     if (occupant) {
       const advice = "Await that first, or write await tx.all((tx) => first(tx), (tx) => second(tx)). Inside a function, use that function's own tx";
-      this.state.refuse(`${task.toString()} was given a tx that is still busy with ${occupant.toString()}. ${advice}`);
+      this.#refuseBeside(occupant, `${task.toString()} was given a tx that is still busy with ${occupant.toString()}. ${advice}`);
     }
   }
 

@@ -19,8 +19,12 @@ export class Layer {
   readonly readings = new Map<string, unknown>();
   /** By resource, its last write of each record, whether or not that has been sent. */
   readonly written = new Map<string, Write>();
+  /** What its code has been given, even in a function that then threw: each record's last JSON by resource, and the test of each search. */
+  readonly seen = { records: new Map<string, Write>(), searches: [] as ((record: Write) => boolean)[] };
   /** The workflow's layer, those between, and this one. */
   readonly chain: readonly Layer[];
+  /** Its function has thrown. */
+  dropped = false;
   readonly #unsent = new Map<string, Write>();
   readonly #effects: Effect[] = [];
   readonly #documents: Documents;
@@ -53,6 +57,10 @@ export class Layer {
     for (const layer of this.chain.slice(1)) layer.#effects.push(effect);
   }
 
+  addSeen(record: Write): void {
+    for (const { seen } of this.chain.slice(1)) seen.records.set(`${record.collection}/${record.key}`, record);
+  }
+
   /** Gives body a layer above this one. With repeat, its calls may be the same as earlier ones. */
   whole<T>(body: (layer: Layer) => Promise<T>, repeat = false): Promise<T> {
     return this.#turns.take(async () => {
@@ -65,6 +73,7 @@ export class Layer {
         for (const [resource, document] of layer.readings) this.readings.set(resource, document);
         return value;
       } catch (error) {
+        layer.dropped = true;
         if (layer.isIrrevocable()) this.run.decline(error);
         else this.#keepReadings(layer);
         throw error;
@@ -173,6 +182,7 @@ export class Layer {
       if (matches(search, key, document)) found.set(key, document);
       else found.delete(key);
     }
+    for (const { seen } of this.chain.slice(1)) seen.searches.push((record) => record.collection === collection && matches(search, record.key, record.document));
     return [...found].sort(([a], [b]) => compareKeys(a, b)).slice(0, search.limit);
   }
 }

@@ -20,7 +20,11 @@ export interface Step {
   pure: boolean;
   fn: (context: StepContext) => unknown;
   emit?: (event: any) => void;
+  /** Is given a function which makes a submitted workflow's next try run the step again. */
+  onResult?: (forget: () => void) => void;
 }
+
+const forgotten = "null"; // takes the place of a step's record
 
 /**
  * A sequence of a run's code, which is the workflow's own or a branch of tx.all, and the answers that it has had.
@@ -90,10 +94,12 @@ export async function runStep(run: Run, trail: Trail, step: Step): Promise<any> 
   const [identity, afterCalls] = [JSON.stringify(name) + inputJson, run.calls.length];
   const key = `step ${trail.place(identity)} ${pure ? "" : trail.heard()}`;
   owner.stepped = true;
-  const found = owner.steps.get(key) ?? owner.job.assignment?.recorded.get(digest(key));
+  const kept = owner.steps.get(key) ?? owner.job.assignment?.recorded.get(digest(key));
+  const found = kept === forgotten ? undefined : kept;
   const { record, tookMs } = found === undefined ? await produce(run, key, step) : { record: found, tookMs: undefined };
   const [events, result] = decode(record);
   if (found !== undefined) for (const event of events) step.emit?.(event);
+  step.onResult?.(() => owner.job.assignment?.record(name, digest(key), forgotten));
   trail.pass(identity);
   trail.hear(identity, record);
   if (owner.details !== false) run.notedSteps.push({ name, inputJson, resultJson: encode(result, name), tookMs, afterCalls });

@@ -1,24 +1,39 @@
 // Finds an agent of the Vercel AI SDK whose tool has captured a workflow's tx. Without the adapter nothing would tell whether it finishes.
 // That SDK tells its global integrations of each call of a tool, so this needs no import of it, and costs nothing while no tool runs.
+// A function is known by where it starts, which is learned from a stack, since a bundler changes names and paths.
 const maxFrames = 100;
-const toolFrame = /\bexecuteTool \(.*provider-utils/;
+const runnerDepth = 3; // a listener is awaited by the SDK's list of listeners, by its notify, and by the function that runs the tool
 let running = 0; // the calls of tools in this process
+let ours: string; // onSluicesBehalf
+const runners = new Set<string>(); // one for each copy of the SDK
+
+async function onToolCallStart(): Promise<void> {
+  running++;
+  [ours] = await onSluicesBehalf(callers);
+  runners.add(callers()[runnerDepth]);
+}
 
 const globals = globalThis as { AI_SDK_TELEMETRY_INTEGRATIONS?: object[] };
-(globals.AI_SDK_TELEMETRY_INTEGRATIONS ??= []).push({ onToolCallStart: () => void running++, onToolCallFinish: () => void running-- });
+(globals.AI_SDK_TELEMETRY_INTEGRATIONS ??= []).push({ onToolCallStart, onToolCallFinish: () => void running-- });
 
 /** Marks the code that fn runs, and whatever that awaits, as Sluice's own to answer for. */
 export async function onSluicesBehalf<T>(fn: () => T): Promise<Awaited<T>> {
   return await fn(); // the await keeps this function in the asynchronous stack
 }
 
-/** Reports whether the nearest that waits for the calling code is such a tool, and not onSluicesBehalf. A bundler may hide such a tool. */
+/** Reports whether the nearest that waits for the calling code is such a tool, and not onSluicesBehalf. */
 export function isInAnUnadaptedTool(): boolean {
-  if (running === 0) return false;
-  const { stackTraceLimit } = Error;
-  Reflect.set(Error, "stackTraceLimit", maxFrames);
-  const { stack = "" } = new Error();
-  Reflect.set(Error, "stackTraceLimit", stackTraceLimit);
-  const nearest = stack.split("\n").find((frame) => frame.includes(`${onSluicesBehalf.name} (`) || toolFrame.test(frame));
-  return toolFrame.test(nearest ?? "");
+  return running > 0 && (callers().find((caller) => caller === ours || runners.has(caller)) ?? ours) !== ours;
+}
+
+/** Lists where each function of the asynchronous stack starts, from the one that calls this. It leaves out Node's own. */
+function callers(): string[] {
+  const saved = { stackTraceLimit: Error.stackTraceLimit, prepareStackTrace: Reflect.get(Error, "prepareStackTrace") };
+  const startOf = (site: NodeJS.CallSite) => `${site.getFileName()}:${site.getEnclosingLineNumber()}:${site.getEnclosingColumnNumber()}`;
+  Object.assign(Error, { stackTraceLimit: maxFrames, prepareStackTrace: (_: Error, sites: NodeJS.CallSite[]) => sites.slice(1).map(startOf).join("\n") });
+  try {
+    return new Error().stack!.split("\n").filter((start) => !start.startsWith("node:"));
+  } finally {
+    Object.assign(Error, saved);
+  }
 }

@@ -185,6 +185,7 @@ export class Run {
     this.#phase = "returned";
     await nextTurn(); // such code may have just been answered, and Node reports unhandled rejections only now
     this.#phase = "sealed";
+    if (this.calls.some((call) => !call.answer)) await this.#allAnswered(); // a function that has thrown may have left a read
     for (const call of this.#unchecked) if (this.mayHaveChanged(call)) this.#refuseRepeat(call);
     if (this.unhandled.size > 0) this.#invalidate("a call was refused or failed, and nothing handled its error: await every promise that makes a call");
   }
@@ -192,6 +193,10 @@ export class Run {
   /** Ends a run whose function has thrown, and waits for its calls. */
   async sealToDecline(): Promise<void> {
     this.#phase = "sealed";
+    await this.#allAnswered();
+  }
+
+  async #allAnswered(): Promise<void> {
     await Promise.race([Promise.all(this.calls.map((call) => call.answered.promise)), this.owner.life.done]);
   }
 

@@ -34,6 +34,15 @@ export async function withAllDefaults(schema: Schema<any, unknown>, given: unkno
   return isDeepStrictEqual((await load(filled))?.value, wanted) ? filled : start;
 }
 
+/** Adds to an input each id, time or other single value that only its parsed form has. */
+export function withSingleDefaults(given: unknown, made: any): unknown {
+  if (given === undefined) return Object(made) !== made || made instanceof Date ? jsonOf(made, "a default") : undefined;
+  if (Array.isArray(given)) return given.map((item, i) => withSingleDefaults(item, made?.[i]));
+  if (!isObject(given) || !isObject(made)) return given;
+  const members = Object.keys({ ...made, ...given }).map((name) => [name, withSingleDefaults(Object.hasOwn(given, name) ? given[name] : undefined, made[name])]);
+  return Object.fromEntries(members.filter(([, member]) => member !== undefined));
+}
+
 /** Names a member that a JSON Schema lists, that an input lacks or gives as null, and that its parsed form has. */
 export function defaultedMember(given: unknown, parsed: unknown, schema: any, path: string, root = schema): string | undefined {
   if (given === null && parsed !== null && parsed !== undefined) return path;

@@ -1,4 +1,5 @@
 // Read-only copies. A change to a copy would be lost, so it is an error at its own line.
+import { inspect } from "node:util";
 import { type ExactNumber, isObject } from "./json.js";
 
 /** A value that is read-only at every depth. */
@@ -17,6 +18,15 @@ function guardsFor(prototype: object): PropertyDescriptorMap {
 
 const guards = new Map<unknown, PropertyDescriptorMap>([Date, Map, Set].map((kind) => [kind, guardsFor(kind.prototype)]));
 
+/** Has console.log show members, and not their accessors. */
+const printable: PropertyDescriptorMap = {
+  [inspect.custom]: {
+    value(this: object) {
+      return shallowCopy(this);
+    },
+  },
+};
+
 /** Copies and freezes plain objects, arrays, dates, maps and sets. An instance of any other class is not data, and is left as it is. */
 export function frozenCopy(value: any, copies = new Map<object, object>()): any {
   const holdsMembers = Array.isArray(value) || isObject(value);
@@ -25,15 +35,19 @@ export function frozenCopy(value: any, copies = new Map<object, object>()): any 
   const copy = holdsMembers ? shallowCopy(value) : new value.constructor(value);
   copies.set(value, copy);
   if (copy instanceof Map) for (const [key, member] of copy) copy.set(key, frozenCopy(member, copies));
-  for (const key of Object.keys(copy)) copy[key] = frozenCopy(copy[key], copies);
-  return Object.freeze(holdsMembers ? copy : Object.defineProperties(copy, guards.get(value.constructor)!));
+  for (const key of Object.keys(value)) {
+    const member = frozenCopy(value[key], copies);
+    Object.defineProperty(copy, key, { enumerable: true, get: () => member, set: refuseChange }); // sloppy code's assignment to a frozen member is ignored
+  }
+  return Object.freeze(Object.defineProperties(copy, holdsMembers ? printable : guards.get(value.constructor)!));
 }
 
 /** Freezes what a collection's schema has just made, which may be an instance of the program's own class. */
 export function frozenRecord<T>(made: T): Frozen<T> {
   const record = frozenCopy(made);
   if (Object.isFrozen(record) || ArrayBuffer.isView(record)) return record as Frozen<T>;
-  return Object.freeze(Object.assign(record, frozenCopy({ ...record })));
+  const members = Object.entries(Object.getOwnPropertyDescriptors(frozenCopy({ ...record })));
+  return Object.freeze(Object.defineProperties(record, Object.fromEntries(members)));
 }
 
 /** Takes two parses of one input. It returns the first, with a frozen copy in the place of each part that both have. */

@@ -18,14 +18,15 @@ export async function parseWhole<T>(schema: Schema<any, T>, given: unknown): Pro
   return made;
 }
 
-/** Yields the place of each member that neither the parsed value nor the JSON Schema has. */
+/** Yields the place of each member that the parsed value lacks, as does a form that may have parsed it. A union takes its first choice that fits. */
 function* unlisted(given: unknown, made: any, schemas: unknown[], root: unknown, place: Place): Generator<Place> {
   if (!Array.isArray(given) && !isObject(given)) return;
   const forms = schemas.flatMap((schema) => formsOf(given, schema, root, new Set(), mayBeListed));
   for (const [name, member] of Array.isArray(given) ? given.entries() : Object.entries(given)) {
     const parts = forms.map((form) => (typeof name === "number" ? (form.prefixItems?.[name] ?? form.items) : memberOf(form, name))).filter(Boolean);
-    if (parts.length > 0 || typeof name === "number" || Object.hasOwn(Object(made), name)) yield* unlisted(member, made?.[name], parts, root, [...place, name]);
-    else if (forms.some((form) => form.type === "object")) yield [...place, name];
+    const isKept = typeof name === "number" || Object.hasOwn(Object(made), name);
+    if (!isKept && forms.some((form) => form.type === "object" && !memberOf(form, name))) yield [...place, name];
+    if (isKept || parts.length > 0) yield* unlisted(member, made?.[name], parts, root, [...place, name]);
   }
 }
 

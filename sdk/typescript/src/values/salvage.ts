@@ -23,9 +23,32 @@ function keep(part: unknown, maxBytes: number, within: unknown[] = []): unknown 
   } catch (error) {
     reason = describe(error);
   }
-  const inner = (member: unknown) => keep(member, maxPartBytes, [...within, part]);
-  if (within.includes(part) || !(Array.isArray(part) || isObject(part))) return { [lostMark]: reason };
-  return Array.isArray(part) ? part.map(inner) : Object.fromEntries(Object.entries(part).map(([name, member]) => [name, inner(member)]));
+  if (within.includes(part) || !isKeptInParts(part, within)) return { [lostMark]: reason };
+  const inner = (name: PropertyKey) => {
+    try {
+      return keep(Reflect.get(part, name), maxPartBytes, [...within, part]);
+    } catch (error) {
+      return { [lostMark]: describe(error) };
+    }
+  };
+  if (Array.isArray(part)) return part.map((_, i) => inner(i));
+  const members = Object.fromEntries(namesOf(part).map((name) => [name, inner(name)]));
+  return Symbol.iterator in part ? { ...members, length: { [lostMark]: reason } } : members; // or Array.from would find it empty
+}
+
+/** An instance within another is often a client, from which the whole process can be reached. */
+function isKeptInParts(part: unknown, within: unknown[]): part is object {
+  const isPlain = (value: unknown) => Array.isArray(value) || isObject(value);
+  if (typeof part !== "object" || part === null) return false;
+  return within.length === 0 || isPlain(part) || (within.every(isPlain) && !(Symbol.iterator in part));
+}
+
+/** Lists an object's members, with the getters and methods of its class. */
+function namesOf(part: object): string[] {
+  if (isObject(part)) return Object.keys(part);
+  const names = [];
+  for (let owner = part; Object.getPrototypeOf(owner); owner = Object.getPrototypeOf(owner)) names.push(...Object.getOwnPropertyNames(owner));
+  return names.filter((name) => name !== "constructor");
 }
 
 /** Makes each part of a decoded result that salvage has left out throw the error of makeError when it is read. */
@@ -33,7 +56,7 @@ export function guardLostParts<T>(result: T, makeError: (message: string) => Err
   if (!Array.isArray(result) && !isObject(result)) return result;
   for (const [name, part] of Object.entries<any>(result)) {
     const get = () => {
-      throw makeError(`the call's result has lost its member ${name}, since ${part[lostMark]}`);
+      throw makeError(`the undo needs the member ${name} of the call's result, which was lost, since ${part[lostMark]}`);
     };
     if (isObject(part) && lostMark in part) Object.defineProperty(result, name, { get });
     else guardLostParts(part, makeError);
