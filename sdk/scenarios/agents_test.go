@@ -131,7 +131,7 @@ func anAgentIsRefused(a *agency) {
 	a.returns("No.")
 }
 
-// anAgentIsCutShort is parked by an adapter that ends the workflow, and tried again by one whose agent only raises.
+// anAgentIsCutShort is tried again, and its model is asked only for the turn that was cut.
 func anAgentIsCutShort(a *agency) {
 	a.submit()
 	a.asked(0).calls(a.call("charge"))
