@@ -109,6 +109,7 @@ Ordinary programs ran against `sluice dev` and a mock shop. Each row has a test 
 | `onFinish` makes a call, which is refused | the AI SDK ignored the error, and the rest committed | a callback's error ends the workflow. To count only Sluice's errors would miss a `JSON.parse` ahead of a write |
 | a tool throws `Fail` | the model was told, and said "Done" | it ends the workflow |
 | add a line, total, add a line, total | the first total committed | as in Python, a function that only wrote records runs again if what it read has changed |
+| check out, change the cart, check out | the second was taken for a repeat | it aborts, since it may be a new call |
 | a function dislikes its agent's answer and throws, and the conversation goes on | its model believed in dropped writes | a layer knows that it was dropped, whoever threw |
 | a model numbers each response's calls from 0 | an id in the history let a rerun charge twice, and nested agents were refused | a call is known by its agent, and by how often its prompt had that id |
 | `set` extends a list whose items have a newer member | the member was lost | it is refused, as in `update` |
@@ -126,7 +127,7 @@ The setters have a price. To freeze an order of 13 values took 3 µs, and takes 
 These held: ArkType's defaults and morphs in each kind of function and in records, `update` across the choices of a union, two pauses and a stream in `tx.all`, and a cut answer, which was asked again on each try and after an operator's retry.
 `anAgentIsCutShort` now accepts only that ending.
 
-After all but the fix of `Fail`, 597 submitted agents ran through 5 kills and 5 pauses of workers, and 5 pauses of nodes. They were split evenly between `generateText`, UI streams and loops of their own.
+Before the fixes of `Fail` and of the checkout, 597 submitted agents ran through 5 kills and 5 pauses of workers, and 5 pauses of nodes. They were split evenly between `generateText`, UI streams and loops of their own.
 Every call had the id `call_0`, 3% of responses were cut, 8% of last turns ran into the limit, and a fifth of the agents paused. Each committed with one charge standing, one booking and one write of its record.
 Two had not ended 100 s after the load, and did so when they were looked at again. The last of them was waiting for its fifth try.
 

@@ -115,6 +115,17 @@ test("a function that adds to its own write is never run again for what it read"
   assert.deepEqual((await app.run((tx) => sums.find(tx, order))).value, [1]);
 });
 
+test("a second checkout is not taken for a repeat once its cart has changed", async () => {
+  const shop = (order: Order, cart: string) => {
+    const checkout = withTx(async (tx) => (await counts.get(tx, order.id), tx.call("charge", { order: order.id })));
+    return play(scripted([["checkout", {}], ["set", { order: cart, n: 2 }], ["checkout", {}]], "Done."), {}, { checkout });
+  };
+  const [changed, same] = [new Order(), new Order()];
+  await assert.rejects(shop(changed, changed.id), /a repeat or a new call/);
+  await shop(same, unique());
+  await Promise.all([changed.settlesAs("charge()", "refund()"), same.settlesAs("charge()")]);
+});
+
 test("a read and a refused call are run again", async () => {
   const order = new Order();
   const take: Turn = [["take", { order: order.id, n: 1 }]];

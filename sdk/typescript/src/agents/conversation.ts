@@ -93,24 +93,24 @@ export class Conversations {
     const twin = [...this.#entered.values()].findLast((made) => hasChanged(made) && use.turn.knows(made.turn) && isSameCall(made, use));
     const layer = twin?.done?.layer;
     if (!layer) return undefined;
-    if (layer.effects().some((effect) => !effect.repeat)) return twin;
     return (await this.#runsAgain(twin, layer, now)) ? undefined : twin;
   }
 
-  /** Judges a call that has only written records. "Open, close, open" must end open, and "add, total, add, total" with the second total. */
+  /** "Open, close, open" must end open, and "add, total, add, total" with the second total. A call that has charged never runs again. */
   async #runsAgain(first: ToolUse, layer: Layer, now: Layer): Promise<boolean> {
-    const { written, seen } = layer;
-    if (written.size === 0 || (await anyDiffers(written, now))) return true;
-    const isFound = (record: Write) => seen.searches.some((finds) => finds(record));
-    const entered = [...this.#entered.keys()];
+    const [{ written, seen }, entered] = [layer, [...this.#entered.keys()]];
     const later = entered.slice(entered.indexOf(layer)).filter(({ chain }) => !chain.some((each) => each === layer || each.dropped));
-    const isOutdated = later.some((each) => [...each.written.values()].some(isFound)) || (await anyDiffers(new Map([...seen.records, ...written]), now));
-    if (isOutdated && [...written].some(([resource, write]) => seen.records.has(resource) || isFound(write))) {
-      // A second run would read what the first wrote, and so might add to it.
-      const advice = "Give the tool an argument that says what it acts on, or declare repeat: true";
-      now.run.refuse(`the model called ${first.tool} again with the same arguments, but a record that it read has changed, so that may be a repeat or a new call. ${advice}`);
+    const isFound = (record: Write) => seen.searches.some((finds) => finds(record));
+    const buildsOn = (other: Layer) => [...other.written].some(([resource, write]) => seen.records.has(resource) || isFound(write));
+    if (layer.effects().some((effect) => !effect.repeat)) {
+      if (!later.some(buildsOn)) return false;
+    } else {
+      if (written.size === 0 || (await anyDiffers(written, now))) return true;
+      const isOutdated = later.some((each) => [...each.written.values()].some(isFound)) || (await anyDiffers(new Map([...seen.records, ...written]), now));
+      if (!isOutdated || !buildsOn(layer)) return isOutdated; // a second run that read what the first wrote might add to it
     }
-    return isOutdated;
+    const advice = "Give the tool an argument that says what it acts on, or declare repeat: true";
+    return now.run.refuse(`the model called ${first.tool} again with the same arguments, but a record that it read has changed, so that may be a repeat or a new call. ${advice}`);
   }
 
   /**
