@@ -160,6 +160,9 @@ func (m *Machine) resolve(r *api.ResolveRequest, timeoutsMs, lifetimesMs map[str
 	case r.Action == api.ResolveRequest_GIVE_UP && e.HasFollowersInRun() && !m.forgetsGiveUps():
 		return cluster.Failure(api.Error_INVALID, "later effects of workflow %q wait for effect %d, and may say that it was made. Give it up with "+
 			"--send-followers or --drop-followers, which in the API are GIVE_UP_AND_SEND_FOLLOWERS and GIVE_UP_AND_DROP_FOLLOWERS", e.Workflow, r.Effect)
+	case r.Action == api.ResolveRequest_GIVE_UP_AND_DROP_FOLLOWERS && e.Links.Attempt != 0:
+		return cluster.Failure(api.Error_INVALID, "effect %d is a reversible call or an undo. What follows it are the undos of workflow %q, "+
+			"which are never dropped: give it up without --drop-followers", r.Effect, e.Workflow)
 	case e.Parked == nil && r.Action != api.ResolveRequest_DONE:
 		m.outbox.StopResending(r.Effect, m.log.WallMs+timeoutsMs[e.Service])
 		return cluster.Failure(api.Error_NOT_FOUND, "effect %d was still being resent, and may have taken effect since you looked. "+

@@ -9,7 +9,7 @@ import (
 	"sluice/internal/txn/frontier"
 )
 
-// tendHolds looks after the intents whose holds have used half of their lifetime (I28). One that cannot have taken effect is withdrawn.
+// tendHolds looks after the intents whose holds have used half of their lifetime (I28). One that has never been sent is withdrawn.
 // Any other may yet commit, so others wait on its holds' resources, for the reason of resourcesOwed.
 func (m *Machine) tendHolds() {
 	for _, t := range m.intents.WithAgedHolds() {

@@ -109,6 +109,12 @@ var mutants = []mutant{
 	{name: "dropped-follower-is-sent", file: "internal/txn/outbox/jobs.go", edits: []edit{
 		{"if isDropped(e) {", "if false {"},
 	}},
+	{name: "refund-is-dropped-as-a-follower", file: "internal/txn/delivery.go", edits: []edit{
+		{"DROP_FOLLOWERS && e.Links.Attempt != 0:", "DROP_FOLLOWERS && false:"},
+	}},
+	{name: "intent-is-withdrawn-on-a-429", file: "internal/txn/outbox/intents.go", edits: []edit{
+		{" && e.FirstWallMs == 0", ""},
+	}},
 	{name: "long-backlog-hides-a-moved-tool", file: "internal/txn/configuration.go", edits: []edit{
 		{" || !m.overlooksMovedTools()", ""},
 	}},

@@ -547,7 +547,10 @@ class Check:
                     booked = effect["id"]
                     owned.add(hold := effect["args"]["hold"])
                     # None of its holds is undone after the commit, but each must have run out before the next was made.
+                    # That excuses none from before the committed run's own, which an earlier run had to undo.
                     left = [other for other in made["hold", args["memo"]] if other["id"] not in undos]
+                    own = max((other["t"] for other in left if other["t"] <= trace["t1"]), default=0)
+                    left = [other for other in left if other["t"] >= own]
                     pairs = zip(left, left[1:], strict=False)
                     if all(new["t"] - old["t"] >= old.get("lifetime", float("inf")) for old, new in pairs):
                         owned.update(other["id"] for other in left)

@@ -159,9 +159,8 @@ func (c caller) Send(ctx context.Context, deadline time.Time, sent *driver.Call)
 	if w.plan.Holds.Crowded && needsOption(sent.Tool) {
 		_ = w.awaitFor(ctx, crowdedLag, func() bool { return false }) // the request then sees if ctx has ended
 	}
-	// I28 rests on the word that a request had no effect. A second copy of the request could make that sign false.
-	concernsOption := isOption(sent.Tool) || needsOption(sent.Tool) || sent.Job != nil && sent.Job.Effects[0].HandBackWallMs != 0
-	repeatable := c.Dedupe == catalog.DedupeKey && c.RemembersRefusals && !concernsOption
+	// A rescue rests on the word that a hold or a purchase had no effect. A second copy of the request could make that sign false.
+	repeatable := c.Dedupe == catalog.DedupeKey && c.RemembersRefusals && !isOption(sent.Tool) && !needsOption(sent.Tool)
 	stated := deadline
 	if !sent.Deadline.IsZero() { // as the HTTP driver says it: by the log's time of day, and not by its gateway's clock
 		stated = sent.Deadline

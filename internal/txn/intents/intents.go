@@ -249,10 +249,10 @@ func (in *Table) WithAgedHolds() (aged []*attempts.Attempt) {
 	return aged
 }
 
-// Withdraw aborts such an attempt if its intent is an effect that its decider cannot have applied, and reports whether it did.
+// Withdraw aborts such an attempt if its intent is an effect that its decider cannot have seen, and reports whether it did.
 func (in *Table) Withdraw(t *attempts.Attempt) bool {
 	effect := in.rows.Get(t.Born).Effect
-	if !in.outbox.HasHadNoEffect(effect) {
+	if !in.outbox.IsUnsent(effect) {
 		return false
 	}
 	in.Revoke(t, holdGrewOld(t))

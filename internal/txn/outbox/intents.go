@@ -21,10 +21,14 @@ func (o *Outbox) RelayAfter(gateway uint64) uint64 {
 	return o.staying[i%len(o.staying)]
 }
 
-// HasHadNoEffect reports whether an effect waits for its turn, and no request for it can have taken effect (I20).
-func (o *Outbox) HasHadNoEffect(id uint64) bool {
+// IsUnsent reports whether an effect waits for its turn, and no request for it can have reached its service.
+// An answer such as 429 is not enough to withdraw an intent. Otherwise:
+//
+//	a proxy sends a payment twice, and passes on only the copy's 429     the intent is withdrawn
+//	the next attempt pays under a new key                                the customer has paid twice
+func (o *Outbox) IsUnsent(id uint64) bool {
 	e := o.get(id)
-	return e != nil && e.Parked == nil && e.Grants == 0 && (e.FirstWallMs == 0 || !o.trustsOnlyUnsentIntents()) && e.Generation == 0
+	return e != nil && e.Parked == nil && e.Grants == 0 && e.FirstWallMs == 0 && e.Generation == 0
 }
 
 // Cancel ends an effect, if there is one with that id, without sending it again.

@@ -220,9 +220,6 @@ func (o *Outbox) doubtHold(e *wire.Effect) {
 	}
 }
 
-// trustsOnlyUnsentIntents reports whether an intent stays once any request for it has left, even one that had no effect.
-func (o *Outbox) trustsOnlyUnsentIntents() bool { return o.renewsEveryHold() }
-
 // handBackTime returns from when a relay should not keep a job that it cannot deliver, or 0. A hold is not made again while a relay
 // has its purchase, nor is the purchase sent while one has the renewal. And a relay may keep a job for as long as its service is down.
 func (o *Outbox) handBackTime(e *wire.Effect) (wallMs int64) {
