@@ -51,3 +51,12 @@ Changed:
 | script `parked_effects` | its plain give-up is refused, and it then says to send the followers |
 | script `wait_for_a_parked_refund_ends` | an operator retries the workflow before its next charge |
 | the operators of the scripts' last step, of the simulator and of the outside check | they send followers, and retry a workflow whose call they know not to stand |
+
+## The attempt to break it
+
+**A lost refund.** A workflow charged two cards and aborted, and the newer refund was refused. `give-up --drop-followers` then dropped the older refund too, since that followed it and had the same workflow.
+Nothing was parked or owed, and both charges stood. The flag is now refused for a reversible call or an undo, whose only followers are undos (`undos_are_not_dropped_as_followers`).
+To ignore it there would have told the operator that the followers were dropped.
+
+The rest held, on real processes. Twelve workflows each had two purchases and two mails, and the first purchase was refused: with and without a home, and with and without a restore, and with a kill after the operator's word.
+A plain give-up was refused. No dropped effect was sent. Each of their holds was undone once, or after a restore was parked in doubt. Followers that were to be sent went in order, or after a restore were withheld as any other.

@@ -24,9 +24,9 @@ The simulator reached 12% of the statements for stand-ins, and no fresh seed had
 | **wait before the commit, never renew, and rescue** | chosen: rule I28 of [the protocol](../docs/protocol.md) |
 
 No rule can do it all. Let the venue be unreachable for longer than the lifetime. In one execution it sells the seat, in another it does not, and nothing differs at the commit.
-So a purchase can still be parked. That now takes outages of over half a lifetime *and* another buyer, and the mails behind it are unsent.
+So a purchase can still be parked. That now takes outages of over half a lifetime *and* another buyer or a lost answer, and the mails behind it are unsent.
 
-**What users lose.** A decider that stays in doubt for that long, at a venue that grants second holds, used to keep its seat. A venue that keeps a hold until it is undone used to get that undo.
+**What users lose.** A decider that gives no verdict for that long, at a venue that grants second holds, used to keep its seat. A venue that keeps a hold until it is undone used to get that undo.
 A purchase can no longer follow a mail. And with a `timeout` of a sixth of the lifetime or more, only two purchases fit in a workflow, or one beside a decider.
 
 ## Where the code differs from the first design
@@ -44,8 +44,8 @@ The estimate leaves out one request of another kind that is already in flight, a
 
 A parked purchase is no longer counted. Otherwise two of them would close a venue that has room for two. The orderer keeps no row for a purchase in a home, so the mark is on the effect, and is cleared when it is first parked.
 
-An intent is now withdrawn after answers that are declared to mean "no effect", such as 429. Level 3 [did not trust those there](bugs/hold-expires-in-an-intent.md), since a proxy may send a request twice.
-But it already aborted on them after `retry_for`, and without stand-ins the other choice is to commit on an expired hold. So the simulator's proxy does not repeat such a deciding call, as it already did not repeat a purchase.
+The design withdrew an intent after answers that are declared to mean "no effect", such as 429, and so did the first code. That paid three times for one seat: see below.
+So only an intent that has never been sent is withdrawn, [as at level 3](bugs/hold-expires-in-an-intent.md).
 
 ## The upgrade
 
@@ -87,3 +87,42 @@ Tidewater's holds last an hour, with a `timeout` of 2.5 s. Even a backlog of `ma
 | `TestKnownLimitAPurchaseIsNeverSentIfItsHoldExpiresInAnOutage` | it failed, since its shop kept a hold of 6 s until that was undone. The shop now ends the hold, and the limits are the same. `TestAPurchaseIsParkedAfterAnOutageIfItsServiceNeverEndsItsHold` has the old shop, and shows what is withdrawn |
 | the bench's checker | a booking that has a hold must come before its run's mails |
 | the outside check | `renewals` is `rescues`. It, `resent` and `holds` have the venue's sales go down. Purchases must come first in their workflow, and `rescues` fails on a second hold. A committed purchase's other holds need not be undone, if each had run out before the next was made. That includes a rescue's hold after a sale whose answer was cut off |
+
+### A second reading
+
+| change | verdict |
+| --- | --- |
+| the shop that ends its holds | sound. The old shop broke its declared `lifetime`, and the test passed only through the undo that is withdrawn. The outage, the limits and the checks are the same, and the old shop has a test of its own |
+| the outside check's holds that are never undone | **looser, and now strict again.** It also excused a hold that an earlier run had failed to undo, if the next came a lifetime later. A record with one such forged hold passed, and now fails. Only the committed run's hold and its rescues are excused |
+| the outside check's order of purchases | as strict, but for the trial `upgrade`. That takes either order even after `upgrade finish` |
+| the simulator's proxy, which had stopped repeating a deciding call beside a purchase | **it hid a wrong outcome.** The rule is mended, and the fault is back |
+| the six replacements in `purchase_test.go` | each fails at level 3, and for its bug's own reason |
+
+## The attempt to break it
+
+Real processes, with one replica to a group, and a mock venue whose holds last 2 to 6 s. The venue gives one hold for a seat, and refuses a sale on any other.
+
+**Three payments for one seat.** A deciding payment took effect, and its proxy passed on a second copy's 429, for 8 s. Each attempt was withdrawn at half-life, and the next paid under a new key. Nothing was parked.
+The protocol says that messages may be repeated, so no condition excluded this.
+
+| option | what it gives |
+| --- | --- |
+| call such a 429 an untrue sign | a silent double charge after 3 s, where 0.2.0 had none |
+| **wait for the verdict, as for a request in doubt** | chosen. The same trial pays once, and buys on a rescue. The price is that a decider which really is busy for half a lifetime counts as an outage, so with another buyer the purchase is parked |
+
+The same proxy can still cause a second payment if one call gets nothing but that 429 for all of `retry_for`, while others are answered. That is as in 0.2.0, is from reading the code, and is now in [the conditions](../docs/conditions.md).
+The simulator is weak here. With its fault back and the rule not yet mended, 400 fresh seeds passed, of which 7 had a deciding call. So did 60 seeds in which that call was forced wherever the carrier has keys. The guard is the script `intent_that_is_turned_away_until_its_hold_grows_old`.
+Its first story pinned the withdrawal on a 429. It now has a decider that cannot be reached, and a third story has the 429.
+
+| trial | result |
+| --- | --- |
+| 50 workflows with two purchases, at `concurrency` 1 | all committed, with no rescue, and at least 2.7 s of 6 left at each sale |
+| 60 with a decider and a home, on holds of 2 s | all committed, once each |
+| 60 that also take from one `may_refuse` record, which three rivals keep writing | all committed, the slowest in 3.4 s |
+| two purchases and a decider, with a `timeout` of a sixth of the lifetime | refused with `INVALID`, as documented, and every hold undone |
+| upgrades from 0.2.0 with an intent in doubt, and with an unanswered renewal in either kind of home | one payment, one sale and one mail each. `upgrade finish` waited for the renewals |
+| four clusters under 46 kills, pauses, outages of sales and spells of that proxy | 380 commits, and nothing twice or without its commit. One purchase was parked in doubt, with its followers |
+| the outside check's `holds`, seed 1041060, before these fixes | 16,262 workflows, 52 faults, no violation |
+
+That parked purchase had no rival. It was made, its answer was lost until its hold had expired, and its own sale had the rescue refused. Only a resend on the expired hold could tell, and I28 forbids that.
+A test already showed this, but the documents said that it takes another buyer. They now name both causes.
