@@ -47,7 +47,8 @@ The column *before* is from the run on 16 cores, so compare it only roughly.
 | the stall tests are in four jobs, with nothing else running | not measured. They take 141 s in all, mostly waiting, and the longest takes 30 s |
 | one build of `sluice` for all tests, and none of the TypeScript SDK in a reproduction | not measured by itself |
 
-`make quick` took 28 s on six cores with warm caches.
+`make quick` took 28 s on six cores with warm caches. Later, each as one job on three cores, the rewritten SDKs took 656 s and 1,586 s of CPU, and `node` with the fake clock 621 s and 1,039 s.
+The stall tests pass on two cores, in 152 s. The other stages were not run on two.
 
 ## Seeds
 
