@@ -250,3 +250,36 @@ The check timed that from the stale attempt's own commit. It now times it from t
 - 544e926a changes no test's limits, workload or checks, but a group that keeps no leader when starved will show less often.
 - 12ce72b8 is slightly weaker, since on a simulated clock any positive time for finishing passes. 984fd26c loses an incidental check that heartbeats keep a lease of 3 s under load. Neither is a fault test.
 - 1da12d29, f6448226, e0ae2d45, 2de11101 and 30a1f23d are as strict as before.
+
+## The tests that a faster CI changed
+
+[ci](ci.md#the-fault-tests-that-changed) lists them. A reader who wrote none of them compared the old text with the new, and broke no code on purpose. No limit of a promise was found to be looser.
+
+| change | verdict |
+| --- | --- |
+| fixed seeds | The counts and required paths are the same, and 220 seeds replace two sweeps of 14 s in all. But `TestAnySeeds` lacked the three newest ranges, so `make soak` never drew a seed with traces, deploys or expiring holds. It now has twelve of each |
+| the fake clock | The bodies are unchanged. A child that skips, panics, races or runs no test fails its parent. These tests no longer meet a write that blocks |
+| `checkptr` | The state machine starts no goroutine, and its subpackages keep `-race`. Only the first forty seeds do, and they have no homes or functions. A global that only those features share between seeds is left to `node` and `faulttest`, which run under `-race` |
+| `faulttest` | It has the same plans, dialer and watchdog |
+| the reproductions | Each script's numbers, comparisons and verdict were compared through its syntax tree. The verdicts are the same, but that `recalled_verdicts_crash` now fails at the first crash. The waits for starts and replies are now the launcher's |
+| the audit's probes | All but those of `operations.py` were compared, and have the same limits. [Their list](one-outside-checker.md#where-each-part-went) names three cases that nothing now checks from outside. CI runs none, and two had since gone red: see below |
+| the stages | The last pattern takes every package, and a stage's first shard runs all that the others do not. Only the two files with the tag `large` are in no stage, and CI did not run them before. Each TypeScript test file has a Go test that runs it |
+
+Those two probes pinned withdrawn promises. Somebody else replaced them, and both are as strict:
+
+- `giving_up_frees_the_followers_and_sends_nothing` wants a plain give-up refused, and makes its old checks after one that sends the followers.
+- `a_preview_that_comes_back_can_be_answered` has the same calls and checks, with an `idle` of 1 s. With the old 6 s [the record rests](attended-approvals.md) for 54 s. Given that time, the old probe passed too.
+
+Of the 1,716 Go tests at 7b7186fe, 129 names have gone:
+
+| tests | where they went |
+| --- | --- |
+| 64 reproductions, and 5 runners of TypeScript's tests | the SDKs' own tests: [python-sdk](python-sdk.md), [typescript-sdk](typescript-sdk.md), [agents-contract](agents-contract.md) |
+| 26 in `client` | [sdk-contract](sdk-contract.md). Three only lost `ReuseBug` from their names, and the iterator's is a case of `TestAResultThatCannotBeSentIsRefusedAtTheStart` |
+| 10 of level 2 and its switch | [upgrades](upgrades.md) |
+| 7 of holds | [holds](holds.md) |
+| 7 of declines and failed reads | [declines](declines.md), [failed-reads](failed-reads.md) |
+| 4 of old workers and unset fields | [unset-and-old-workers](unset-and-old-workers.md) |
+| 3 of delays, memory and approvals | [delays-and-memory](delays-and-memory.md), [attended-approvals](attended-approvals.md) |
+| 2 of strings in JSON | `parameters_test.go` in `pgdriver` |
+| `TestFreshSeedsWithHomes` | `TestAnySeeds` |
