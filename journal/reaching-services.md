@@ -50,4 +50,18 @@ In all, 73 keywords were left out, and four tools, which are callbacks with no p
 The handle was added at the root, where a closed object under `$ref` or `oneOf` forbids it. To nest the arguments under a member would always be right, but would change every such call,
 and needs `$id` for its references. So each part that judges the whole object is told of the handle. A definition that is also used further in then allows it there, and the gateway refuses that.
 
-Nobody but the author has yet tried to break any of this.
+## The attempt to break it
+
+Somebody else ran three replicas and two gateways with six services: OAuth2 with each kind of `dedupe`, OAuth2 for an MCP server, a token file in three encodings, and a client certificate.
+Tokens lived for 4 s, or 6 s in the file, and all were revoked eight times. The provider refused everybody for over 4 s, the certificate was replaced, and each gateway was killed once.
+
+| what | result |
+| --- | --- |
+| 3,127 commits, with 96 answers of 401 and 45 lookups | 3,126 effects were made once, none twice, and none without a commit. One with no key was parked in doubt after a kill, as documented |
+| the services echoed each token, and the provider the client's secret | neither was in a log, on a disk, or in the output of `status`, `parked`, `config`, `tools`, `tools check`, `workflows`, `why`, `outcome` or `history show` |
+| 30 calls, to a server that loses a request after 0.9 s of idleness, with and without `Keep-Alive` | none was lost |
+| the first reproductions: two of an expired token, the name in `EHLO`, and the offered schemas | all pass |
+| CRLF in UTF-16, and in UTF-8 with a byte order mark | `dev`, `tools check` and `config apply` read both, and a stale copy is still refused. Windows-1252 is refused with its line. A string of several lines keeps its CRLF |
+
+A second run recorded details. All 2,776 effects were made once, and no secret was in the histories that it sampled, or in the metrics.
+Neither run tried a proxy, HTTP/2, or the console in a browser.
