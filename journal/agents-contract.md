@@ -58,6 +58,7 @@ Somebody who had written none of the adapters wrote programs from the guide, on 
 | One subgraph gives up at its limit, and another calls `finish(answer)` | half of the first one's work | Only the outermost graph's `finish` counts. To track which subgraphs have finished would miss one that gave up before any call |
 | An `as_tool` agent stops at a tool, whose result a guardrail rejects | the rejected change, while the caller's model read "No" | A call whose result is rejected has failed |
 | A tool of the Agents SDK raises `Fail` | the charge before it | `Fail` ends the agent |
+| It raises anything else, as at a `set` that breaks rule 4. The SDK tells the model only that an error occurred | the charge, without the record | That ends the agent too, as in the other two frameworks. Bad arguments still go to the model |
 
 A LangChain fallback waited a minute in every turn, and Pydantic AI's did not wait. Now the two classes that hold fallbacks are wrapped, and only the outermost wrapper asks again. To ask each model just once would refund a charge whenever all of them failed together.
 
@@ -107,3 +108,4 @@ So 9 runs repeated a call, and 5 of them the charge. By the shop's own record, n
 - The outside check's judge is as strict, and its caller is more careless. It passed with 105 agents and 17 faults. But with `OSError` it no longer has a caller that catches an outage. `test_a_caller_that_catches_an_outage_commits_no_charge` has one, though without faults.
 
 Since then, the outer graph of `test_a_static_interrupt_shows_the_calls_that_will_be_made` calls `finish` too. Its assertions are unchanged.
+Another reader agrees: the interrupt is still in the subgraph, and the new node runs only after the charge.

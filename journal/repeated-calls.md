@@ -64,9 +64,11 @@ Only a function that reads none of its own writes runs again, since it cannot ad
 
 These remain:
 
-- A function that has charged is answered as a repeat even if the cart that it read has changed. The model is told so. To abort would also end each run that updates its order between a charge and its repeat.
+- A service's tool is answered as a repeat even if its cart has changed, since Sluice does not see what it reads. The model is told so, and the contract has a row for it.
+  At first that held for a Python function too, so a second cart committed unpaid. That now aborts if a later function has written what it read.
+  The price is that a true repeat aborts too, if the order was updated in between. An abort is refunded, and an unpaid cart is not noticed. TypeScript still answers it as a repeat.
 - A part of a context that has no JSON is not compared. A context that only counts or logs makes a true repeat abort.
-- Under `separate_tasks`, a hand-written loop that drops every earlier call from its prompt can charge twice. It looks just like a loop over separate orders. Without `separate_tasks` it aborts.
+- Under `separate_tasks`, a hand-written loop that drops every earlier call from its prompt can charge twice. It looks just like a loop over separate orders. Without `separate_tasks` it aborts. The contract has a row for it.
 
 These held. A repeat of each of five kinds of tool took effect once: an irreversible and a transactional function, and SMTP, PostgreSQL and HTTP tools.
 `sluice mcp` was given 150 random workflows, 75 of them with a repair, in which 1,441 calls were repeats, some sent three at once. Each answer, and each effect at the shop, was as the rule says.

@@ -275,6 +275,40 @@ def test_an_old_tool_is_not_made_a_message_for_the_model(adapter, play, order, a
     assert order.settled() == UNDONE
 
 
+@pytest.fixture
+def ship(app, order):
+    parcels = app.records("parcels", dict)
+    app.run(lambda tx: parcels.set(tx, order.id, {"shipped": False}))
+
+    def ship(tx) -> None:
+        parcels.set(tx, order.id, {**parcels.get(tx, order.id), "shipped": True})
+
+    return ship
+
+
+def test_a_tools_exception_ends_its_agent(adapter, play, app, order, ship):
+    with pytest.raises(Exception, match="set would rewrite"):
+        play(adapter.workflow(ship), [("charge", order.text())], [("ship", {})], "Done.")
+    assert order.settled() == UNDONE
+
+
+def test_a_models_bad_arguments_do_not_end_its_agent(adapter, play, app, add):
+    play(adapter.workflow(add), adding("two"), adding(2), "Done.")
+    assert count_of(app, add) == 2
+
+
+def test_an_error_that_is_shown_to_a_model_has_been_caught(client, provider, play, order, ship):
+    adapter = OpenAIAgents(client, provider)
+    agent = adapter.agent([])
+    agent.tools += openai_agents.tools(ship, failure_error_function=lambda *_: "Sorry.")
+
+    async def work(tx):
+        await adapter.run(tx, agent)
+
+    play(work, [("charge", order.text())], [("ship", {})], "Done.")
+    assert (provider.results()[-1], order.settled()) == ("Sorry.", (10, ["charge()"]))
+
+
 def test_a_bare_function_is_refused_as_a_tool(adapter, add):
     with pytest.raises(TypeError, match=r"use tools\("):
         adapter.agent([], plain=[add])

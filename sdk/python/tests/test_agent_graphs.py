@@ -164,6 +164,12 @@ def test_a_models_later_call_needs_another_finish(app, add):
     assert count_of(app, add) == 0
 
 
+def test_a_bare_finish_commits_a_loop_that_was_cut_off(app, add):
+    clerk = create_react_agent(chat_model([ADD, ADD_MORE, "Done."]), tools(add))
+    play(app, sequence(lambda state: clerk.invoke(state, {"recursion_limit": 4}), lambda _: middleware.finish()))
+    assert count_of(app, add) == 1
+
+
 WHOLE = {
     "finished-graphs-now-abort": ADD,
     "failed-read-aborts-a-whole-graph": [("credit", {"account": "bob"}), *ADD],

@@ -1,6 +1,7 @@
 """Which of a model's calls are repeats. See test_agent_contract.py for the plain cases."""
 
 import threading
+from contextlib import nullcontext
 from dataclasses import dataclass, field
 from typing import Annotated
 
@@ -79,6 +80,60 @@ def test_a_function_that_adds_to_its_own_write_is_not_run_again_for_what_it_read
     with pytest.raises(sluice.AbortedError, match="a repeat or a new call"):
         play(adapter.workflow(sell, reprice), [("sell", {}), ("reprice", {})], [("sell", {})], "Done.")
     assert count_of(app, add) == 0
+
+
+@pytest.mark.parametrize("cart", ["same", "other"])
+def test_a_function_that_has_charged_is_no_repeat_once_its_cart_has_changed(adapter, play, app, order, cart):
+    carts = app.records("baskets", str)
+
+    def fill(tx, cart: str, item: str) -> None:
+        carts.set(tx, order.id + cart, item)
+
+    def checkout(tx) -> None:
+        item = carts.get(tx, order.id + "same")
+        carts.set(tx, order.id + "same", "")
+        pay(tx, order.id, item)
+
+    script = [[("fill", {"cart": c, "item": item}), ("checkout", {})] for c, item in (("same", "tea"), (cart, "jam"))]
+    if cart == "same":
+        with pytest.raises(sluice.AbortedError, match="a repeat or a new call"):
+            play(adapter.workflow(fill, checkout), *script, "Done.")
+        assert order.settled() == (10, ["charge(tea)", "refund(tea)"])
+    else:
+        play(adapter.workflow(fill, checkout), *script, "Done.")
+        assert order.settled() == (10, ["charge(tea)"])
+
+
+def test_a_services_tool_is_known_by_its_arguments_whatever_has_changed(adapter, provider, play, order):
+    charge = [("charge", order.text())]
+    play(adapter.workflow(), charge, [("put", order.key(value=11))], charge, "Done.")
+    assert "Not made again" in provider.results()[-1]
+    assert order.settled() == (11, ["charge()"])
+
+
+@pytest.mark.parametrize("separate", [False, True])
+def test_a_loop_that_forgets_its_calls_has_separate_tasks_only_if_it_says_so(app, order, separate):
+    model = chat_model([[("buy", {})], [("buy", {})], "Done."])
+
+    def buy(tx) -> None:
+        tx.call("charge", order.text("tea"), repeat=True)
+
+    def forgetful(state):
+        chat_model(["So far, so good."]).invoke(state["messages"])
+        return {"messages": [model.invoke("So far, so good.")]}
+
+    loop = looping(StateGraph(MessagesState).add_node("model", forgetful).add_node(ToolNode(tools(buy)))).compile()
+
+    def work(tx):
+        with sluice.separate_tasks() if separate else nullcontext():
+            running(loop)(tx)
+
+    if separate:
+        app.run(work)
+    else:
+        with pytest.raises(sluice.AbortedError, match="without knowing"):
+            app.run(work)
+    assert order.settled() == (10, ["charge(tea)", "charge(tea)" if separate else "refund(tea)"])
 
 
 def test_a_functions_own_write_does_not_make_its_search_stale(adapter, play, app, order):

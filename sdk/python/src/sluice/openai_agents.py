@@ -44,12 +44,19 @@ _UNSAFE_SETTINGS = {
 _NEW_LINE = "await runner.run(tx, agent, input)"
 
 
+def _tell_of_its_own_mistake(context: Any, error: Exception) -> str:
+    """A model can mend its arguments. Any other error ends its run, or the rest would commit without that call."""
+    if not isinstance(error, agents.ModelBehaviorError):
+        raise error
+    return agents.default_tool_error_function(context, error)
+
+
 def tools(*functions: Callable[..., Any], **settings: Any) -> list[agents.Tool]:
     """Makes tools of an app's functions, or of any whose first parameter is `tx`. The model does not see that.
 
     Each call has a `tx` of its own, and happens whole or not at all. The settings are those of `function_tool`.
     """
-    tell = settings.pop("failure_error_function", agents.default_tool_error_function)
+    tell = settings.pop("failure_error_function", _tell_of_its_own_mistake)
 
     def on_failure(context: Any, error: Exception) -> Any:
         if tell is None or isinstance(error, MissingTx):

@@ -42,9 +42,9 @@ class Effects:
         """Reports whether the call would now read something else, other than its own writes."""
         return self._finds_any(later._written()) or await _differ(reader, style, self._read() | self._written())
 
-    def builds_on_itself(self) -> bool:
-        """Reports whether a second run would read what the first wrote, and so might add to it."""
-        written = self._written()
+    def builds_on(self, other: "Effects") -> bool:
+        """Reports whether a second run would read something that the other has written."""
+        written = other._written()
         return bool(written.keys() & self._read().keys()) or self._finds_any(written)
 
 

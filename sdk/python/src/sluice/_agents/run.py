@@ -371,14 +371,16 @@ class AgentRun:
 
     async def _runs_again(self, style: Style, first: Change, arguments: Arguments) -> bool:
         """Judges a call that has an earlier one's arguments. A tool's other inputs are its context and its records."""
-        effects, frame = first.effects, self.loan.frame
+        effects, frame, later = first.effects, self.loan.frame, self.all.changes.after(first)
         if effects.only_writes():
             if await effects.overwritten(frame, style):
                 return True
-            if await effects.outdated(frame, style, self.all.changes.after(first)):
-                if effects.builds_on_itself():
+            if await effects.outdated(frame, style, later):
+                if effects.builds_on(effects):
                     self._refuse_doubt(first.call, "a record that it read")
                 return True
+        elif effects.builds_on(later):
+            self._refuse_doubt(first.call, "a record that it read")
         if arguments.context != first.arguments.context:
             self._refuse_doubt(first.call, "the context or state that it is given")
         return False
