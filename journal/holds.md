@@ -123,6 +123,8 @@ Its first story pinned the withdrawal on a 429. It now has a decider that cannot
 | upgrades from 0.2.0 with an intent in doubt, and with an unanswered renewal in either kind of home | one payment, one sale and one mail each. `upgrade finish` waited for the renewals |
 | four clusters under 46 kills, pauses, outages of sales and spells of that proxy | 380 commits, and nothing twice or without its commit. One purchase was parked in doubt, with its followers |
 | the outside check's `holds`, seed 1041060, before these fixes | 16,262 workflows, 52 faults, no violation |
+| `holds` and `rescues`, seed 318190, after them and with the stricter checker | 18,239 workflows, 61 faults, no violation |
+| 400 fresh seeds of the simulator after them, from 7000125326000 | none failed |
 
 That parked purchase had no rival. It was made, its answer was lost until its hold had expired, and its own sale had the rescue refused. Only a resend on the expired hold could tell, and I28 forbids that.
 A test already showed this, but the documents said that it takes another buyer. They now name both causes.
