@@ -66,7 +66,7 @@ These remain:
 
 - A service's tool is answered as a repeat even if its cart has changed, since Sluice does not see what it reads. The model is told so, and the contract has a row for it.
   At first that held for a Python function too, so a second cart committed unpaid. That now aborts if a later function has written what it read.
-  The price is that a true repeat aborts too, if the order was updated in between. An abort is refunded, and an unpaid cart is not noticed. TypeScript still answers it as a repeat.
+  The price is that a true repeat aborts too, if the order was updated in between. An abort is refunded, and an unpaid cart is not noticed. TypeScript has the same rule.
 - A part of a context that has no JSON is not compared. A context that only counts or logs makes a true repeat abort.
 - Under `separate_tasks`, a hand-written loop that drops every earlier call from its prompt can charge twice. It looks just like a loop over separate orders. Without `separate_tasks` it aborts. The contract has a row for it.
 
