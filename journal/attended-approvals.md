@@ -77,3 +77,9 @@ All committed within 152 s. Each sent one mail, which had been approved, and whi
 
 100 late yeses raced a retry, and 63 of them a no too, while the leader was killed three times. No retry with other effects committed, and none whose yes was refused.
 But a no got the same error whether it had taken the yes back or had come too late. It now says when it has taken one back.
+
+### A turn that waited for its own rivals' slots
+
+Seeds 6372480001346, 6572910101107, 6775148995620 and 6775148995684 did not settle, and this time the system was wrong. An attended submission had its yes, and needed a worker. Rivals that waited for its claims had every slot.
+So nothing moved for 30 s, and the record then rested for 270 s. Such a turn now ends at the next sweep, and its yes may be spoiled, as in 0.2.0.
+A grant beyond the slots would break a bound that the user has set. To abort a rival would undo its calls, though a slot might have come free.

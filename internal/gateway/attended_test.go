@@ -197,3 +197,43 @@ func TestALateYesCountsOnceForTheSameEffectsOfItsID(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAttendedSubmissionDoesNotHoldUpTheRivalThatHasTheOnlySlot(t *testing.T) {
+	onRig(t, "", func(r *rig) {
+		lease, err := r.gateway.Grant(r.Context(), "worker", "")
+		r.must(err)
+		take := &api.Take{Lease: lease.Id, Names: []string{"job"}, Offers: []*api.Offer{{}}}
+		_, err = r.gateway.Take(r.Context(), take, "")
+		r.must(err)
+		take.Slots = 1
+		run := func(id string) *agent {
+			_, err := r.gateway.Submit(r.Context(), &api.SubmitRequest{Workflow: id, Name: "job"})
+			r.must(err)
+			given, err := r.gateway.Take(r.Context(), take, "")
+			r.must(err)
+			take.After = given[0].Grant
+			a := &agent{rig: r, run: 1, request: &api.BeginRequest{
+				Workflow: id, Name: "job", Attempt: 1, Lease: lease.Id, Grant: take.After, Adopts: given[0].Attempt != 0,
+			}}
+			a.open()
+			return a
+		}
+		ask := func() {
+			a := run("a")
+			a.call("ship", a.call("get", "stock", 0), 1)
+			r.want("its run", a.startEnd(&api.CommitRequest{NeedsWorker: true}).result(), "ABORTED SUSPENDED")
+		}
+		ask()
+		r.startSale(1).result()
+		r.approve()
+		ask()
+		rival := run("rival")
+		rival.call("put", "stock", 2)
+		sale := rival.startCommit()
+		r.pass(time.Second)
+		r.want("the rival waits for the person", sale.waits(), true)
+		r.approve()
+		r.pass(time.Second)
+		r.want("the rival", sale.result(), "COMMITTED")
+	})
+}

@@ -75,8 +75,28 @@ func (m *Machine) awaitsPerson(t *attempts.Attempt) bool {
 
 // tendTurns is part of each sweep.
 func (m *Machine) tendTurns(elapsedUs int64) {
+	m.endTurnsWithoutSlots()
 	for _, t := range m.approvals.TendTurns(elapsedUs, m.claims.Awaited) {
 		m.resumeSeal(t)
+	}
+}
+
+// endTurnsWithoutSlots keeps an attended submission from holding others up while it waits for their slots. Otherwise:
+//
+//	an attended submission leaves its worker     rivals take every slot, and wait for its claims
+//	a person says yes, and it needs a worker     nothing moves until the turn is over, and the record then rests for minutes
+func (m *Machine) endTurnsWithoutSlots() {
+	if !m.approvals.AnyTurns() {
+		return
+	}
+	lacksSlot := func(t *attempts.Attempt) bool {
+		return m.approvals.Attended(t) && m.submissions.LacksSlot(t.Id.Workflow)
+	}
+	for _, t := range m.claims.Holders(lacksSlot) {
+		if detachedWithoutSeal(t) {
+			m.approvals.EndTurn(t)
+			m.dropClaims(t)
+		}
 	}
 }
 

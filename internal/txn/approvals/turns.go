@@ -114,6 +114,12 @@ func (ap *Table) AttendedUntil(t *attempts.Attempt) (us int64) {
 // Attended reports whether an attempt is attended.
 func (ap *Table) Attended(t *attempts.Attempt) bool { return ap.AttendedUntil(t) != 0 }
 
+// EndTurn makes an attended attempt's wait an ordinary one.
+func (ap *Table) EndTurn(t *attempts.Attempt) { ap.move(t, turnEnded, nil) }
+
+// AnyTurns reports whether some attempt has a turn, or waits for one.
+func (ap *Table) AnyTurns() bool { return len(ap.holders) > 0 }
+
 // KeepsRefusal reports whether an attended attempt would have to undo a later call in order to make a refused one again.
 // No refusal is kept over two waits. refused may be nil.
 func (ap *Table) KeepsRefusal(t *attempts.Attempt, refused *attempts.Call) bool {

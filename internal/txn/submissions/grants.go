@@ -372,6 +372,22 @@ func (s *Table) hasRoom(r *batch, taker *wire.TakerRow, row *Row) bool {
 	return len(h.rows) < int(taker.Slots) && (row.Lost < suspectAfter || h.suspects == 0) && r.bytes[taker] < wire.PageBytes
 }
 
+// LacksSlot reports whether a workflow is a submission that waits for a worker, while all that offer it are full.
+func (s *Table) LacksSlot(workflow string) (full bool) {
+	row := s.Get(workflow)
+	if row.GetState() != api.Submission_WAITING {
+		return false
+	}
+	for taker := range s.takers.All() {
+		if slices.Contains(taker.Names, row.Name) && taker.Slots > 0 {
+			if full = len(s.holding(taker.Lease).rows) >= int(taker.Slots); !full {
+				break
+			}
+		}
+	}
+	return full
+}
+
 func (s *Table) grant(r *batch, row *Row, taker *wire.TakerRow) {
 	s.transition(row, granted, func() {
 		row.Grant, row.Lease, row.LastUndo = s.log.Next(), taker.Lease, 0
