@@ -272,7 +272,7 @@ func TestTheConsoleApprovesAndDeniesWhatItShowed(t *testing.T) {
 		b.enter("#judge [name=by]", "ann")
 		(<-decision).has("outcome.state", state)
 		b.sees("#approvals", "Nothing waits")
-		b.sees("#decisions", ":ann "+strings.ToLower(kind)+" "+kind)
+		b.sees("#decisions", " ann "+strings.ToLower(kind)+" "+kind)
 	}
 }
 

@@ -14,6 +14,10 @@ const exact = (_, value, context) =>
 
 export const parse = (text) => JSON.parse(text, exact);
 
+function unanswered() {
+  throw Object.assign(new Error("the gateway has not answered"), { unanswered: true });
+}
+
 export async function call(method, request = {}) {
   const token = sessionStorage.getItem("token");
   const response = await fetch(`../v1/${method}`, {
@@ -21,14 +25,19 @@ export async function call(method, request = {}) {
     body: JSON.stringify(request),
     headers: token ? { Authorization: `Bearer ${token}` } : {},
     signal: AbortSignal.timeout(timeoutMs),
-  });
+  }).catch(unanswered);
   if ([401, 403].includes(response.status) && token === sessionStorage.getItem("token")) $("sign-in").hidden = false;
-  const body = parse(await response.text());
-  if (!response.ok) throw new Error(body.message);
+  const body = await response.text().then(parse).catch(unanswered);
+  if (!response.ok) throw Object.assign(new Error(body.message), { code: body.code, unanswered: body.code === "UNAVAILABLE" });
   return body;
 }
 
 const troubles = new Map();
+
+// Nothing moves while somebody aims, or a click would land on another row.
+const aimMs = 1500;
+let aimedAt = -aimMs;
+document.addEventListener("pointermove", () => (aimedAt = performance.now()));
 
 // keep runs refresh a second after it last ended, while the page is visible. It returns what runs it at once.
 export function keep(refresh) {
@@ -41,9 +50,10 @@ export function keep(refresh) {
     }
     const reasons = [...new Set(troubles.values())].join("; ");
     $("trouble").textContent = reasons && `Not up to date: ${reasons}`;
+    document.body.classList.toggle("stale", reasons !== "");
   };
   const loop = async () => {
-    if (!document.hidden) await once();
+    if (!document.hidden && performance.now() - aimedAt >= aimMs) await once();
     setTimeout(loop, refreshMs);
   };
   loop();
@@ -55,4 +65,11 @@ $("sign-in").onsubmit = (event) => {
   sessionStorage.setItem("token", event.target.token.value.trim());
   event.target.reset();
   event.target.hidden = true;
+  $("sign-out").hidden = false;
+};
+
+$("sign-out").hidden = !sessionStorage.getItem("token");
+$("sign-out").onclick = () => {
+  sessionStorage.removeItem("token");
+  location.reload();
 };

@@ -1,7 +1,7 @@
 // Finished workflows, and what one of them did.
 
 import { call, keep } from "./api.js";
-import { $, clock, duration, html, link, replace, row, span, table, word } from "./view.js";
+import { $, clock, duration, html, link, person, replace, row, span, table, visible, word } from "./view.js";
 
 const pageSize = 50;
 
@@ -11,17 +11,29 @@ function ending({ state, declined, error }) {
   return declined ? "DECLINED" : ["DENIED", "FAILED"].includes(error?.code) ? "FAILED" : "ABORTED";
 }
 
-// The list. A search can take a replica a good part of a second, so only the newest page with no filter is kept up to date.
+// The list. A search can take a replica a good part of a second, so one with a filter is repeated less often, and an older page never.
 
-let wanted = { filter: {}, live: true };
+const searchEveryMs = 5000;
+
+const form = $("history-filter");
+for (const [name, value] of new URLSearchParams(location.search)) if (form.elements[name]) form.elements[name].value = value;
+
+function search() {
+  const { prefix, state, tool, since, until } = Object.fromEntries(new FormData(form));
+  const ms = (text) => (text ? new Date(text).getTime() : 0);
+  const filter = { prefix: prefix.trim(), state, tool: tool.trim(), since_ms: ms(since), until_ms: ms(until) };
+  return { filter, everyMs: state === "ANY" && !(prefix || tool || since || until) ? 0 : searchEveryMs };
+}
+
+let wanted = search();
 let shown;
 
 const refreshList = keep(async () => {
   const asked = wanted;
-  if (!asked.live && shown?.asked === asked) return;
+  if (shown?.asked === asked && performance.now() - shown.at < asked.everyMs) return;
   const list = await call("ListHistory", { ...asked.filter, limit: pageSize });
   if (asked !== wanted) return;
-  shown = { asked, cursor: list.cursor };
+  shown = { asked, cursor: list.cursor, at: performance.now() };
   table("history", ["Decided", "Workflow", "Name", "State", "Tools", "Reason"], list.finished.map((f) =>
     [clock(f.wall_ms), link(f.workflow), f.name, word(ending(f.outcome)), f.tools.join(", "), span("long", f.outcome.error?.message ?? "")]),
     list.cursor ? "None so far." : "None.");
@@ -30,23 +42,31 @@ const refreshList = keep(async () => {
     ...list.missing.map((group) => span("red", `The list lacks the share of ${group}. `)));
 });
 
-$("history-filter").onsubmit = (event) => {
-  event.preventDefault();
-  const { prefix, state, tool, since, until } = Object.fromEntries(new FormData(event.target));
-  const ms = (text) => (text ? new Date(text).getTime() : 0);
-  const filter = { prefix, state, tool: tool.trim(), since_ms: ms(since), until_ms: ms(until) };
-  wanted = { filter, live: state === "ANY" && !(prefix || tool || since || until) };
+function ask(next) {
+  wanted = next;
+  $("history-older").hidden = true;
+  table("history", [], [], "Searching.");
   refreshList();
+}
+
+form.onsubmit = (event) => {
+  event.preventDefault();
+  history.replaceState(null, "", `?${new URLSearchParams([...new FormData(form)].filter(([, value]) => value))}${location.hash}`);
+  ask(search());
 };
 
-$("history-older").onclick = () => {
-  wanted = { filter: { ...shown.asked.filter, cursor: shown.cursor } };
-  refreshList();
-};
+$("history-older").onclick = () => ask({ filter: { ...shown.asked.filter, cursor: shown.cursor }, everyMs: Infinity });
 
 // One workflow's details.
 
-const json = (value) => span("long", value === undefined ? "" : JSON.stringify(value));
+const maxOneLine = 200;
+
+// json spreads a large value, such as a model's turn, over lines.
+function json(value) {
+  const text = JSON.stringify(value) ?? "";
+  return text.length > maxOneLine ? span("long tall", JSON.stringify(value, null, 2).split("\n").map(visible).join("\n")) : span("long", visible(text));
+}
+
 const section = (title, headings, rows) =>
   [html("h3", {}, ...title), html("table", {}, row("th", headings), ...rows.map((cells) => row("td", cells)))];
 
@@ -89,7 +109,7 @@ export function drawDetails({ outcome, runs, deliveries, parked, resolutions, mi
   replace("details",
     ...runs.flatMap(describeRun),
     ...(deliveries.length > 0 ? section(["Deliveries"], ["Effect", "Call", "Arguments", "Result", "Took"], deliveries.map(describeDelivery)) : []),
-    ...resolutions.map((r) => note(`At ${clock(r.wall_ms)}, ${r.by} resolved effect ${r.effect}: `, word(r.action))),
+    ...resolutions.map((r) => note(`At ${clock(r.wall_ms)}, ${person(r.by)} resolved effect ${r.effect}: `, word(r.action))),
     ...parked.map((e) => note(span("red", `Held up by effect ${e.effect} of `), link(e.workflow), span("red", `, which is parked: ${e.reason ?? ""}`))),
     ...(none ? [note("No details were found. They are recorded only for the workflows that the configuration names under [history].")] : []),
     ...missing.map((why) => note(`Something may be missing: ${why}.`)));

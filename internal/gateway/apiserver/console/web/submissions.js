@@ -1,16 +1,49 @@
 // Workflows that were submitted by name, and have not ended.
 
 import { call, keep } from "./api.js";
-import { $, clock, count, link, span, table, word } from "./view.js";
+import { decide, field, jsonOf } from "./dialog.js";
+import { pager } from "./pager.js";
+import { $, button, clock, html, json, link, span, table, visible, word } from "./view.js";
 
 const pageSize = 100;
 
-$("parked-submissions").onchange = keep(async () => {
+const actions = {
+  ANSWER: { verb: "Answer", colour: "green", fields: () => [field("The answer, as JSON", "answer", { required: "" })] },
+  RETRY: { verb: "Retry", colour: "blue", fields: () => [] },
+  CANCEL: { verb: "Cancel for good", colour: "red", fields: () => [field("The reason, which its caller is told", "reason", { maxlength: 250 })] },
+};
+
+const note = (s) => (s.question ? span("long", "asks ", json(s.question.value ?? null)) : span("long", s.reason ?? ""));
+const state = (s) => (s.unfit ? span("PARKED", "parked: no worker can parse its input") : word(s.state));
+
+function steer(s, action) {
+  const { verb, colour, fields } = actions[action];
+  async function act({ answer, reason }) {
+    const now = await call("Steer", { workflow: s.workflow, action, key: s.question?.key, answer: answer && jsonOf(answer), reason });
+    refresh();
+    if (action === "CANCEL" && now.state !== "FAILED") throw new Error(`It was not cancelled, and is ${now.state.toLowerCase()}.`);
+  }
+  decide({ id: "steer", verb, colour, subject: visible(s.workflow), body: [note(s)], fields: fields(), act });
+}
+
+const buttons = (s) => [{ PAUSED: "ANSWER", PARKED: "RETRY" }[s.state], "CANCEL"].filter(Boolean).map((action) =>
+  button(actions[action].verb, { "data-action": action }, () => steer(s, action)));
+
+export const describeSubmission = (s) =>
+  [html("p", {}, `Submitted as ${s.name}, and `, state(s), s.state === "WAITING" ? `, due at ${clock(s.due_ms)} ` : " ", ...buttons(s)), note(s)];
+
+const pages = pager("submissions-count", pageSize, (s) => s.position, () => refresh());
+
+const refresh = keep(async () => {
   const onlyParked = $("parked-submissions").checked;
-  const { submissions } = await call("ListSubmissions", { limit: pageSize, state: onlyParked ? "PARKED" : undefined });
+  const { submissions } = await call("ListSubmissions", { after: pages.after(), limit: pageSize, state: onlyParked ? "PARKED" : undefined });
   if (submissions.length > 0) $("submissions-panel").hidden = false;
-  $("submissions-count").textContent = submissions.length === pageSize ? `The oldest ${pageSize} are shown` : count(submissions.length);
-  const note = (s) => span("long", s.question ? `asks ${JSON.stringify(s.question.value ?? null)}` : s.reason ?? "");
-  table("submissions", ["Workflow", "Name", "State", "Due", "Worker", "Starts", "Steps", "Question, or last failure"], submissions.map((s) =>
-    [link(s.workflow), s.name, s.unfit ? "parked: no worker can parse its input" : word(s.state), clock(s.due_ms), s.worker, s.starts, s.steps, note(s)]), "None is waiting or running.");
+  pages.shown(submissions);
+  table("submissions", ["Workflow", "Name", "State", "Due", "Worker", "Starts", "Steps", "Question, or last failure", ""], submissions.map((s) =>
+    [link(s.workflow), s.name, state(s), clock(s.due_ms), s.worker, s.starts, s.steps, note(s), buttons(s)]), "None is waiting or running.");
 });
+
+$("parked-submissions").onchange = () => {
+  pages.reset();
+  refresh();
+};

@@ -12,7 +12,13 @@ export const html = (tag, attributes, ...children) => fill(document.createElemen
 export const svg = (tag, attributes, ...children) =>
   fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 export const span = (name, ...children) => html("span", { class: name }, ...children);
-export const link = (workflow) => (workflow ? html("a", { href: `#${new URLSearchParams({ workflow })}` }, workflow) : "");
+
+// visible spells out the characters that would hide or reorder an agent's text.
+export const visible = (text) => text.replace(/(?! )[\p{C}\p{Z}]/gu, (c) => `\\u{${c.codePointAt(0).toString(16)}}`);
+export const json = (value) => visible(JSON.stringify(value));
+export const link = (workflow) => (workflow ? html("a", { class: "name", href: `#${new URLSearchParams({ workflow })}` }, visible(workflow)) : "");
+export const button = (label, attributes, onclick) => Object.assign(html("button", attributes, label), { onclick });
+export const person = (by) => (by ?? "").replace(/^:/, ""); // without tokens, nothing comes before the colon
 
 export const count = (n) => Math.round(n).toLocaleString("en");
 
@@ -26,24 +32,25 @@ export const word = (name) => span(name, name.toLowerCase().replaceAll("_", " ")
 export const clock = (ms) => `${new Date(ms).toLocaleString("sv")}.${String(ms % 1000).padStart(3, "0")}`; // as ISO 8601, in local time
 export const row = (tag, cells) => html("tr", {}, ...cells.map((cell) => html(tag, {}, ...[cell ?? ""].flat())));
 
-// replace leaves an element alone if it has these children already, so that a selection survives a refresh.
-export function replace(id, ...children) {
-  const fresh = fill($(id).cloneNode(), {}, children);
-  if (!fresh.isEqualNode($(id))) $(id).replaceChildren(...fresh.childNodes);
+// patch changes only what differs, so that a selection, the focus, a scrolled box and a click all survive a refresh.
+function patch(parent, fresh) {
+  const shown = [...parent.childNodes];
+  fresh.forEach((next, i) => {
+    if (!shown[i]) return parent.append(next);
+    if (!shown[i].cloneNode().isEqualNode(next.cloneNode())) return shown[i].replaceWith(next);
+    shown[i].onclick = next.onclick;
+    patch(shown[i], [...next.childNodes]);
+  });
+  shown.slice(fresh.length).forEach((extra) => extra.remove());
 }
 
-// table replaces only the cells that differ, so that a click or a selection survives a refresh.
+export const replace = (id, ...children) => patch($(id), [...html("div", {}, ...children).childNodes]);
+
 export function table(id, headings, rows, whenEmpty) {
   const fresh = rows.map((cells) => row("td", cells));
   if (rows.length > 0) fresh.unshift(row("th", headings));
   else if (whenEmpty) fresh.push(row("th", [whenEmpty]));
-  const shown = [...$(id).children];
-  fresh.forEach((next, i) => {
-    if (!shown[i]) $(id).append(next);
-    else if (shown[i].cells.length !== next.cells.length) shown[i].replaceWith(next);
-    else [...next.cells].forEach((cell, j) => cell.isEqualNode(shown[i].cells[j]) || shown[i].cells[j].replaceWith(cell));
-  });
-  shown.slice(fresh.length).forEach((extra) => extra.remove());
+  replace(id, ...fresh);
 }
 
 const chartMs = 60_000;
