@@ -1,6 +1,6 @@
 # The outside check
 
-[The check](../internal/lab/outside/README.md) holds what clients and services saw against [the 81 frozen promises](../internal/lab/outside/promises.md).
+[The check](../internal/lab/outside/README.md) holds what clients and services saw against [the list of promises](../internal/lab/outside/promises.md).
 *Held* means that no rule found a violation in the runs that were made.
 
 ## The last whole run
