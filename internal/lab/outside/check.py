@@ -57,6 +57,10 @@ OWN_ENDINGS = re.compile(
     r"on purpose|already in use with other input|other input|db answered (23514|23505)|venue answered 422"
     r"|denied|said no|held until the commit: call it first"
 )
+# Why a fault or an operator may park a submission. Any other cause is judged as if the workflow had failed.
+PARKED_BY_FAULTS = re.compile(
+    r"it has lost \d+ attempts|restored from a backup|its question changed after each|an operator has given up"
+)
 ANY = object()
 
 
@@ -778,6 +782,8 @@ class Check:
             for o in self.r.outcomes.values()
             if o.get("error", {}).get("code") == "FAILED"
         ]
+        parked = {(e["workflow"], e.get("reason", "")) for e in of(self.r.harness, "parked_submission")}
+        failures += [("submitted", id, reason) for id, reason in sorted(parked) if not PARKED_BY_FAULTS.search(reason)]
         for end in self.ends:
             self.counts["a repair ends"] += bool(end.get("repairs"))
             if "error" in end and end["error"] not in ("declined", "FailedError") and not end.get("impatient"):
