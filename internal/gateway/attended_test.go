@@ -8,6 +8,7 @@ import (
 
 	"sluice/api"
 	"sluice/internal/catalog/placeholder"
+	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 )
 
@@ -235,5 +236,35 @@ func TestAnAttendedSubmissionDoesNotHoldUpTheRivalThatHasTheOnlySlot(t *testing.
 		r.approve()
 		r.pass(time.Second)
 		r.want("the rival", sale.result(), "COMMITTED")
+	})
+}
+
+func TestARepeatedRequestIsShownSoonIfNobodyElseWantsItsRecord(t *testing.T) {
+	if knownbug.Open(t, "request-waits-on-an-idle-record", "the request is not shown") {
+		return
+	}
+	onRig(t, "", func(r *rig) {
+		a := r.begin("a")
+		end := a.quoteStock()
+		r.startSale(1).result()
+		r.approve()
+		r.want("after the yes", end.result(), "REPAIR")
+		end = a.quoteStock()
+		sale := r.startSale(2)
+		for sale.waits() {
+			r.pass(time.Second)
+		}
+		r.approve()
+		r.want("after a slow yes", end.result(), "REPAIR")
+		a.quoteStock()
+		idle := time.Duration(0)
+		for ; len(r.approvalRequests()) == 0 && idle < time.Hour; idle += time.Second {
+			r.pass(time.Second)
+		}
+		if idle > 10*r.config.Runtime.Idle {
+			r.Fatalf("the record has rested for %v", idle)
+		} else if idle > r.config.Runtime.Idle {
+			r.Errorf("the request is not shown until its record has been idle for %v", idle)
+		}
 	})
 }
