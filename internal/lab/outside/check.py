@@ -61,6 +61,7 @@ OWN_ENDINGS = re.compile(
 PARKED_BY_FAULTS = re.compile(
     r"it has lost \d+ attempts|restored from a backup|its question changed after each|an operator has given up"
 )
+SHORT_HOLD = 6  # seconds, in the trials `holds` and `wild_waits`
 ANY = object()
 
 
@@ -791,6 +792,11 @@ class Check:
                 self.figures[f"error: {code}"] += 1
                 if not end.get("retryable") and code != "DENIED":
                     failures.append(("run", end["id"], f"{end['worker']} {end['error']} {code}: {end['message']}"))
+        short_holds = defaultdict(set)
+        for hold in of(self.r.services, "effect"):
+            if hold["tool"] == "hold" and hold.get("lifetime") == SHORT_HOLD:
+                id, _, op = hold["args"]["memo"].partition("~")[0].partition("#")
+                short_holds[id].add(op)
         for how, id, message in failures:
             if "approvals" in message:
                 self.rule("a workflow that is approved is not starved", False, id, message)
@@ -798,6 +804,8 @@ class Check:
             if "does not hold what Sluice committed" in message and of(self.r.harness, "recover") and how == "run":
                 continue  # docs/operations.md says that a record with something withheld is refused
             excused = re.search("h_poke|passed its deadline", message)
+            if len(short_holds[id]) > 1:  # two purchases fill half a lifetime if a decider or a write goes first
+                excused = excused or re.search("too many purchases", message)
             self.figures[f"{how} ended by {excused[0]}" if excused else "ended on purpose"] += bool(
                 excused or OWN_ENDINGS.search(message)
             )

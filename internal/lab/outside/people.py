@@ -1,12 +1,15 @@
 """The operators, who approve, deny, answer, cancel and settle what is parked, while the faults go on."""
 
 import random
+import re
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 UNKEYED = {"fax", "h_poke", "h_once"}
+# A wild job's own mistakes, which park it. A retry may only repeat them, so the operator cancels it.
+MISTAKES = re.compile(r"held until the commit: call it first|has too many purchases|db answered 23514")
 
 
 class People:
@@ -81,7 +84,11 @@ class People:
     def retry(self):
         for parked in self.c.ask("ListSubmissions", state="PARKED").get("submissions", []):
             self.c.log("parked_submission", **parked)
-            self.c.ask("Steer", workflow=parked["workflow"], action="RETRY")
+            id = parked["workflow"]
+            if MISTAKES.search(parked["reason"]):
+                self.tell("cancel", "Steer", {"id": id}, workflow=id, action="CANCEL", reason="cancelled on purpose")
+            else:
+                self.c.ask("Steer", workflow=id, action="RETRY")
 
     def resolve(self):
         def resolve(parked):

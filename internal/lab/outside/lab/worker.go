@@ -40,7 +40,8 @@ type declined struct{ trace }
 func (declined) Error() string { return "declined on purpose" }
 
 type input struct {
-	Job job `json:"job"`
+	Job    job    `json:"job"`
+	Filler string `json:"filler,omitempty"` // makes it large
 }
 
 type change struct {
@@ -237,7 +238,7 @@ func interpret(ctx context.Context, tx *client.Tx, j job, by, callID string) (t 
 			t.Calls = append(t.Calls, []any{"ask", question, answer})
 		case "child":
 			var id string
-			id, err = tx.Submit(ctx, client.Submission{Name: name(*o.Child), Input: input{*o.Child}})
+			id, err = tx.Submit(ctx, client.Submission{Name: name(*o.Child), Input: input{Job: *o.Child}})
 			t.Calls = append(t.Calls, []any{"child", object{"id": o.Child.ID}, id})
 		case "fail":
 			return t, client.Fail(declined{t})
@@ -295,7 +296,7 @@ func worker(args []string) {
 		var result client.Result[trace]
 		var err error
 		if j.Submit {
-			if _, err = c.Submit(ctx, client.Submission{Name: name(j), ID: j.ID, Input: input{j}, Delay: time.Duration(j.Delay) * time.Millisecond}); err == nil {
+			if _, err = c.Submit(ctx, client.Submission{Name: name(j), ID: j.ID, Input: input{Job: j}, Delay: time.Duration(j.Delay) * time.Millisecond}); err == nil {
 				log.add("submitted", object{"id": j.ID, "call": call})
 				result.Value, err = awaitEnd(ctx, c, j.ID)
 			}
@@ -307,7 +308,7 @@ func worker(args []string) {
 				defer stop()
 				end["impatient"] = true
 			}
-			result, err = client.Run(limited, c, client.Workflow{ID: j.ID, Input: input{j}, Scope: j.Scope, Branches: j.Branches},
+			result, err = client.Run(limited, c, client.Workflow{ID: j.ID, Input: input{Job: j}, Scope: j.Scope, Branches: j.Branches},
 				func(ctx context.Context, tx *client.Tx) (trace, error) { return interpret(ctx, tx, j, me, call) })
 			end["attempts"], end["repairs"] = result.Attempts, result.Repairs
 		}
