@@ -6,6 +6,7 @@ This bug is open.
 
 The outside check's trial `database` did not drain within its 150 s, with the seed 101903. Three submitted workflows had waited on `(approval)` for 57 to 76 s, and no request was shown.
 Only one other workflow had ended in the last 40 s. Each of the three had had a yes that a repair then spoiled. Their holds and a credit stood meanwhile. No data was lost.
+`crowded` failed likewise, with one direct run that had waited for 54 s.
 
 `TestARepeatedRequestIsShownSoonIfNobodyElseWantsItsRecord` shows it with one record. A sale waits for 30 s behind an attended request. The next request is then not shown for 260 s, in which nothing else happens.
 
