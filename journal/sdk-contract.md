@@ -159,5 +159,9 @@ Python and TypeScript also answered a second `get` from that copy.
 | merge in the lane | a guess, since a put does not say which members were meant |
 | **the lane refuses a put over a change that its run has not seen** | chosen. It is one rule for every client, and costs only tables with triggers a guard |
 
-A member that the trigger sets again at that very write does not count, or a row with `updated_at` could not be written twice. A `get` in Python or TypeScript now asks the gateway if any write has gone since its copy was read, as Go's always did.
+A member that the trigger sets again at that very write does not count, or a row with `updated_at` could not be written twice. At first that exemption lost updates of its own. A trigger that appends to the list it is given kept only the last of three entries.
+The lane now tries such a put under a savepoint, and then makes it with those members as it found them. If the run has changed such a member itself, the put is refused unless both ways give the same value.
+That refuses some sound puts: a second address after a trigger has lowered the case of the first looks just like a new stock after a trigger has capped it.
+
+A `get` in Python or TypeScript now asks the gateway if any write has gone since its copy was read, as Go's always did.
 That can cost a call which it did not, on the embedded store too, and was not measured.

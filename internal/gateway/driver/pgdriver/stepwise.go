@@ -373,15 +373,15 @@ func (s *stepper) apply(ctx context.Context, step *driver.Step, u *usage) error 
 	if !record.Writes(step.Op) {
 		return nil
 	}
+	return s.putWithoutUndoing(ctx, u, after)
+}
+
+func (s *stepper) put(ctx context.Context, u *usage, after []byte) error {
 	v, err := u.parseValue(after)
 	if err != nil {
 		return err
 	}
-	found := r.json
 	if err := s.write(ctx, u, v); err != nil {
-		return err
-	}
-	if err := s.seen.noteWrite(u, found, after, r.json); err != nil {
 		return err
 	}
 	return s.checkGenerated(ctx, u, v)

@@ -1,9 +1,13 @@
 package pgdriver
 
 import (
+	"context"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/tidwall/gjson"
+	"github.com/tidwall/sjson"
 
 	"sluice/internal/txn/record"
 )
@@ -46,22 +50,72 @@ func (seen sightings) note(u *usage, value []byte) {
 	}
 }
 
-// noteWrite is given a record as a write has found it, has written it and has left it.
-// A member that a trigger sets at each write, such as a time, has lost nothing.
-func (seen sightings) noteWrite(u *usage, found, written, left []byte) error {
-	last, wasSeen := seen[u]
-	seen.note(u, written)
+// putWithoutUndoing refuses a put over an unseen change, except in a member that a trigger sets at this write too, such as a time.
+// That trigger may build on the value that it is given, as one that appends to a list does. So the put is tried as it is, and then
+// made with those members as they were found. Each must come out the same both ways, unless the run has left it alone.
+func (s *stepper) putWithoutUndoing(ctx context.Context, u *usage, written []byte) error {
+	r := s.records[u]
+	last, wasSeen := s.seen[u]
+	s.seen.note(u, written)
+	found := r.json
 	if !wasSeen || written == nil || string(last) == string(found) {
-		return nil
+		return s.put(ctx, u, written)
 	}
-	setAgain := u.differingMembers(written, left)
-	for name := range u.differingMembers(last, found) {
-		if !setAgain[name] {
-			return misfitf("a trigger has changed %s since the workflow last read or wrote it, and this write could undo that; "+
-				"read it again after the write that fires the trigger, outside that write's transactional function", u.resource())
+	unseen := u.differingMembers(last, found)
+	if len(unseen) == 0 {
+		return s.put(ctx, u, written)
+	}
+	refusal := misfitf("a trigger has changed %s since the workflow last read or wrote it, and this write could undo that; "+
+		"read it again after the write that fires the trigger, outside that write's transactional function", u.resource())
+	if unseen[""] {
+		return refusal
+	}
+	tried, err := s.tryPut(ctx, u, written)
+	if err != nil {
+		return err
+	}
+	carried, err := withMembersOf(found, written, unseen)
+	if err != nil {
+		return refusal
+	}
+	if err := s.put(ctx, u, carried); err != nil {
+		return err
+	}
+	setInTrial, set := u.differingMembers(written, tried), u.differingMembers(carried, r.json)
+	meant, sensitive := u.differingMembers(last, written), u.differingMembers(tried, r.json)
+	for name := range unseen {
+		if !setInTrial[name] && !set[name] || meant[name] && sensitive[name] {
+			return refusal
 		}
 	}
 	return nil
+}
+
+// tryPut returns the record as a put would leave it.
+func (s *stepper) tryPut(ctx context.Context, u *usage, written []byte) ([]byte, error) {
+	s.pending = append(s.pending, query{sql: "SAVEPOINT trying"})
+	if err := s.put(ctx, u, written); err != nil {
+		return nil, err
+	}
+	left := s.records[u].json
+	s.pending = append(s.pending, query{sql: "ROLLBACK TO trying"}, query{sql: "RELEASE trying"})
+	return left, s.read(ctx, u)
+}
+
+// withMembersOf returns a record whose document has some members as another's has them, or lacks them.
+func withMembersOf(from, to []byte, names map[string]bool) (_ []byte, err error) {
+	for _, name := range slices.Sorted(maps.Keys(names)) {
+		path := "value." + gjson.Escape(name)
+		if member := gjson.GetBytes(from, path); member.Exists() {
+			to, err = sjson.SetRawBytes(to, path, []byte(member.Raw))
+		} else {
+			to, err = sjson.DeleteBytes(to, path)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return to, nil
 }
 
 // differingMembers compares the documents of two records. One that is not an object is a member with no name.

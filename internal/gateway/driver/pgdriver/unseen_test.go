@@ -50,3 +50,41 @@ func TestAPutDoesNotOverwriteWhatATriggerHasChangedUnseen(t *testing.T) {
 		}
 	}
 }
+
+func TestATriggerThatSetsAMemberAtEachWriteBuildsOnItsLastValue(t *testing.T) {
+	t.Parallel()
+	l := newLab(t, pgtest.Start(t))
+	l.start(ordersSchema+
+		trigger("sell", "AFTER INSERT ON records_orders", `IF new.key = 'sale' THEN UPDATE records_orders SET value = new.value WHERE key <> 'sale'; END IF`)+
+		trigger("derive", "BEFORE INSERT OR UPDATE ON records_orders", `new.value = new.value::jsonb || CASE new.key
+			WHEN 'logged' THEN jsonb_build_object('log', new.value::jsonb->'log' || (new.value::jsonb->'n'))
+			WHEN 'nested' THEN jsonb_build_object('meta', new.value::jsonb->'meta' || jsonb_build_object('of', new.value->'n'))
+			WHEN 'capped' THEN jsonb_build_object('n', least((new.value->>'n')::int, 12))
+			WHEN 'doubled' THEN jsonb_build_object('twice', 2 * (new.value->>'n')::int)
+			WHEN 'counted' THEN jsonb_build_object('rev', coalesce((old.value->>'rev')::int, 0) + 1)
+			ELSE '{}' END`), ordersConfig)
+	put := func(key, document string) driver.Step { return l.put("orders/"+key, `{"value":`+document+`}`) }
+
+	for _, test := range []struct {
+		key, first string
+		between    driver.Step
+		last, want string // nothing if it is refused
+	}{
+		{"logged", `{"n":1,"log":[]}`, put("logged", `{"n":2,"log":[]}`), `{"n":3,"log":[]}`, `{"n": 3, "log": [1, 2, 3]}`},
+		{"nested", `{"n":1,"meta":{"of":1,"stock":10}}`, put("sale", `{"n":1,"meta":{"stock":9}}`),
+			`{"n":2,"meta":{"of":1,"stock":10}}`, `{"n": 2, "meta": {"of": 2, "stock": 9}}`},
+		{"capped", `{"n":10}`, put("sale", `{"n":5}`), `{"n":13}`, ""},
+		{"doubled", `{"n":1,"twice":2}`, put("doubled", `{"n":2,"twice":2}`), `{"n":1,"twice":2}`, `{"n": 1, "twice": 2}`},
+		{"counted", `{"n":1}`, put("counted", `{"n":2}`), `{"n":3,"rev":7}`, `{"n": 3, "rev": 3}`},
+	} {
+		t.Log(test.key)
+		l.db.Run(l, "DELETE FROM records_orders")
+		intent := steps{put(test.key, test.first), test.between, put(test.key, test.last)}
+		if test.want == "" {
+			l.wantIn(l.one("refused", intent...).Reason, "a trigger has changed orders/")
+			continue
+		}
+		l.one("accepted", intent...)
+		l.want("SELECT value::jsonb FROM records_orders WHERE key <> 'sale'", test.want)
+	}
+}
