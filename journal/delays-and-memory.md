@@ -59,3 +59,12 @@ In the bug's test, 50 workflows of 4,096 steps under a bound of 1 MiB kept 3,200
 | `TestASubmissionStartsSoonAfterMostMachinesWereSuspended` wanted a start ten minutes after the step | `TestASubmissionKeepsItsDelayWhenMostClocksStayAhead` wants it neither 10 s early nor late. The old rule is pinned by `TestLevelThreeBelievesAStepOfTheClocksAfterTenMinutes` |
 | `TestNoAttemptThatHasBegunIsAbortedForWantOfMemory`, which was expected to fail | `TestOnlyTheAttemptsThatOutgrowAGatewaysMemoryAbort`: the same load, just ten of twenty abort, retryably, and never the first |
 | `TestASubmissionWhoseEffectsChangeAfterEveryYesIsParked` slept for 3 s | it moves the log's clock by 3 s |
+
+A second reader compared these three with their old text. Each is as strict about the new rule.
+
+## The attempt to break it
+
+On three real nodes, a delay of 25 s ended 0.9 s late after ten kills of the leader. With all nodes killed, and ready again after 10.8 s, a `delay` and an `at` both ended 9.2 s late.
+
+**A retry after a restore started a workflow 7.8 s early.** A restore allows for the age of the backup's checkpoint, so it parks what is nearly due too, and it made all that it parked due at once.
+Such a row now keeps the rest of its delay. The bound on memory was only read, and not tried on real nodes.

@@ -96,3 +96,20 @@ func TestARestoreParksWhatCameDueByTheTimeOfDayAndHastensNothingElse(t *testing.
 		t.Error("the other does not wait for just its delay")
 	}
 }
+
+// A restore allows for a backup's state being older than the backup, so it parks what is nearly due too.
+func TestASubmissionThatARestoreHasParkedStillWaitsForItsTime(t *testing.T) {
+	w := newWorld(t)
+	w.playSeam("tick 1h", "grant w", "take w slots=0", "submit later delay=30s")
+	backup, nowMs := maps.Clone(w.twinStore), w.machine.log.WallMs
+	restored := Load(backup)
+	restored.Restore(nowMs-60_000, nowMs)
+	checkpoint(restored, backup)
+	w.machine, w.twin, w.twinStore, w.tainted = Load(maps.Clone(backup)), Load(backup), backup, true
+	if got := w.playSeam("start-gateway 1", "submissions"); !strings.Contains(got, "later is PARKED") {
+		t.Fatal(got)
+	}
+	if w.startsAfter("retry later", "tick 29s") || !w.startsAfter("tick 2s") {
+		t.Error("it does not wait for just its delay")
+	}
+}

@@ -42,7 +42,8 @@ func (s *Table) ParkDue(reason string, takenMs, skippedMs int64) {
 	for _, row := range slices.SortedFunc(s.rows.All(), byBirth) {
 		if s.dueWallMs(row, min(takenMs, s.log.LastWallMs)) <= s.log.WallMs {
 			s.Park(row, reason)
-			row.DueMs = min(row.DueMs, s.nowMs())
+			leftMs := s.dueWallMs(row, s.log.LastWallMs) - s.log.WallMs // takenMs errs early, so some may be left
+			row.DueMs = min(row.DueMs, s.nowMs()+max(leftMs, 0))
 		} else if row.Starts > 0 {
 			s.Park(row, reason)
 		}
