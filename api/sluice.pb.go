@@ -4715,6 +4715,7 @@ type Assignment struct {
 	Start         uint32                 `protobuf:"varint,7,opt,name=start,proto3" json:"start,omitempty"`                                    // 1 for the first worker that is given it, and one more for each that follows
 	UnsetJson     string                 `protobuf:"bytes,1040,opt,name=unset_json,json=unsetJson,proto3" json:"unset_json,omitempty"`         // of input_json: see "Unset fields". BeginRequest takes input_json without it
 	InputDigest   uint64                 `protobuf:"fixed64,1041,opt,name=input_digest,json=inputDigest,proto3" json:"input_digest,omitempty"` // as in BeginResponse
+	Winner        *uint32                `protobuf:"varint,1046,opt,name=winner,proto3,oneof" json:"winner,omitempty"`                         // the attempt that has won its race by asking a person: see "Branches"
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4808,6 +4809,13 @@ func (x *Assignment) GetUnsetJson() string {
 func (x *Assignment) GetInputDigest() uint64 {
 	if x != nil {
 		return x.InputDigest
+	}
+	return 0
+}
+
+func (x *Assignment) GetWinner() uint32 {
+	if x != nil && x.Winner != nil {
+		return *x.Winner
 	}
 	return 0
 }
@@ -9548,7 +9556,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x05tries\x18\x02 \x01(\rR\x05tries\x12\x1a\n" +
 	"\bbranches\x18\x03 \x01(\rR\bbranches\"F\n" +
 	"\vAssignments\x127\n" +
-	"\vassignments\x18\x01 \x03(\v2\x15.sluice.v1.AssignmentR\vassignments\"\x94\x02\n" +
+	"\vassignments\x18\x01 \x03(\v2\x15.sluice.v1.AssignmentR\vassignments\"\xbd\x02\n" +
 	"\n" +
 	"Assignment\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x12\n" +
@@ -9561,7 +9569,9 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x05start\x18\a \x01(\rR\x05start\x12\x1e\n" +
 	"\n" +
 	"unset_json\x18\x90\b \x01(\tR\tunsetJson\x12\"\n" +
-	"\finput_digest\x18\x91\b \x01(\x06R\vinputDigest\"A\n" +
+	"\finput_digest\x18\x91\b \x01(\x06R\vinputDigest\x12\x1c\n" +
+	"\x06winner\x18\x96\b \x01(\rH\x00R\x06winner\x88\x01\x01B\t\n" +
+	"\a_winner\"A\n" +
 	"\fRecordedStep\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1f\n" +
 	"\vresult_json\x18\x02 \x01(\tR\n" +
@@ -10381,6 +10391,7 @@ func file_api_sluice_proto_init() {
 	file_api_sluice_proto_msgTypes[22].OneofWrappers = []any{}
 	file_api_sluice_proto_msgTypes[25].OneofWrappers = []any{}
 	file_api_sluice_proto_msgTypes[31].OneofWrappers = []any{}
+	file_api_sluice_proto_msgTypes[40].OneofWrappers = []any{}
 	file_api_sluice_proto_msgTypes[47].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -3664,6 +3664,13 @@ func (m *Assignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Winner != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Winner))
+		i--
+		dAtA[i] = 0x41
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.InputDigest != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.InputDigest))
@@ -9306,6 +9313,9 @@ func (m *Assignment) SizeVT() (n int) {
 	}
 	if m.InputDigest != 0 {
 		n += 10
+	}
+	if m.Winner != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Winner))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -20097,6 +20107,26 @@ func (m *Assignment) UnmarshalVT(dAtA []byte) error {
 			}
 			m.InputDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 1046:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Winner", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Winner = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -137,6 +137,8 @@ func (a *assignment) branchesToRun(level uint32) []int {
 	switch {
 	case a.Attempt != 0:
 		return []int{int(a.Attempt % a.branches)}
+	case a.Winner != nil:
+		return []int{int(*a.Winner % a.branches)}
 	case level < protocolLevel:
 		return []int{0}
 	}

@@ -160,6 +160,7 @@ func TestTheBranchesOfASubmittedWorkflowEndInOneRelease(t *testing.T) {
 		"an error outweighs a no":   {4, "", []branch{no, bug, no}, 3, api.Release_RAISED, []uint32{1}},
 		"a pause stops the others":  {4, "", []branch{wait, ask, ask}, 3, api.Release_PAUSE, []uint32{1, 2}},
 		"an adopted one runs alone": {4, "attempt:8", []branch{bug, bug, no}, 1, api.Release_FAIL, []uint32{2}},
+		"a winner runs alone":       {4, "winner:8", []branch{bug, bug, no}, 1, api.Release_FAIL, []uint32{2}},
 		"a victim runs again alone": {4, "", []branch{no, victim, no}, 4, api.Release_FAIL, []uint32{0, 1, 2}},
 		"level 3 has only one":      {0, "", []branch{no, bug, bug}, 1, api.Release_FAIL, []uint32{0}},
 	} {

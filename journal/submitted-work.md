@@ -61,3 +61,14 @@ and was taken out again. Two requests for approval, which were shown to nobody, 
 | `submission_waits_for_undos_from_before_an_upgrade` | its worker asks again after the switch, as real ones do. The output is the same |
 | two tests in `txn/submissions/memory_test.go` paused a row that had no grant | they grant it first, which the table demands |
 | the simulator's gateway kept an attempt after its Release, and in seed 6775148995608 was still refreshing two that had paused | it forgets the attempt, as the real API server does |
+
+A second reader compared the first four with their old text. Each is as strict about the new rule.
+
+## The attempt to break it
+
+Three real nodes ran with Python workers. With two releases live, 20 of 20 inputs kept their new field. A new required argument parked a paused workflow and a timer, and a rollback woke both.
+Of 72 races of three branches, the 60 with an approval, a no, or a reversible call before their pause ended rightly.
+
+**A branch that paused before any reversible call had not won.** The log had no attempt to adopt, so all branches started again after the answer. In six races of six the person was asked again by another branch,
+and in six more a rival committed before the asker had used its answer. The tests' rivals had always hung. So the row now stores its winner, and later grants run only that branch.
+To open an attempt for each pause would not do, since a paused attempt can be aborted too. The simulator's branches share one question, so it cannot show this.

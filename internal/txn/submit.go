@@ -137,6 +137,7 @@ func (m *Machine) releaseGrant(r *api.Release, buried []*wire.BuriedRead) {
 	t := m.releasedAttempt(row, r.Attempt)
 	if r.Kind == api.Release_PAUSE {
 		if !m.askedInVain(row, t, r.QuestionNumber) {
+			m.submissions.Win(row, r.Attempt)
 			m.pause(row, t, r.Question, buried)
 		}
 		return

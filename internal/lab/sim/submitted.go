@@ -232,7 +232,7 @@ func (k *worker) work(a *api.Assignment, schema uint64) {
 		k.release(a, &api.Release{Kind: api.Release_UNFIT})
 		return
 	}
-	if !flow.submitted.races || a.Attempt != 0 {
+	if !flow.submitted.races || a.Attempt != 0 || a.Winner != nil {
 		k.release(a, k.runBranch(flow, a).Release)
 		return
 	}

@@ -779,6 +779,7 @@ type SubmissionRow struct {
 	Schema            uint64                 `protobuf:"fixed64,1045,opt,name=schema,proto3" json:"schema,omitempty"`                                          // of the worker that has its present grant
 	Branches          uint32                 `protobuf:"varint,1042,opt,name=branches,proto3" json:"branches,omitempty"`                                       // how many attempts its present grant may have side by side, if several, and
 	LostBranch        string                 `protobuf:"bytes,1043,opt,name=lost_branch,json=lostBranch,proto3" json:"lost_branch,omitempty"`                  // why one of them counts as a lost attempt, if one does
+	Winner            uint32                 `protobuf:"varint,1046,opt,name=winner,proto3" json:"winner,omitempty"`                                           // the attempt that has won its race by asking a person, if one has
 	DropsStepsOf      uint64                 `protobuf:"varint,1044,opt,name=drops_steps_of,json=dropsStepsOf,proto3" json:"drops_steps_of,omitempty"`         // the last grant of which a step was dropped for want of memory
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -1106,6 +1107,13 @@ func (x *SubmissionRow) GetLostBranch() string {
 		return x.LostBranch
 	}
 	return ""
+}
+
+func (x *SubmissionRow) GetWinner() uint32 {
+	if x != nil {
+		return x.Winner
+	}
+	return 0
 }
 
 func (x *SubmissionRow) GetDropsStepsOf() uint64 {
@@ -4549,7 +4557,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\x122\n" +
 	"\bstanding\x18\xdf\x16 \x01(\v2\x15.sluice.wire.StandingR\bstanding\x12\x19\n" +
 	"\ayielded\x18\xae\x03 \x01(\tR\ayielded\x120\n" +
-	"\x14stands_back_until_us\x18\xaf\x03 \x01(\x03R\x11standsBackUntilUs\"\xe6\n" +
+	"\x14stands_back_until_us\x18\xaf\x03 \x01(\x03R\x11standsBackUntilUs\"\xff\n" +
 	"\n" +
 	"\rSubmissionRow\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12#\n" +
@@ -4600,7 +4608,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x06schema\x18\x95\b \x01(\x06R\x06schema\x12\x1b\n" +
 	"\bbranches\x18\x92\b \x01(\rR\bbranches\x12 \n" +
 	"\vlost_branch\x18\x93\b \x01(\tR\n" +
-	"lostBranch\x12%\n" +
+	"lostBranch\x12\x17\n" +
+	"\x06winner\x18\x96\b \x01(\rR\x06winner\x12%\n" +
 	"\x0edrops_steps_of\x18\x94\b \x01(\x04R\fdropsStepsOf\"<\n" +
 	"\x06Waiter\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x12\x18\n" +

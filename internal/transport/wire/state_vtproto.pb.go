@@ -675,6 +675,13 @@ func (m *SubmissionRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Winner != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Winner))
+		i--
+		dAtA[i] = 0x41
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Schema != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Schema))
@@ -4582,6 +4589,9 @@ func (m *SubmissionRow) SizeVT() (n int) {
 	}
 	if m.Schema != 0 {
 		n += 10
+	}
+	if m.Winner != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Winner))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8511,6 +8521,25 @@ func (m *SubmissionRow) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Schema = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 1046:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Winner", wireType)
+			}
+			m.Winner = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Winner |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

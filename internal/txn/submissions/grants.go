@@ -393,7 +393,7 @@ func (s *Table) grant(r *batch, row *Row, taker *wire.TakerRow) {
 		row.Grant, row.Lease, row.LastUndo = s.log.Next(), taker.Lease, 0
 		row.Starts++
 		row.Schema = offerOf(taker, row.Name).GetSchema()
-		if row.Attempt == 0 { // an attempt that is adopted has won its race
+		if row.Attempt == 0 && winnerOf(row) == nil { // an attempt that is adopted runs alone too
 			row.Branches = offerOf(taker, row.Name).GetBranches()
 		}
 		row.RefusedBy = ""

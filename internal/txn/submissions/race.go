@@ -17,6 +17,24 @@ type Race struct {
 // Races reports whether an attempt is one of the branches of a grant.
 func (s *Table) Races(id *wire.Attempt) bool { return s.Holds(id.Workflow, id.Grant).GetBranches() > 1 }
 
+// Win notes the branch that is about to ask a person. No other runs again, even if its attempt is not there to be adopted. Otherwise:
+//
+//	branch 1 asks before it has made a call, so the log has no attempt     the person says no
+//	all branches start again                                               branch 0 commits before branch 1 has read that answer
+func (s *Table) Win(row *Row, attempt uint32) {
+	if row.Branches > 1 {
+		s.rows.Edit(row.Workflow).Winner = attempt
+	}
+}
+
+// winnerOf returns nil while the race is open. A workflow that has had an answer without a race ran as branch 0.
+func winnerOf(row *Row) *uint32 {
+	if row.Winner == 0 && len(row.AnswerDigests) == 0 {
+		return nil
+	}
+	return new(row.Winner)
+}
+
 // EndedRaces returns those that have ended since it was last called, which must be in the same entry.
 func (s *Table) EndedRaces() []Race {
 	ended := s.endedRaces

@@ -189,6 +189,7 @@ func (s *Table) RunNow(row *Row) {
 // AwaitApproval ends the grant of a submission whose attempt has asked for approval.
 // Like Pause, it clears the count of lost attempts, since the workflow has got this far without killing its worker.
 func (s *Table) AwaitApproval(row *Row, attempt uint32) {
+	s.Win(row, attempt)
 	s.transition(row, askedForYes, func() { row.Attempt, row.Lost = attempt, 0 })
 }
 

@@ -154,6 +154,19 @@ def test_a_branch_that_pauses_stops_the_others_and_goes_on_alone(app):
     assert handle.result(MAX_WAIT_SECONDS) == [2, "yes"]
 
 
+def test_no_other_branch_commits_over_a_persons_answer(app):
+    @app.workflow(name=unique(), branches=2)
+    async def sell(tx) -> None:
+        if tx.branch == 1 and not await tx.pause("sell?"):
+            raise sluice.Fail("the person said no")
+        if tx.attempt.number == 1:
+            await asyncio.Event().wait()
+
+    handle = sell.start()
+    app.answer(paused(handle), False)
+    assert handle.status(MAX_WAIT_SECONDS).state == "FAILED"
+
+
 @pytest.mark.parametrize(("other", "state"), [(sluice.Fail("no"), "FAILED"), (ValueError("a bug"), "PARKED")])
 def test_it_fails_only_if_every_branch_says_no(app, other, state):
     @app.workflow(name=unique(), branches=2, tries=1)

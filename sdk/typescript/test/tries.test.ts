@@ -56,6 +56,17 @@ for (const pauses of [false, true]) {
   });
 }
 
+test("no other branch commits over a person's answer", async (t) => {
+  const app = makeApp(t);
+  const sell = async (tx: Tx) => {
+    if (tx.branch === 1 && !tx.pause("sell?")) throw new Fail("the person said no");
+    if (tx.attempt.number === 1) await untilStopped(tx);
+  };
+  const handle = await app.workflow(unique(), z.void(), sell, { branches: 2 }).start();
+  await app.answer(await paused(handle), false);
+  await assert.rejects(handle.result(), FailedError);
+});
+
 test("a workflow fails only if every branch says no", async (t) => {
   const refuse = (tx: Tx, all: boolean) => Promise.reject(all || tx.branch === 0 ? new Fail("no") : new RangeError("oops"));
   const workflow = makeApp(t).workflow(unique(), z.boolean(), refuse, { branches: 2, tries: 1 });

@@ -731,7 +731,7 @@ class Assignments(_message.Message):
     def __init__(self, assignments: _Optional[_Iterable[_Union[Assignment, _Mapping]]] = ...) -> None: ...
 
 class Assignment(_message.Message):
-    __slots__ = ("workflow", "name", "input_json", "grant", "attempt", "steps", "start", "unset_json", "input_digest")
+    __slots__ = ("workflow", "name", "input_json", "grant", "attempt", "steps", "start", "unset_json", "input_digest", "winner")
     WORKFLOW_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     INPUT_JSON_FIELD_NUMBER: _ClassVar[int]
@@ -741,6 +741,7 @@ class Assignment(_message.Message):
     START_FIELD_NUMBER: _ClassVar[int]
     UNSET_JSON_FIELD_NUMBER: _ClassVar[int]
     INPUT_DIGEST_FIELD_NUMBER: _ClassVar[int]
+    WINNER_FIELD_NUMBER: _ClassVar[int]
     workflow: str
     name: str
     input_json: str
@@ -750,7 +751,8 @@ class Assignment(_message.Message):
     start: int
     unset_json: str
     input_digest: int
-    def __init__(self, workflow: _Optional[str] = ..., name: _Optional[str] = ..., input_json: _Optional[str] = ..., grant: _Optional[int] = ..., attempt: _Optional[int] = ..., steps: _Optional[_Iterable[_Union[RecordedStep, _Mapping]]] = ..., start: _Optional[int] = ..., unset_json: _Optional[str] = ..., input_digest: _Optional[int] = ...) -> None: ...
+    winner: int
+    def __init__(self, workflow: _Optional[str] = ..., name: _Optional[str] = ..., input_json: _Optional[str] = ..., grant: _Optional[int] = ..., attempt: _Optional[int] = ..., steps: _Optional[_Iterable[_Union[RecordedStep, _Mapping]]] = ..., start: _Optional[int] = ..., unset_json: _Optional[str] = ..., input_digest: _Optional[int] = ..., winner: _Optional[int] = ...) -> None: ...
 
 class RecordedStep(_message.Message):
     __slots__ = ("key", "result_json")

@@ -72,11 +72,12 @@ class Assignment:
         self.question_number = 0  # its place in its run
 
     def attempts(self, branches: int) -> dict[int, int]:
-        """Returns the id of each branch's attempt. If one is still open, only that goes on."""
+        """Returns the id of each branch's attempt. If one is still open, or has asked a person, only that goes on."""
         if self.given.attempt:
             return {self.given.attempt % branches: self.given.attempt}
         first = (secrets.randbelow(2**32 // branches - 1) + 1) * branches
-        return {branch: first + branch for branch in range(branches)}
+        running = [self.given.winner % branches] if self.given.HasField("winner") else range(branches)
+        return {branch: first + branch for branch in running}
 
     def pause(self, attempt: int, question: pb.Question, number: int) -> None:
         """Only the first branch that asks is heard."""
