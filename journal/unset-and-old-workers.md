@@ -46,3 +46,12 @@ So a worker that connects within a heartbeat of the switch is missed. Its Take i
 | `TestAServiceIsNeverSentTheListOfUnsetFields` wanted a refusal | it wants the caller's own arguments, without the list |
 | `TestAWorkerOfAnEarlierBuildGetsItsOwnListOfUnsetFieldsBack` | deleted with its code. No release had that shape |
 | the wild workers offered irreversible functions without `completes`, and tests took workflows without offers | they give both |
+
+A second reader compared these with their old text. Each replacement is as strict about the new rule.
+
+## The attempt to break it
+
+Three nodes of 0.2.0 were upgraded under load, with two Python workers of 0.2.0 and then two new ones. A node, the leader and an old worker were killed on the way, and all nodes just after the switch.
+The 399 submissions were plain, delayed, paused, approved or submitted by a parent, most with unset fields. Each had one booking and one standing charge. None started early or lost a field, and none of the 140 that asked a person asked twice.
+`upgrade finish` named both old workers. In another run it never succeeded while they lived, through six restarts of the leader and one of all nodes.
+That run and two earlier ones prove nothing about losses, since the check itself was faulty: it gave children an argument that their tool refuses.
