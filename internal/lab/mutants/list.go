@@ -122,7 +122,7 @@ var mutants = []mutant{
 		{"t.putPurchasesFirst(seal.Held)", ""},
 	}},
 	{name: "purchase-commits-into-a-backlog", file: "internal/txn/purchase.go", edits: []edit{
-		{"backlogMs >= spareMs ||", "backlogMs < 0 ||"},
+		{"backlogMs >= spareMs ||", "false && backlogMs >= spareMs ||"},
 	}},
 	{name: "purchase-follows-another-run", file: "internal/txn/gate.go", edits: []edit{
 		{"return m.awaitPredecessors(t, seal)", "return nil"},

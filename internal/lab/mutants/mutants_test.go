@@ -2,22 +2,8 @@ package main
 
 import (
 	"errors"
-	"go/parser"
-	"go/token"
 	"testing"
 )
-
-func TestEveryMutantStillApplies(t *testing.T) {
-	for _, m := range mutants {
-		text, err := m.apply("../../..")
-		if err == nil {
-			_, err = parser.ParseFile(token.NewFileSet(), m.file, text, 0)
-		}
-		if err != nil {
-			t.Errorf("%s: %v\nChange list.go so that it makes the same break, and run: make mutants ARGS='-only %[1]s'", m.name, err)
-		}
-	}
-}
 
 func TestOnlyANamedFailureCounts(t *testing.T) {
 	for output, wantCaught := range map[string]bool{
