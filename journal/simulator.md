@@ -226,3 +226,8 @@ The plans of the four seeds that had been repaired in vain were also played with
 
 Of the seeds from 4261579976741 on, two failed. One did not settle, through [an open bug](bugs/approved-on-a-busy-record.md), and the other failed [a check that was wrong](changed-tests.md#the-simulators-check-of-a-lapsed-approval).
 A sweep from 4319627857423 on, at b114fc17, was stopped well short of its 100,000 seeds. One of its seeds had failed, because [the simulated driver differed from the real one](changed-tests.md#the-simulators-deadline-for-a-service-with-a-lookup).
+
+## 50,000 fresh seeds at level 4
+
+They ran on the code of ddb110f7, in 200 batches of 250 consecutive seeds, each from a fresh start. Each of the six ranges from 2·10^12 on had 23 to 47 batches. All settled, and none failed.
+Smaller sweeps before that had found seeds from 6·10^12 on that did not settle. An attended submission had its yes and needed a worker, while rivals that waited for its claims held every slot. 00f39fab mended that.
