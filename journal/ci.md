@@ -18,7 +18,10 @@ skips what the others run, so a test that the runner does not see still runs. A 
 ## What it takes
 
 These times are from one run in a fresh clone on six cores, with cold caches, which took 44 minutes and 8,000 s of CPU. Other work shared those cores during
-the first five rows, so their times are too long. **No run on 32 cores was made for this entry.** The jobs reserve about 13,000 core-seconds, from which 9 to 10 minutes is an estimate.
+the first five rows, so their times are too long.
+
+On 32 cores, `.ci/run` passed in 10 minutes 26 s at 249806bb, from a fresh clone and with an empty Go build cache. It used 9,600 s of CPU. The estimate had been 9 to 10 minutes.
+The last stage before the stall tests, `repro-2`, ran alone for 90 s. On 19 cores of a shared machine, 2a2751b3 passed in 14 minutes 24 s.
 
 | stage | before | cores | wall, s | CPU, s | jobs on 32 cores |
 | --- | --- | --- | --- | --- | --- |
@@ -89,3 +92,7 @@ No assertion, limit or workload was meant to change. Somebody else must check th
 | `faulttest` and `retail` | four and two fixed seeds, for as many fresh ones |
 | the reproductions | all start their nodes through `rig.py`, which founds a cluster with `sluice found`. The two of large verdicts fail at the first crash, where they counted crashes. `upgrade.py` lost its case `digest`, and `documented_slips.py` is gone: no test played either |
 | the first audit's probes | see [one-outside-checker](one-outside-checker.md) |
+
+A later part of the quick run tried 80 of 277, and its control passed every suite. 72 were caught. Seven had no verdict when they were stopped after 100 s: `held-call-overtakes-a-renewal`, `jobs-in-the-order-of-an-index`,
+`long-backlog-hides-a-moved-tool`, `no-fencing-of-relays`, `raised-lifetime-revives-a-key`, `rescue-beside-a-lost-historys-hold` and `rewound-log-is-known-by-position-alone`.
+One did not compile, and is caught now that it does. The list's test had only parsed each break, and now checks its types.

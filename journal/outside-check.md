@@ -429,3 +429,20 @@ Both were meant to abort, and did. The cause was not traced.
 | D43 | a repaired step does not keep a stale global |
 | D48 | a declared tool is known to every gateway |
 | D49 | a recovered home needs only a resend |
+
+## A part again, after three more fixes
+
+Four load trials and twelve probes ran once on the code of ddb110f7, with the seed 101903, seven at a time on eleven cores. **The check failed.**
+
+| trial | result |
+| --- | --- |
+| `waits` | 35 attempts were open after the drain's 150 s. Each had waited on `(approval)` for 90 to 185 s |
+| `wild_waits` | 7 were open |
+| `database` | 1 was open |
+| `backups`, and eleven probes | passed |
+| `operations` | "a list has at most 1000" ran out of time. The cause is not known |
+
+The waits of the first fit [request-waits-on-an-idle-record](bugs/request-waits-on-an-idle-record.md). Those of the next two were not traced. `waits`, `wild_waits` and `operations` had passed before those fixes, so the fixes are not ruled out.
+
+The three trials have 194 violations, since the rules assume a cluster that has drained. In `waits`, workflows began to commit while the check was collecting its record, so it also reports commits that did not stay, and effects without a commit.
+One of those was traced: w6525 was listed as open, and had its yes and its commit 2.7 s after the drain had been given up. The others were not traced, so these three trials do not show that every answer was right.

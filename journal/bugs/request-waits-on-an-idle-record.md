@@ -26,3 +26,4 @@ The request could be shown early, and lose its claims as soon as somebody waits.
 A budget that a quiet record earns back would keep both bounds, but would not help a record that has just been busy.
 
 The check's limit was not raised. Any trial with approvals can fail in this way.
+In [a later run](../outside-check.md#a-part-again-after-three-more-fixes), three of four load trials did not drain, and one had 35 workflows waiting. So this takes no unusual set-up.
