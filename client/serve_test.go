@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"sluice/api"
@@ -75,6 +76,12 @@ func (s *script) serveOne(h client.Handler, assignment string) (next func() *req
 		s.Errorf("it offers %v", offer)
 	}
 	take.reply(`assignments{assignments{workflow:"w" name:"job" grant:1 start:1 %s}}`, assignment)
+	synctest.Wait() // the next Take races with the workflow, and could come after its release
+	for range len(s.requests) {
+		if r := <-s.requests; r.GetTake() == nil {
+			s.requests <- r
+		}
+	}
 	return func() *request {
 		for {
 			if r := <-s.requests; r.GetTake() == nil {
