@@ -31,7 +31,7 @@ func benchCommand() *cobra.Command {
 				return bench.CountRoundTrips(cmd.Context(), options, rtts)
 			}
 			if len(rtts) == 1 {
-				options.RTT = rtts[0]
+				options.RTT = &rtts[0]
 			}
 			return bench.Run(cmd.Context(), options)
 		},
@@ -44,10 +44,10 @@ func benchCommand() *cobra.Command {
 	sdkFlag(cmd, &options.SDK)
 	// Each of the next two puts a feature under load. They are off because they add work to what is measured, so turn one on to test it
 	// or to find its cost. They gain no speed. See journal/durable-workflows.md and journal/history.md.
-	flags.BoolVar(&options.Durable, "durable", false, "submit the workflows by name, so that they outlive their workers")
+	durableFlag(cmd, &options.Setup)
 	flags.BoolVar(&options.Details, "details", false, "record every workflow's details in the history")
 	flags.DurationSliceVar(&rtts, "rtt", nil,
-		"add this round trip to every link; with several `durations`, run once with each and count round trips")
+		"add this round trip to every link (default: as the file says); with several `durations`, run once with each and count round trips")
 	reportFlags(cmd, &options)
 	flags.StringVar(&options.Out, "out", "", "keep the run's files in this `directory`")
 	flags.IntVar(&options.Gateways, "gateways", 0, "how many gateways to start (default: by the rate, and at least 2)")

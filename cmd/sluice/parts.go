@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"os/exec"
+	"strconv"
 	"strings"
 	"time"
 
@@ -130,6 +131,7 @@ func workerCommand() *cobra.Command {
 				options.Workers = load.Part(load.AllWorkers(options.Workload), i, n)
 			}
 			options.Seed, options.SDK, options.Start = setup.Seed, setup.SDK, unixTime(start)
+			options.Durable = options.Workload.Durable
 			options.Name = cmp.Or(options.Name, fmt.Sprint("workers-", i))
 			p.Role, p.Name = cluster.Worker, options.Name
 			return p.run(cmd.Context(), options.Dir, func() (err error) {
@@ -149,7 +151,7 @@ func workerCommand() *cobra.Command {
 	flags := cmd.Flags()
 	// These two pick the roles of a run with submitted workflows, and are off because workers usually run their own. Turn them on for
 	// such a run on separate machines. They gain no speed. See journal/durable-workflows.md.
-	flags.BoolVar(&options.Durable, "durable", false, "run the workflows that are submitted, until their caller has finished")
+	durableFlag(cmd, &setup)
 	flags.BoolVar(&options.Caller, "caller", false, "with --durable, submit all the workflows and run none")
 	flags.Float64Var(&start, "start", 0, "when the load starts, in Unix `seconds`, if no collector says so")
 	flags.StringVar(&share, "part", "1/1", "run the i-th of n equal shares of the workers, written `i/n`")
@@ -172,7 +174,7 @@ func workerCommand() *cobra.Command {
 func stubCommand() *cobra.Command {
 	var listen, out string
 	var p part
-	setup := bench.Setup{Scale: 1}
+	var setup bench.Setup
 	cmd := &cobra.Command{
 		Use:   "stub " + strings.Join(workload.ServiceNames, "|"),
 		Short: "Run one stub service, as a workload file describes it",
@@ -194,7 +196,7 @@ func stubCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			server.RTT, p.Role, p.Name = setup.RTT, cluster.Stub, args[0]
+			server.RTT, p.Role, p.Name = w.RTT, cluster.Stub, args[0]
 			fmt.Fprintf(cmd.OutOrStdout(), "%s stub on http://%s\n", args[0], listener.Addr())
 			return p.run(cmd.Context(), out, func() error {
 				if p.Collector != "" {
@@ -209,7 +211,8 @@ func stubCommand() *cobra.Command {
 	cmd.Flags().StringVar(&setup.File, "workload", "", "the workload `file`")
 	cmd.Flags().Uint64Var(&setup.Seed, "seed", 0, "the run's seed")
 	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:0", "the `address` to serve on")
-	cmd.Flags().DurationVar(&setup.RTT, "rtt", 0, "add this round trip to every request, as a network would")
+	scaleFlag(cmd, &setup)
+	rttFlag(cmd, &setup)
 	cmd.Flags().StringVar(&out, "out", "", "the run `directory`")
 	requireFlags(cmd, "workload", "out")
 	return cmd
@@ -288,8 +291,29 @@ func sdkFlag(cmd *cobra.Command, sdk *load.SDK) {
 		"the workers' SDK, with its default options: `go|python|typescript` (default: go)")
 }
 
-func sizeFlags(cmd *cobra.Command, setup *bench.Setup) {
+func durableFlag(cmd *cobra.Command, setup *bench.Setup) {
+	const usage = "submit the workflows by name, so that they outlive their workers (default: as the file says)"
+	cmd.Flags().BoolFunc("durable", usage, func(text string) error {
+		durable, err := strconv.ParseBool(text)
+		setup.Durable = &durable
+		return err
+	})
+}
+
+func rttFlag(cmd *cobra.Command, setup *bench.Setup) {
+	cmd.Flags().Func("rtt", "the round trip that is added to every link, as a `duration` (default: as the file says)", func(text string) error {
+		rtt, err := time.ParseDuration(text)
+		setup.RTT = &rtt
+		return err
+	})
+}
+
+func scaleFlag(cmd *cobra.Command, setup *bench.Setup) {
 	cmd.Flags().Float64Var(&setup.Scale, "scale", 1, "multiply every rate and the number of workers by this")
+}
+
+func sizeFlags(cmd *cobra.Command, setup *bench.Setup) {
+	scaleFlag(cmd, setup)
 	cmd.Flags().DurationVar(&setup.For, "for", 0, "cut the load short after this long")
 	cmd.Flags().Float64SliceVar(&setup.Ramp.Rates, "ramp", nil, "replace the load with these rising `rates`, and find the highest that holds")
 	cmd.Flags().DurationVar(&setup.Ramp.Step, "step", 30*time.Second, "how long each rate of --ramp lasts")

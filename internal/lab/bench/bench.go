@@ -97,16 +97,19 @@ func inDirectory(ctx context.Context, options Options, do func(*run) error) erro
 	if err := checkClaims(options.Claims); err != nil {
 		return err
 	}
+	if err := checkBuilt(w); err != nil {
+		return err
+	}
 	if err := options.SDK.Check(); err != nil {
 		return err
 	}
-	if options.Durable && options.SDK.Interpreted() {
+	if w.Durable && options.SDK.Interpreted() {
 		return errors.New("--durable runs only with --sdk go")
 	}
 	if options.UpgradeFrom != "" && len(w.Faults) > 0 {
 		return errors.New("--upgrade-from needs a workload without faults")
 	}
-	if options.Frontends && options.RTT > 0 {
+	if options.Frontends && w.RTT > 0 {
 		return errors.New("--rtt cannot be used with --frontends, which add no delay")
 	}
 	if options.LocalGateways < 0 || options.LocalGateways > w.Workers {
@@ -168,7 +171,7 @@ func (r *run) record(ctx context.Context) (manifest history.Manifest, err error)
 		err = errors.Join(err, r.closeDatabase())
 	}()
 	r.group.Pins, r.group.OldBinary = r.Pins, r.UpgradeFrom
-	r.network = cluster.NewNetwork(r.RTT)
+	r.network = cluster.NewNetwork(r.workload.RTT)
 	defer r.network.Close()
 
 	if err = r.startServers(ctx); err == nil {
@@ -184,7 +187,7 @@ func (r *run) record(ctx context.Context) (manifest history.Manifest, err error)
 func (r *run) startServers(ctx context.Context) (err error) {
 	options := cluster.Options{TLS: r.TLS, Aged: r.Aged, Dir: filepath.Join(r.dir, "disks"), Gateways: cmp.Or(r.Gateways, max(2, processesFor(r.workload)))}
 	options.Homes, options.LocalGateways = r.Homes, r.LocalGateways
-	if r.RTT > 0 || r.schedule.Isolates(workload.Leader, workload.Follower, workload.Replicas, workload.Gateway) {
+	if r.workload.RTT > 0 || r.schedule.Isolates(workload.Leader, workload.Follower, workload.Replicas, workload.Gateway) {
 		options.Network = r.network
 	}
 	services := map[workload.Store]string{workload.Stub: "4 stubs", workload.Postgres: "PostgreSQL, 3 stubs"}

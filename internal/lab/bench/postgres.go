@@ -57,7 +57,7 @@ func (r *run) urls() map[string]string {
 // delayDatabase puts the network between the gateways and PostgreSQL. A stub adds the round trip itself,
 // since a proxy would need two more files for each of its thousands of connections.
 func (r *run) delayDatabase(urls map[string]string) (map[string]string, error) {
-	if r.database == nil || r.RTT == 0 {
+	if r.database == nil || r.workload.RTT == 0 {
 		return urls, nil
 	}
 	address, err := url.Parse(r.database.URL)

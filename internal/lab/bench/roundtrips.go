@@ -20,7 +20,7 @@ func CountRoundTrips(ctx context.Context, options Options, rtts []time.Duration)
 	var reports []*figures.Report
 	for _, rtt := range rtts {
 		one := options
-		one.RTT, one.Report = rtt, ""
+		one.RTT, one.Report = &rtt, ""
 		if options.Out != "" {
 			one.Out = filepath.Join(options.Out, fmt.Sprint("rtt-", rtt))
 		}

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -17,12 +18,13 @@ type Setup struct {
 	Seed  uint64
 	Scale float64
 	For   time.Duration // if not 0, the load is cut short after this long
-	// Inventory, unless it is empty, replaces the file's choice.
+	Ramp  workload.Ramp
+	SDK   load.SDK
+
+	// Each of these, unless it is empty or nil, replaces the file's choice.
 	Inventory workload.Store
-	Ramp      workload.Ramp
-	SDK       load.SDK
-	Durable   bool          // workflows are submitted by name
-	RTT       time.Duration // added to every link between two processes
+	Durable   *bool
+	RTT       *time.Duration
 }
 
 // Load reads the workload, scaled and cut. It also returns the file's content.
@@ -33,8 +35,8 @@ func (s Setup) Load() (*workload.Workload, []byte, error) {
 	if s.For < 0 {
 		return nil, nil, fmt.Errorf("--for must not be negative, as %v is", s.For)
 	}
-	if s.RTT < 0 {
-		return nil, nil, fmt.Errorf("--rtt must not be negative, as %v is", s.RTT)
+	if s.RTT != nil && *s.RTT < 0 {
+		return nil, nil, fmt.Errorf("--rtt must not be negative, as %v is", *s.RTT)
 	}
 	if err := s.Ramp.Validate(); err != nil {
 		return nil, nil, err
@@ -47,6 +49,7 @@ func (s Setup) Load() (*workload.Workload, []byte, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	w.Durable, w.RTT = *cmp.Or(s.Durable, &w.Durable), *cmp.Or(s.RTT, &w.RTT)
 	return w.Scale(s.Scale).Ramped(s.Ramp).Cut(s.For), content, nil
 }
 
@@ -55,7 +58,9 @@ func (s Setup) flags() []string {
 	flags := []string{
 		"--workload", s.File, "--seed", fmt.Sprint(s.Seed), "--scale", fmt.Sprint(s.Scale), "--for", s.For.String(),
 		"--inventory", string(s.Inventory), "--sdk", string(s.SDK), "--step", s.Ramp.Step.String(),
-		fmt.Sprint("--durable=", s.Durable),
+	}
+	if s.Durable != nil {
+		flags = append(flags, fmt.Sprint("--durable=", *s.Durable))
 	}
 	for _, rate := range s.Ramp.Rates {
 		flags = append(flags, "--ramp", fmt.Sprint(rate))

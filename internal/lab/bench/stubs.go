@@ -69,7 +69,7 @@ func StartStubs(ctx context.Context, group *cluster.Group, setup Setup, dir stri
 			return nil, err
 		}
 		p := group.Add(name, cluster.Stub, "stub", name, "--debug-listen", debugAddr, "--workload", setup.File, "--seed", fmt.Sprint(setup.Seed),
-			"--inventory", string(setup.Inventory), "--rtt", setup.RTT.String(), "--listen", addr, "--out", dir)
+			"--inventory", string(setup.Inventory), "--rtt", w.RTT.String(), "--scale", fmt.Sprint(setup.Scale), "--listen", addr, "--out", dir)
 		p.DebugAddr = debugAddr
 		if err := p.Start(); err != nil {
 			return nil, err

@@ -55,7 +55,7 @@ func (r *run) startWorkers() error {
 // startCaller starts the process that submits every workflow, if the run has one.
 func (r *run) startCaller() error {
 	const name, connections = "caller", 32
-	if !r.Durable {
+	if !r.workload.Durable {
 		return nil
 	}
 	gateways, err := r.gatewayFlags(name, 0, false)
@@ -92,7 +92,7 @@ func (r *run) gatewayFlags(name string, n int, mayBeCut bool) ([]string, error) 
 // gatewaysFor returns the addresses at which the named process of workers reaches the gateways.
 func (r *run) gatewaysFor(name string, mayBeCut bool) (addrs []string, err error) {
 	addrs = r.cluster.GatewayAddrs()
-	if mayBeCut || r.RTT > 0 {
+	if mayBeCut || r.workload.RTT > 0 {
 		for i := 0; i < len(addrs) && err == nil; i++ {
 			addrs[i], err = r.network.Route(name, "", addrs[i]) // An isolated gateway still has its clients.
 		}

@@ -55,7 +55,7 @@ func (p *parser) outsider(key string, t outsiderTable, keys map[string]*Keyspace
 	oneOf(p, key+".step", step.Verb, Restock, Put, Credit, Charge)
 	p.require(!step.Optional, key+".step", "%q: an outsider's step takes no question mark", t.Step)
 	if step.Verb.Service() == Inventory {
-		p.requirePostgres(key + ".step")
+		p.requirePostgres(key+".step", Inventory)
 	}
 	p.require(t.Rate != nil, key+".rate", "is missing")
 	o := Outsider{Verb: step.Verb, Rate: p.amount(key+".rate", orDefault(t.Rate, 0))}

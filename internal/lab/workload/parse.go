@@ -51,7 +51,7 @@ func ParseOn(store Store, file string, data []byte) (*Workload, error) {
 	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(&doc); err != nil {
 		return nil, decodeError(file, err)
 	}
-	p := parser{file: file, store: cmp.Or(store, doc.Inventory, Stub)}
+	p := parser{file: file, stores: map[string]Store{Inventory: cmp.Or(store, doc.Inventory, Stub), Ledger: cmp.Or(doc.Ledger, Stub)}}
 	w := p.workload(doc)
 	if p.err != nil {
 		return nil, p.err
@@ -88,6 +88,10 @@ type document struct {
 
 	Inventory Store           `toml:"inventory"`
 	Outsiders []outsiderTable `toml:"outsider"`
+	Ledger    Store           `toml:"ledger"`
+	Schema    Schema          `toml:"schema"`
+	RTT       *string         `toml:"rtt"`
+	Durable   bool            `toml:"durable"`
 }
 
 type keyspaceTable struct {
@@ -114,6 +118,7 @@ type serviceTable struct {
 	Late        *float64 `toml:"late"`
 	Dedupe      *Dedupe  `toml:"dedupe"`
 	Reject      *float64 `toml:"reject"`
+	Rate        *float64 `toml:"rate"`
 }
 
 type faultTable struct {
@@ -123,14 +128,15 @@ type faultTable struct {
 	For    *string `toml:"for"`
 	Count  *int    `toml:"count"`
 	Every  *string `toml:"every"`
+	By     *string `toml:"by"`
 }
 
 // parser turns a document into a Workload. It remembers the first mistake and
 // carries on with zero values, so that its steps need no error plumbing.
 type parser struct {
-	file  string
-	store Store
-	err   *Error
+	file   string
+	stores map[string]Store // by service
+	err    *Error
 }
 
 func (p *parser) require(ok bool, key, format string, args ...any) {
@@ -147,9 +153,22 @@ func (p *parser) workload(doc document) *Workload {
 		Patience: p.duration("patience", new(orDefault(doc.Patience, "60s"))),
 		Keys:     make(map[string]*Keyspace),
 		Services: p.services(doc.Services),
-		Store:    p.store,
+
+		Store:       p.stores[Inventory],
+		Schema:      cmp.Or(doc.Schema, Plain),
+		LedgerStore: p.stores[Ledger],
+		RTT:         p.duration("rtt", new(orDefault(doc.RTT, "0s"))),
+		Durable:     doc.Durable,
 	}
-	oneOf(p, "inventory", p.store, Stub, Postgres)
+	oneOf(p, "inventory", w.Store, Stub, Postgres)
+	oneOf(p, "ledger", w.LedgerStore, Stub, Postgres)
+	oneOf(p, "schema", w.Schema, Plain, Keyed, Audited)
+	if w.LedgerStore == Postgres {
+		p.requirePostgres("ledger", Inventory)
+	}
+	if w.Schema != Plain {
+		p.requirePostgres("schema", Inventory)
+	}
 	p.require(w.Workers >= 1, "workers", "must be at least 1")
 	p.require(len(doc.Load) > 0, "load", "needs at least one phase")
 	for i, phase := range doc.Load {
@@ -165,7 +184,11 @@ func (p *parser) workload(doc document) *Workload {
 		w.Outsiders = append(w.Outsiders, p.outsider(element("outsider", i), t, w.Keys))
 	}
 	for i, t := range doc.Faults {
-		w.Faults = append(w.Faults, p.fault(element("fault", i), t))
+		key := element("fault", i)
+		f := p.fault(key, t)
+		again := f.Every > 0 || slices.ContainsFunc(w.Faults, func(earlier Fault) bool { return earlier.Do == f.Do && earlier.Target == f.Target })
+		p.require(f.Do != Failover || !again, key, "a database has one standby, so it can fail over only once")
+		w.Faults = append(w.Faults, f)
 	}
 	return w
 }
@@ -180,15 +203,15 @@ func (p *parser) keyspace(name string, t keyspaceTable) *Keyspace {
 	p.require(t.Count >= 1 && t.Count <= maxKeys, key+".count", "must be from 1 to %d", int64(maxKeys))
 	if t.Max != nil {
 		p.require(t.Kind == Record, key+".max", "only records have a maximum")
-		p.requirePostgres(key + ".max")
+		p.requirePostgres(key+".max", Inventory)
 		p.require(*t.Max >= t.Initial, key+".max", "is below the initial value")
 	}
 	zipf := p.amount(key+".zipf", t.Zipf)
 	return &Keyspace{Name: name, Kind: t.Kind, Count: t.Count, Zipf: zipf, Initial: t.Initial, Max: t.Max}
 }
 
-func (p *parser) requirePostgres(key string) {
-	p.require(p.store == Postgres, key, `needs inventory = "postgres", or the flag --inventory postgres`)
+func (p *parser) requirePostgres(key, service string) {
+	p.require(p.stores[service] == Postgres, key, `needs %s = "postgres"`, service)
 }
 
 func (p *parser) services(t servicesTable) map[string]Service {
@@ -223,6 +246,10 @@ func (p *parser) service(key string, s Service, t serviceTable) Service {
 	s.LostReply = p.share(key+".lost_reply", orDefault(t.LostReply, s.LostReply))
 	s.Late = p.share(key+".late", orDefault(t.Late, s.Late))
 	s.Reject = p.share(key+".reject", orDefault(t.Reject, s.Reject))
+	if t.Rate != nil {
+		s.Rate = p.amount(key+".rate", *t.Rate)
+		p.require(s.Rate > 0, key+".rate", "must be above 0")
+	}
 	s.Dedupe = orDefault(t.Dedupe, s.Dedupe)
 	oneOf(p, key+".dedupe", s.Dedupe, DedupeKey, DedupeLookup, DedupeNone)
 	return s
@@ -230,17 +257,26 @@ func (p *parser) service(key string, s Service, t serviceTable) Service {
 
 func (p *parser) fault(key string, t faultTable) Fault {
 	f := Fault{At: p.duration(key+".at", t.At), Do: t.Do, Target: t.Target, For: p.duration(key+".for", t.For), Count: orDefault(t.Count, 1)}
-	oneOf(p, key+".do", f.Do, Kill, Pause, Isolate, Wipe, Rollback, Outage, Restart)
+	oneOf(p, key+".do", f.Do, Kill, Pause, Isolate, Wipe, Rollback, Outage, Restart, Starve, Delay, Hide, Failover)
 	switch {
 	case f.Do == Outage:
 		oneOf(p, key+".target", string(f.Target), ServiceNames...)
-	case f.Do == Kill && f.Target == Inventory:
-		p.requirePostgres(key + ".target")
+	case f.Do == Failover, f.Do == Kill && (f.Target == Inventory || f.Target == Ledger):
+		oneOf(p, key+".target", f.Target, Inventory, Ledger)
+		p.requirePostgres(key+".target", string(f.Target))
+	case f.Do == Hide:
+		oneOf(p, key+".target", f.Target, Leader, Follower, Replicas)
+	case f.Do == Kill, f.Do == Pause:
+		oneOf(p, key+".target", f.Target, Leader, Follower, Replicas, Gateway, Worker, Zone)
 	default:
 		oneOf(p, key+".target", f.Target, Leader, Follower, Replicas, Gateway, Worker)
 	}
 	p.require(f.Do != Restart || f.Target != Worker, key+".target", "a worker has no graceful restart")
 	p.require(f.Count >= 1, key+".count", "must be at least 1")
+	if f.Do == Delay {
+		f.By = p.duration(key+".by", t.By)
+	}
+	p.require(f.Do == Delay || t.By == nil, key+".by", "only a delay has it")
 	if t.Every != nil {
 		f.Every = p.duration(key+".every", t.Every)
 		p.require(f.Every > 0, key+".every", "must be longer than 0s")

@@ -109,6 +109,17 @@ func TestMistakesNameFileAndKey(t *testing.T) {
 		{"[[fault]]", "[[outsider]]\nstep = \"get stock\"\nrate = 1\n[[fault]]", "outsider[1].step"},
 		{"[[fault]]", "[[outsider]]\nstep = \"credit customer\"\n[[fault]]", "outsider[1].rate: is missing"},
 		{"\"outage\"\ntarget = \"email\"", "\"kill\"\ntarget = \"inventory\"", "fault[1].target: needs inventory"},
+		{"workers = 4", "workers = 4\nledger = \"postgres\"", "ledger: needs inventory"},
+		{"workers = 4", "workers = 4\nschema = \"keyed\"", "schema: needs inventory"},
+		{"workers = 4", "workers = 4\nschema = \"star\"", `schema: "star"`},
+		{"workers = 4", "workers = 4\nrtt = \"-1ms\"", "rtt: "},
+		{`dedupe = "none"`, "rate = 0", "services.email.rate: must be above 0"},
+		{"\"outage\"\ntarget = \"email\"", "\"failover\"\ntarget = \"ledger\"", "fault[1].target: needs ledger"},
+		{"\"outage\"\ntarget = \"email\"", "\"delay\"\ntarget = \"leader\"", "fault[1].by: is missing"},
+		{"\"outage\"\ntarget = \"email\"", "\"hide\"\ntarget = \"gateway\"", "fault[1].target"},
+		{"\"outage\"\ntarget = \"email\"", "\"wipe\"\ntarget = \"zone\"", "fault[1].target"},
+		{`for = "2s"`, "for = \"2s\"\nby = \"1s\"", "fault[1].by: only a delay"},
+		{`do = "outage"`, `do = "failover"`, "fault[1].target"},
 		{`do = "outage"`, `do = "melt"`, "fault[1].do"},
 		{`do = "outage"`, `do = "kill"`, "fault[1].target"},
 		{`for = "2s"`, "for = \"2s\"\nevery = \"0s\"", "fault[1].every"},
@@ -121,8 +132,9 @@ func TestMistakesNameFileAndKey(t *testing.T) {
 }
 
 func TestScaleLeavesTheOriginal(t *testing.T) {
-	w := mustParse(t, small)
+	w := mustParse(t, strings.Replace(small, `dedupe = "none"`, "rate = 30", 1))
 	half := w.Scale(0.5)
+	equal(t, "a service's rates", []float64{w.Services[Email].Rate, half.Services[Email].Rate}, []float64{30, 15})
 	equal(t, "workers", []int{w.Workers, half.Workers, w.Scale(0.001).Workers}, []int{4, 2, 1})
 	equal(t, "rates", []float64{w.Load[0].Rate, half.Load[0].Rate}, []float64{1000, 500})
 }

@@ -20,11 +20,31 @@ type Workload struct {
 	Shapes   []*Shape
 	Faults   []Fault
 
-	Store     Store // what keeps the inventory
-	Outsiders []Outsider
+	Store       Store  // what keeps the inventory
+	Schema      Schema // of the inventory, in PostgreSQL
+	LedgerStore Store
+	Outsiders   []Outsider
+
+	RTT     time.Duration // added to every link between two processes
+	Durable bool          // workflows are submitted by name
 }
 
-// Store is what keeps the inventory's records.
+// InPostgres reports whether the named service is a PostgreSQL database, and not a stub.
+func (w *Workload) InPostgres(service string) bool {
+	return service == Inventory && w.Store == Postgres || service == Ledger && w.LedgerStore == Postgres
+}
+
+// Schema is the kind of table that PostgreSQL keeps the inventory in.
+type Schema string
+
+// The schemas.
+const (
+	Plain   Schema = "plain"
+	Keyed   Schema = "keyed"   // with an indexed foreign key
+	Audited Schema = "audited" // as Keyed, with a trigger that records each change
+)
+
+// Store is what keeps the inventory's records, or the ledger's accounts.
 type Store string
 
 // The stores.
@@ -68,6 +88,11 @@ func (w *Workload) Scale(x float64) *Workload {
 	scaled.Outsiders = slices.Clone(w.Outsiders)
 	for i := range scaled.Outsiders {
 		scaled.Outsiders[i].Rate *= x
+	}
+	scaled.Services = make(map[string]Service, len(w.Services))
+	for name, service := range w.Services {
+		service.Rate *= x
+		scaled.Services[name] = service
 	}
 	return &scaled
 }
@@ -143,7 +168,7 @@ const (
 	DedupeNone   Dedupe = "none"
 )
 
-// Service is how one stub behaves. The numbers are shares between 0 and 1.
+// Service is how one stub behaves. The numbers but Rate are shares between 0 and 1.
 type Service struct {
 	Latency     Range
 	Error       float64
@@ -152,6 +177,7 @@ type Service struct {
 	Late        float64
 	Dedupe      Dedupe
 	Reject      float64
+	Rate        float64 // the requests a second that it takes, or 0 if it takes all
 }
 
 // Range is a span of durations from which draws are log-uniform.
@@ -232,6 +258,7 @@ type Fault struct {
 	For    time.Duration
 	Count  int
 	Every  time.Duration // 0 if it happens once
+	By     time.Duration // how much later a Delay makes things arrive
 }
 
 // Action is what a fault does.
@@ -245,12 +272,16 @@ const (
 	Wipe     Action = "wipe"
 	Rollback Action = "rollback"
 	Outage   Action = "outage"
+	Starve   Action = "starve"
+	Delay    Action = "delay"
+	Hide     Action = "hide"
+	Failover Action = "failover"
 	// Restart is an extension of the format: SIGTERM, a start, and a wait until the
 	// process serves again, for one target after the other.
 	Restart Action = "restart"
 )
 
-// Target is what a fault hits: a role, a service's name for an Outage, or Inventory for a Kill of PostgreSQL.
+// Target is what a fault hits: a role, a service's name for an Outage, or a database's for a Kill or a Failover.
 type Target string
 
 // The roles that a fault can hit.
@@ -260,6 +291,7 @@ const (
 	Replicas Target = "replicas"
 	Gateway  Target = "gateway"
 	Worker   Target = "worker"
+	Zone     Target = "zone" // the leader, a replica of each further group, and a third of the gateways and workers
 )
 
 // InHome names a target among replicas, when those are an added home's and not the orderer's.
