@@ -49,6 +49,23 @@ type LaneCloser interface {
 	CloseLane(ctx context.Context, deadline time.Time, lane string, intent *wire.StoppedIntent) (applied bool, answer Answer)
 }
 
+// Joiner is a Decider whose lanes take joint intents, which have steps in several databases. The lane's own
+// database is the coordinator, whose commit decides. Each other is a participant, and applies its steps in a branch.
+type Joiner interface {
+	Decider
+	// Hindrance says why the database could not prepare a branch that has a write, as far as it can find out.
+	Hindrance(ctx context.Context, deadline time.Time, write *Step) Hindrance
+	// Finish answers Done once a participant has committed every branch that the lane had accepted
+	// when it was called, and Mismatch if one of the two databases has lost its half of a batch.
+	Finish(ctx context.Context, deadline time.Time, lane string, participant Joiner) Answer
+}
+
+// Hindrance is a reason for a database to be a joint intent's coordinator, which prepares nothing. Its zero value is none.
+type Hindrance struct {
+	Reason  string
+	Certain bool
+}
+
 // Batch is the intents of one lane that a relay has no verdict for. A service
 // without a lane is given one intent at a time, under that intent's Key.
 type Batch struct {
@@ -60,6 +77,8 @@ type Batch struct {
 	After, AfterID uint64
 	// Intents are consecutive, and reach at least as far as any earlier grant's did.
 	Intents []Intent
+	// Participants has the other databases that the intents use, by name.
+	Participants map[string]Joiner
 }
 
 // Intent is one workflow's steps.
@@ -70,7 +89,9 @@ type Intent struct {
 	Key string // an idempotency key, for a service without a lane
 	// Revoked asks for the verdict REVOKED, unless the intent has a verdict already.
 	Revoked bool
-	Steps   []Step
+	Steps   []Step // in all its databases
+	// Participants names the other databases that it uses.
+	Participants []string
 }
 
 // Step is an operation on a record, or else an opaque call. Steps are applied in order.
@@ -92,4 +113,12 @@ type Step struct {
 	// Searched is set if that read is a search of this collection that follows the run's own writes. Result's value is then
 	// the search.Digest of what the run was told, and the intent is refused if the earlier steps make the search find anything else.
 	Searched *catalog.Records
+}
+
+// Service returns the service that applies the step.
+func (s *Step) Service() *catalog.Service {
+	if s.Call != nil {
+		return s.Call.Tool.Service
+	}
+	return s.Records.Service
 }

@@ -232,7 +232,7 @@ func (x Verdict_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Verdict_Kind.Descriptor instead.
 func (Verdict_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{51, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52, 0}
 }
 
 // What a json or jsonb parameter of its statement, or of its undo, makes of a string.
@@ -282,7 +282,7 @@ func (x Payload_Strings) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Payload_Strings.Descriptor instead.
 func (Payload_Strings) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76, 0}
 }
 
 type Links_Followers int32
@@ -331,7 +331,7 @@ func (x Links_Followers) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Links_Followers.Descriptor instead.
 func (Links_Followers) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78, 0}
 }
 
 type Result_Kind int32
@@ -383,7 +383,7 @@ func (x Result_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Kind.Descriptor instead.
 func (Result_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87, 0}
 }
 
 // Entry is the payload of one Raft entry, and the only way that time reaches
@@ -5287,11 +5287,14 @@ func (x *Take) GetTimeoutUs() int64 {
 
 // Decider is the one service whose verdict decides a run's commit.
 type Decider struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          Decider_Kind           `protobuf:"varint,1,opt,name=kind,proto3,enum=sluice.wire.Decider_Kind" json:"kind,omitempty"`
-	Service       string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
-	Steps         []byte                 `protobuf:"bytes,3,opt,name=steps,proto3" json:"steps,omitempty"`  // encoded Steps, at which the state machine never looks
-	Stop          uint32                 `protobuf:"varint,230,opt,name=stop,proto3" json:"stop,omitempty"` // unless 0, the number of a last step that is always stale, so that nothing is applied
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Kind    Decider_Kind           `protobuf:"varint,1,opt,name=kind,proto3,enum=sluice.wire.Decider_Kind" json:"kind,omitempty"`
+	Service string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
+	Steps   []byte                 `protobuf:"bytes,3,opt,name=steps,proto3" json:"steps,omitempty"`  // encoded Steps, at which the state machine never looks
+	Stop    uint32                 `protobuf:"varint,230,opt,name=stop,proto3" json:"stop,omitempty"` // unless 0, the number of a last step that is always stale, so that nothing is applied
+	// Of a joint intent: all its databases, and those of them that may be its coordinator. The log sets `service` to one of the latter.
+	Databases     []string `protobuf:"bytes,1100,rep,name=databases,proto3" json:"databases,omitempty"`
+	Coordinators  []string `protobuf:"bytes,1101,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5354,6 +5357,20 @@ func (x *Decider) GetStop() uint32 {
 	return 0
 }
 
+func (x *Decider) GetDatabases() []string {
+	if x != nil {
+		return x.Databases
+	}
+	return nil
+}
+
+func (x *Decider) GetCoordinators() []string {
+	if x != nil {
+		return x.Coordinators
+	}
+	return nil
+}
+
 // Intents tells a lane's relay of some or all of the intents that have no verdict.
 type Intents struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -5362,7 +5379,8 @@ type Intents struct {
 	Decided       uint64                 `protobuf:"varint,3,opt,name=decided,proto3" json:"decided,omitempty"`                       // the last number whose verdict the log has applied, and
 	DecidedId     uint64                 `protobuf:"fixed64,4,opt,name=decided_id,json=decidedId,proto3" json:"decided_id,omitempty"` // that intent's id
 	Intents       []*Intent              `protobuf:"bytes,5,rep,name=intents,proto3" json:"intents,omitempty"`
-	Issued        uint64                 `protobuf:"varint,6,opt,name=issued,proto3" json:"issued,omitempty"` // the last number that has been given out
+	Issued        uint64                 `protobuf:"varint,6,opt,name=issued,proto3" json:"issued,omitempty"`           // the last number that has been given out
+	Unfinished    []*BranchMark          `protobuf:"bytes,1100,rep,name=unfinished,proto3" json:"unfinished,omitempty"` // the participants for which the log holds verdicts back
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5439,6 +5457,66 @@ func (x *Intents) GetIssued() uint64 {
 	return 0
 }
 
+func (x *Intents) GetUnfinished() []*BranchMark {
+	if x != nil {
+		return x.Unfinished
+	}
+	return nil
+}
+
+// BranchMark stands for a lane's branches in one participant, up to an intent's.
+type BranchMark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BranchMark) Reset() {
+	*x = BranchMark{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BranchMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BranchMark) ProtoMessage() {}
+
+func (x *BranchMark) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BranchMark.ProtoReflect.Descriptor instead.
+func (*BranchMark) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *BranchMark) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *BranchMark) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 // Intent says that a workflow commits if and only if its decider accepts these steps.
 type Intent struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -5447,13 +5525,14 @@ type Intent struct {
 	Steps                []byte                 `protobuf:"bytes,3,opt,name=steps,proto3" json:"steps,omitempty"`
 	Revoked              bool                   `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	ConfigurationVersion uint64                 `protobuf:"varint,5,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"` // of its seal
+	Databases            []string               `protobuf:"bytes,1100,rep,name=databases,proto3" json:"databases,omitempty"`                                                 // as in Decider
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5465,7 +5544,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5478,7 +5557,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{46}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Intent) GetNumber() uint64 {
@@ -5516,6 +5595,13 @@ func (x *Intent) GetConfigurationVersion() uint64 {
 	return 0
 }
 
+func (x *Intent) GetDatabases() []string {
+	if x != nil {
+		return x.Databases
+	}
+	return nil
+}
+
 // StoppedIntent is an intent that is parked because its lane has stopped.
 type StoppedIntent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -5530,7 +5616,7 @@ type StoppedIntent struct {
 
 func (x *StoppedIntent) Reset() {
 	*x = StoppedIntent{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5542,7 +5628,7 @@ func (x *StoppedIntent) String() string {
 func (*StoppedIntent) ProtoMessage() {}
 
 func (x *StoppedIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5555,7 +5641,7 @@ func (x *StoppedIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedIntent.ProtoReflect.Descriptor instead.
 func (*StoppedIntent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{47}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *StoppedIntent) GetService() string {
@@ -5599,16 +5685,17 @@ type Verdicts struct {
 	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Grant         uint64                 `protobuf:"varint,3,opt,name=grant,proto3" json:"grant,omitempty"`
-	Verdicts      []*Verdict             `protobuf:"bytes,4,rep,name=verdicts,proto3" json:"verdicts,omitempty"`  // consecutive; none if the request failed
-	Trouble       string                 `protobuf:"bytes,5,opt,name=trouble,proto3" json:"trouble,omitempty"`    // why it failed, or why the service is slow
-	Diverged      bool                   `protobuf:"varint,6,opt,name=diverged,proto3" json:"diverged,omitempty"` // the service's history of the lane is not the log's
+	Verdicts      []*Verdict             `protobuf:"bytes,4,rep,name=verdicts,proto3" json:"verdicts,omitempty"`    // consecutive; none if the request failed
+	Trouble       string                 `protobuf:"bytes,5,opt,name=trouble,proto3" json:"trouble,omitempty"`      // why it failed, or why the service is slow
+	Diverged      bool                   `protobuf:"varint,6,opt,name=diverged,proto3" json:"diverged,omitempty"`   // the service's history of the lane is not the log's
+	Finished      *BranchMark            `protobuf:"bytes,1100,opt,name=finished,proto3" json:"finished,omitempty"` // in place of verdicts: these have committed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Verdicts) Reset() {
 	*x = Verdicts{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5620,7 +5707,7 @@ func (x *Verdicts) String() string {
 func (*Verdicts) ProtoMessage() {}
 
 func (x *Verdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5633,7 +5720,7 @@ func (x *Verdicts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdicts.ProtoReflect.Descriptor instead.
 func (*Verdicts) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{48}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Verdicts) GetService() string {
@@ -5678,6 +5765,13 @@ func (x *Verdicts) GetDiverged() bool {
 	return false
 }
 
+func (x *Verdicts) GetFinished() *BranchMark {
+	if x != nil {
+		return x.Finished
+	}
+	return nil
+}
+
 // Steps is what a run did on the service that decides its commit, in the order in which that service must redo it.
 type Steps struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -5688,7 +5782,7 @@ type Steps struct {
 
 func (x *Steps) Reset() {
 	*x = Steps{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5700,7 +5794,7 @@ func (x *Steps) String() string {
 func (*Steps) ProtoMessage() {}
 
 func (x *Steps) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5713,7 +5807,7 @@ func (x *Steps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Steps.ProtoReflect.Descriptor instead.
 func (*Steps) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{49}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Steps) GetSteps() []*Step {
@@ -5743,7 +5837,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5755,7 +5849,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5768,7 +5862,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{50}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Step) GetResource() string {
@@ -5828,18 +5922,20 @@ type Verdict struct {
 	Reason string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	// If accepted, the records that it wrote, as they were stored. If stale, the records that it
 	// used, as they are without it. Any may be left out, and gateways then load them again.
-	Rows          []*Row `protobuf:"bytes,4,rep,name=rows,proto3" json:"rows,omitempty"`
-	Step          uint32 `protobuf:"varint,5,opt,name=step,proto3" json:"step,omitempty"`                                    // the step that was stale, refused or busy, counted from 1; 0 if that is not known
-	Found         []byte `protobuf:"bytes,6,opt,name=found,proto3" json:"found,omitempty"`                                   // what a stale step found in its record, after the earlier steps
-	Retryable     bool   `protobuf:"varint,210,opt,name=retryable,proto3" json:"retryable,omitempty"`                        // it was refused for failures that the network or the server may have caused
-	AwaitsShare   bool   `protobuf:"varint,870,opt,name=awaits_share,json=awaitsShare,proto3" json:"awaits_share,omitempty"` // it is busy only because slow intents have used up their share of the lane
+	Rows        []*Row `protobuf:"bytes,4,rep,name=rows,proto3" json:"rows,omitempty"`
+	Step        uint32 `protobuf:"varint,5,opt,name=step,proto3" json:"step,omitempty"`                                    // the step that was stale, refused or busy, counted from 1; 0 if that is not known
+	Found       []byte `protobuf:"bytes,6,opt,name=found,proto3" json:"found,omitempty"`                                   // what a stale step found in its record, after the earlier steps
+	Retryable   bool   `protobuf:"varint,210,opt,name=retryable,proto3" json:"retryable,omitempty"`                        // it was refused for failures that the network or the server may have caused
+	AwaitsShare bool   `protobuf:"varint,870,opt,name=awaits_share,json=awaitsShare,proto3" json:"awaits_share,omitempty"` // it is busy only because slow intents have used up their share of the lane
+	// If accepted, the participants in which its branch may not have committed yet. If busy, those that cannot be reached.
+	Awaited       []string `protobuf:"bytes,1100,rep,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5851,7 +5947,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5864,7 +5960,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{51}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Verdict) GetKind() Verdict_Kind {
@@ -5923,6 +6019,13 @@ func (x *Verdict) GetAwaitsShare() bool {
 	return false
 }
 
+func (x *Verdict) GetAwaited() []string {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
+}
+
 type Row struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Resource      string                 `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
@@ -5933,7 +6036,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5945,7 +6048,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5958,7 +6061,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Row) GetResource() string {
@@ -5988,7 +6091,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6000,7 +6103,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6013,7 +6116,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{53}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Join) GetSettings() *Settings {
@@ -6058,7 +6161,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6070,7 +6173,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6083,7 +6186,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{54}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Configure) GetRequest() *api.ConfigureRequest {
@@ -6135,7 +6238,7 @@ type EarlierSchema struct {
 
 func (x *EarlierSchema) Reset() {
 	*x = EarlierSchema{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6147,7 +6250,7 @@ func (x *EarlierSchema) String() string {
 func (*EarlierSchema) ProtoMessage() {}
 
 func (x *EarlierSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6160,7 +6263,7 @@ func (x *EarlierSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierSchema.ProtoReflect.Descriptor instead.
 func (*EarlierSchema) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{55}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *EarlierSchema) GetTool() string {
@@ -6209,7 +6312,7 @@ type EarlierRequests struct {
 
 func (x *EarlierRequests) Reset() {
 	*x = EarlierRequests{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6221,7 +6324,7 @@ func (x *EarlierRequests) String() string {
 func (*EarlierRequests) ProtoMessage() {}
 
 func (x *EarlierRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6234,7 +6337,7 @@ func (x *EarlierRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierRequests.ProtoReflect.Descriptor instead.
 func (*EarlierRequests) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *EarlierRequests) GetRequest() []string {
@@ -6262,7 +6365,7 @@ type EarlierOutcomeMemory struct {
 
 func (x *EarlierOutcomeMemory) Reset() {
 	*x = EarlierOutcomeMemory{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6274,7 +6377,7 @@ func (x *EarlierOutcomeMemory) String() string {
 func (*EarlierOutcomeMemory) ProtoMessage() {}
 
 func (x *EarlierOutcomeMemory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6287,7 +6390,7 @@ func (x *EarlierOutcomeMemory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierOutcomeMemory.ProtoReflect.Descriptor instead.
 func (*EarlierOutcomeMemory) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *EarlierOutcomeMemory) GetRaisedWallMs() int64 {
@@ -6326,7 +6429,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6338,7 +6441,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6351,7 +6454,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Configuration) GetVersion() uint64 {
@@ -6462,7 +6565,7 @@ type Declare struct {
 
 func (x *Declare) Reset() {
 	*x = Declare{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6474,7 +6577,7 @@ func (x *Declare) String() string {
 func (*Declare) ProtoMessage() {}
 
 func (x *Declare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6487,7 +6590,7 @@ func (x *Declare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declare.ProtoReflect.Descriptor instead.
 func (*Declare) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Declare) GetReplaces() uint64 {
@@ -6557,7 +6660,7 @@ type DroppedTool struct {
 
 func (x *DroppedTool) Reset() {
 	*x = DroppedTool{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6569,7 +6672,7 @@ func (x *DroppedTool) String() string {
 func (*DroppedTool) ProtoMessage() {}
 
 func (x *DroppedTool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6582,7 +6685,7 @@ func (x *DroppedTool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DroppedTool.ProtoReflect.Descriptor instead.
 func (*DroppedTool) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *DroppedTool) GetName() string {
@@ -6660,7 +6763,7 @@ type EarlierLifetime struct {
 
 func (x *EarlierLifetime) Reset() {
 	*x = EarlierLifetime{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6672,7 +6775,7 @@ func (x *EarlierLifetime) String() string {
 func (*EarlierLifetime) ProtoMessage() {}
 
 func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6685,7 +6788,7 @@ func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierLifetime.ProtoReflect.Descriptor instead.
 func (*EarlierLifetime) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *EarlierLifetime) GetService() string {
@@ -6721,7 +6824,7 @@ type LoweredLifetime struct {
 
 func (x *LoweredLifetime) Reset() {
 	*x = LoweredLifetime{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6733,7 +6836,7 @@ func (x *LoweredLifetime) String() string {
 func (*LoweredLifetime) ProtoMessage() {}
 
 func (x *LoweredLifetime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6746,7 +6849,7 @@ func (x *LoweredLifetime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoweredLifetime.ProtoReflect.Descriptor instead.
 func (*LoweredLifetime) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *LoweredLifetime) GetRoute() string {
@@ -6779,7 +6882,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6791,7 +6894,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6804,7 +6907,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
 }
 
 type Identity struct {
@@ -6817,7 +6920,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6829,7 +6932,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6842,7 +6945,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Identity) GetCluster() string {
@@ -6882,7 +6985,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6894,7 +6997,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6907,7 +7010,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Settings) GetLeaseUs() int64 {
@@ -7026,7 +7129,7 @@ type EmbeddedCollection struct {
 
 func (x *EmbeddedCollection) Reset() {
 	*x = EmbeddedCollection{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7038,7 +7141,7 @@ func (x *EmbeddedCollection) String() string {
 func (*EmbeddedCollection) ProtoMessage() {}
 
 func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7051,7 +7154,7 @@ func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmbeddedCollection.ProtoReflect.Descriptor instead.
 func (*EmbeddedCollection) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *EmbeddedCollection) GetName() string {
@@ -7084,7 +7187,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7096,7 +7199,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7109,7 +7212,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Route) GetName() string {
@@ -7175,7 +7278,7 @@ type ServiceLimits struct {
 
 func (x *ServiceLimits) Reset() {
 	*x = ServiceLimits{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7187,7 +7290,7 @@ func (x *ServiceLimits) String() string {
 func (*ServiceLimits) ProtoMessage() {}
 
 func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7200,7 +7303,7 @@ func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLimits.ProtoReflect.Descriptor instead.
 func (*ServiceLimits) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ServiceLimits) GetName() string {
@@ -7263,7 +7366,7 @@ type HeartbeatBatch struct {
 
 func (x *HeartbeatBatch) Reset() {
 	*x = HeartbeatBatch{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7275,7 +7378,7 @@ func (x *HeartbeatBatch) String() string {
 func (*HeartbeatBatch) ProtoMessage() {}
 
 func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7288,7 +7391,7 @@ func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatBatch.ProtoReflect.Descriptor instead.
 func (*HeartbeatBatch) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *HeartbeatBatch) GetLeases() []uint64 {
@@ -7358,7 +7461,7 @@ type Offers struct {
 
 func (x *Offers) Reset() {
 	*x = Offers{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7370,7 +7473,7 @@ func (x *Offers) String() string {
 func (*Offers) ProtoMessage() {}
 
 func (x *Offers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7383,7 +7486,7 @@ func (x *Offers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offers.ProtoReflect.Descriptor instead.
 func (*Offers) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Offers) GetNumber() uint64 {
@@ -7410,7 +7513,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7422,7 +7525,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7435,7 +7538,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Offer) GetService() string {
@@ -7469,7 +7572,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7481,7 +7584,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7494,7 +7597,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Forward) GetFrom() uint64 {
@@ -7557,7 +7660,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7569,7 +7672,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7582,7 +7685,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Ticket) GetReport() *Report {
@@ -7610,7 +7713,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7622,7 +7725,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7635,7 +7738,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Grant) GetWorker() string {
@@ -7665,7 +7768,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7677,7 +7780,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7690,7 +7793,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Payload) GetTool() string {
@@ -7767,7 +7870,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7779,7 +7882,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7792,7 +7895,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Effect) GetId() uint64 {
@@ -8115,7 +8218,7 @@ type Links struct {
 
 func (x *Links) Reset() {
 	*x = Links{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8127,7 +8230,7 @@ func (x *Links) String() string {
 func (*Links) ProtoMessage() {}
 
 func (x *Links) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8140,7 +8243,7 @@ func (x *Links) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Links.ProtoReflect.Descriptor instead.
 func (*Links) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Links) GetInherited() bool {
@@ -8610,7 +8713,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8622,7 +8725,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8635,7 +8738,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Write) GetResource() string {
@@ -8671,7 +8774,7 @@ type Reference struct {
 
 func (x *Reference) Reset() {
 	*x = Reference{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8683,7 +8786,7 @@ func (x *Reference) String() string {
 func (*Reference) ProtoMessage() {}
 
 func (x *Reference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8696,7 +8799,7 @@ func (x *Reference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reference.ProtoReflect.Descriptor instead.
 func (*Reference) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Reference) GetIndex() uint32 {
@@ -8742,7 +8845,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8754,7 +8857,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8767,7 +8870,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Job) GetGrant() uint64 {
@@ -8817,7 +8920,7 @@ type Assigned struct {
 
 func (x *Assigned) Reset() {
 	*x = Assigned{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8829,7 +8932,7 @@ func (x *Assigned) String() string {
 func (*Assigned) ProtoMessage() {}
 
 func (x *Assigned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8842,7 +8945,7 @@ func (x *Assigned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assigned.ProtoReflect.Descriptor instead.
 func (*Assigned) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Assigned) GetGateway() uint64 {
@@ -8882,7 +8985,7 @@ type Send struct {
 
 func (x *Send) Reset() {
 	*x = Send{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8894,7 +8997,7 @@ func (x *Send) String() string {
 func (*Send) ProtoMessage() {}
 
 func (x *Send) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8907,7 +9010,7 @@ func (x *Send) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Send.ProtoReflect.Descriptor instead.
 func (*Send) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Send) GetEffect() uint64 {
@@ -8968,7 +9071,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8980,7 +9083,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8993,7 +9096,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{83}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Report) GetEffect() uint64 {
@@ -9061,7 +9164,7 @@ type Postponement struct {
 
 func (x *Postponement) Reset() {
 	*x = Postponement{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9073,7 +9176,7 @@ func (x *Postponement) String() string {
 func (*Postponement) ProtoMessage() {}
 
 func (x *Postponement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9086,7 +9189,7 @@ func (x *Postponement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
 func (*Postponement) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{84}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Postponement) GetPauseUs() int64 {
@@ -9156,7 +9259,7 @@ type Failing struct {
 
 func (x *Failing) Reset() {
 	*x = Failing{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9168,7 +9271,7 @@ func (x *Failing) String() string {
 func (*Failing) ProtoMessage() {}
 
 func (x *Failing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9181,7 +9284,7 @@ func (x *Failing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failing.ProtoReflect.Descriptor instead.
 func (*Failing) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{85}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Failing) GetCount() uint32 {
@@ -9265,7 +9368,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9277,7 +9380,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9290,7 +9393,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Result) GetKind() Result_Kind {
@@ -9412,7 +9515,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9424,7 +9527,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9437,7 +9540,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Receipt) GetBase() *Base {
@@ -9487,7 +9590,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9499,7 +9602,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9512,7 +9615,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Digest) GetLeadership() uint64 {
@@ -9549,7 +9652,7 @@ type Standing_Call struct {
 
 func (x *Standing_Call) Reset() {
 	*x = Standing_Call{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9561,7 +9664,7 @@ func (x *Standing_Call) String() string {
 func (*Standing_Call) ProtoMessage() {}
 
 func (x *Standing_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10088,16 +10191,18 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\arequest\x18\x01 \x01(\v2\x0f.sluice.v1.TakeR\arequest\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1d\n" +
 	"\n" +
-	"timeout_us\x18\x03 \x01(\x03R\ttimeoutUs\"\xa4\x01\n" +
+	"timeout_us\x18\x03 \x01(\x03R\ttimeoutUs\"\xe8\x01\n" +
 	"\aDecider\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.sluice.wire.Decider.KindR\x04kind\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x14\n" +
 	"\x05steps\x18\x03 \x01(\fR\x05steps\x12\x13\n" +
-	"\x04stop\x18\xe6\x01 \x01(\rR\x04stop\"%\n" +
+	"\x04stop\x18\xe6\x01 \x01(\rR\x04stop\x12\x1d\n" +
+	"\tdatabases\x18\xcc\b \x03(\tR\tdatabases\x12#\n" +
+	"\fcoordinators\x18\xcd\b \x03(\tR\fcoordinators\"%\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04LANE\x10\x00\x12\t\n" +
 	"\x05STORE\x10\x01\x12\b\n" +
-	"\x04CALL\x10\x02\"\xc5\x01\n" +
+	"\x04CALL\x10\x02\"\xff\x01\n" +
 	"\aIntents\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -10105,26 +10210,35 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"decided_id\x18\x04 \x01(\x06R\tdecidedId\x12-\n" +
 	"\aintents\x18\x05 \x03(\v2\x13.sluice.wire.IntentR\aintents\x12\x16\n" +
-	"\x06issued\x18\x06 \x01(\x04R\x06issued\"\x95\x01\n" +
+	"\x06issued\x18\x06 \x01(\x04R\x06issued\x128\n" +
+	"\n" +
+	"unfinished\x18\xcc\b \x03(\v2\x17.sluice.wire.BranchMarkR\n" +
+	"unfinished\">\n" +
+	"\n" +
+	"BranchMark\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\xb4\x01\n" +
 	"\x06Intent\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05steps\x18\x03 \x01(\fR\x05steps\x12\x18\n" +
 	"\arevoked\x18\x04 \x01(\bR\arevoked\x123\n" +
-	"\x15configuration_version\x18\x05 \x01(\x04R\x14configurationVersion\"\x8f\x01\n" +
+	"\x15configuration_version\x18\x05 \x01(\x04R\x14configurationVersion\x12\x1d\n" +
+	"\tdatabases\x18\xcc\b \x03(\tR\tdatabases\"\x8f\x01\n" +
 	"\rStoppedIntent\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\adecided\x18\x03 \x01(\x04R\adecided\x12\x10\n" +
 	"\x03ids\x18\x04 \x03(\x06R\x03ids\x12\x16\n" +
-	"\x06number\x18\x05 \x01(\x04R\x06number\"\xc4\x01\n" +
+	"\x06number\x18\x05 \x01(\x04R\x06number\"\xfa\x01\n" +
 	"\bVerdicts\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05grant\x18\x03 \x01(\x04R\x05grant\x120\n" +
 	"\bverdicts\x18\x04 \x03(\v2\x14.sluice.wire.VerdictR\bverdicts\x12\x18\n" +
 	"\atrouble\x18\x05 \x01(\tR\atrouble\x12\x1a\n" +
-	"\bdiverged\x18\x06 \x01(\bR\bdiverged\"0\n" +
+	"\bdiverged\x18\x06 \x01(\bR\bdiverged\x124\n" +
+	"\bfinished\x18\xcc\b \x01(\v2\x17.sluice.wire.BranchMarkR\bfinished\"0\n" +
 	"\x05Steps\x12'\n" +
 	"\x05steps\x18\x01 \x03(\v2\x11.sluice.wire.StepR\x05steps\"\xd4\x01\n" +
 	"\x04Step\x12\x1a\n" +
@@ -10134,7 +10248,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05exact\x18\x04 \x01(\bR\x05exact\x12\x18\n" +
 	"\apayload\x18\x05 \x01(\fR\apayload\x12+\n" +
 	"\x06result\x18\x06 \x01(\v2\x13.sluice.wire.ResultR\x06result\x12\x1a\n" +
-	"\bsearched\x18\a \x01(\tR\bsearched\"\xd1\x02\n" +
+	"\bsearched\x18\a \x01(\tR\bsearched\"\xec\x02\n" +
 	"\aVerdict\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.sluice.wire.Verdict.KindR\x04kind\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x16\n" +
@@ -10143,7 +10257,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04step\x18\x05 \x01(\rR\x04step\x12\x14\n" +
 	"\x05found\x18\x06 \x01(\fR\x05found\x12\x1d\n" +
 	"\tretryable\x18\xd2\x01 \x01(\bR\tretryable\x12\"\n" +
-	"\fawaits_share\x18\xe6\x06 \x01(\bR\vawaitsShare\"T\n" +
+	"\fawaits_share\x18\xe6\x06 \x01(\bR\vawaitsShare\x12\x19\n" +
+	"\aawaited\x18\xcc\b \x03(\tR\aawaited\"T\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\f\n" +
 	"\bACCEPTED\x10\x01\x12\t\n" +
@@ -10542,7 +10657,7 @@ func file_internal_transport_wire_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 92)
+var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 93)
 var file_internal_transport_wire_log_proto_goTypes = []any{
 	(Base_State)(0),                     // 0: sluice.wire.Base.State
 	(Op_Kind)(0),                        // 1: sluice.wire.Op.Kind
@@ -10597,94 +10712,95 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*Take)(nil),                        // 50: sluice.wire.Take
 	(*Decider)(nil),                     // 51: sluice.wire.Decider
 	(*Intents)(nil),                     // 52: sluice.wire.Intents
-	(*Intent)(nil),                      // 53: sluice.wire.Intent
-	(*StoppedIntent)(nil),               // 54: sluice.wire.StoppedIntent
-	(*Verdicts)(nil),                    // 55: sluice.wire.Verdicts
-	(*Steps)(nil),                       // 56: sluice.wire.Steps
-	(*Step)(nil),                        // 57: sluice.wire.Step
-	(*Verdict)(nil),                     // 58: sluice.wire.Verdict
-	(*Row)(nil),                         // 59: sluice.wire.Row
-	(*Join)(nil),                        // 60: sluice.wire.Join
-	(*Configure)(nil),                   // 61: sluice.wire.Configure
-	(*EarlierSchema)(nil),               // 62: sluice.wire.EarlierSchema
-	(*EarlierRequests)(nil),             // 63: sluice.wire.EarlierRequests
-	(*EarlierOutcomeMemory)(nil),        // 64: sluice.wire.EarlierOutcomeMemory
-	(*Configuration)(nil),               // 65: sluice.wire.Configuration
-	(*Declare)(nil),                     // 66: sluice.wire.Declare
-	(*DroppedTool)(nil),                 // 67: sluice.wire.DroppedTool
-	(*EarlierLifetime)(nil),             // 68: sluice.wire.EarlierLifetime
-	(*LoweredLifetime)(nil),             // 69: sluice.wire.LoweredLifetime
-	(*Leave)(nil),                       // 70: sluice.wire.Leave
-	(*Identity)(nil),                    // 71: sluice.wire.Identity
-	(*Settings)(nil),                    // 72: sluice.wire.Settings
-	(*EmbeddedCollection)(nil),          // 73: sluice.wire.EmbeddedCollection
-	(*Route)(nil),                       // 74: sluice.wire.Route
-	(*ServiceLimits)(nil),               // 75: sluice.wire.ServiceLimits
-	(*HeartbeatBatch)(nil),              // 76: sluice.wire.HeartbeatBatch
-	(*Offers)(nil),                      // 77: sluice.wire.Offers
-	(*Offer)(nil),                       // 78: sluice.wire.Offer
-	(*Forward)(nil),                     // 79: sluice.wire.Forward
-	(*Ticket)(nil),                      // 80: sluice.wire.Ticket
-	(*Grant)(nil),                       // 81: sluice.wire.Grant
-	(*Payload)(nil),                     // 82: sluice.wire.Payload
-	(*Effect)(nil),                      // 83: sluice.wire.Effect
-	(*Links)(nil),                       // 84: sluice.wire.Links
-	(*Write)(nil),                       // 85: sluice.wire.Write
-	(*Reference)(nil),                   // 86: sluice.wire.Reference
-	(*Job)(nil),                         // 87: sluice.wire.Job
-	(*Assigned)(nil),                    // 88: sluice.wire.Assigned
-	(*Send)(nil),                        // 89: sluice.wire.Send
-	(*Report)(nil),                      // 90: sluice.wire.Report
-	(*Postponement)(nil),                // 91: sluice.wire.Postponement
-	(*Failing)(nil),                     // 92: sluice.wire.Failing
-	(*Result)(nil),                      // 93: sluice.wire.Result
-	(*Receipt)(nil),                     // 94: sluice.wire.Receipt
-	(*Digest)(nil),                      // 95: sluice.wire.Digest
-	nil,                                 // 96: sluice.wire.Command.TimeoutsMsEntry
-	nil,                                 // 97: sluice.wire.Command.LifetimesMsEntry
-	(*Standing_Call)(nil),               // 98: sluice.wire.Standing.Call
-	(*api.GetSubmissionRequest)(nil),    // 99: sluice.v1.GetSubmissionRequest
-	(*api.SteerRequest)(nil),            // 100: sluice.v1.SteerRequest
-	(*api.RecordSteps)(nil),             // 101: sluice.v1.RecordSteps
-	(*api.Release)(nil),                 // 102: sluice.v1.Release
-	(*api.ResolveRequest)(nil),          // 103: sluice.v1.ResolveRequest
-	(*api.ApprovalDecision)(nil),        // 104: sluice.v1.ApprovalDecision
-	(*api.GetOutcomeRequest)(nil),       // 105: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 106: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 107: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 108: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 109: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 110: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 111: sluice.v1.ListSubmissionsRequest
-	(*api.ListResolutionsRequest)(nil),  // 112: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 113: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 114: sluice.v1.ListApprovalsRequest
-	(*api.Error)(nil),                   // 115: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 116: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 117: sluice.v1.Status
-	(*api.HotResource)(nil),             // 118: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 119: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 120: sluice.v1.ListWorkflowsResponse
-	(*api.Submission)(nil),              // 121: sluice.v1.Submission
-	(*api.Assignment)(nil),              // 122: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 123: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 124: sluice.v1.ListApprovalsResponse
-	(*api.Preview)(nil),                 // 125: sluice.v1.Preview
-	(*api.SubmitRequest)(nil),           // 126: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 127: sluice.v1.Take
-	(*api.ConfigureRequest)(nil),        // 128: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 129: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 130: sluice.v1.Declaration
-	(*api.Invocation)(nil),              // 131: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 132: sluice.v1.Return
+	(*BranchMark)(nil),                  // 53: sluice.wire.BranchMark
+	(*Intent)(nil),                      // 54: sluice.wire.Intent
+	(*StoppedIntent)(nil),               // 55: sluice.wire.StoppedIntent
+	(*Verdicts)(nil),                    // 56: sluice.wire.Verdicts
+	(*Steps)(nil),                       // 57: sluice.wire.Steps
+	(*Step)(nil),                        // 58: sluice.wire.Step
+	(*Verdict)(nil),                     // 59: sluice.wire.Verdict
+	(*Row)(nil),                         // 60: sluice.wire.Row
+	(*Join)(nil),                        // 61: sluice.wire.Join
+	(*Configure)(nil),                   // 62: sluice.wire.Configure
+	(*EarlierSchema)(nil),               // 63: sluice.wire.EarlierSchema
+	(*EarlierRequests)(nil),             // 64: sluice.wire.EarlierRequests
+	(*EarlierOutcomeMemory)(nil),        // 65: sluice.wire.EarlierOutcomeMemory
+	(*Configuration)(nil),               // 66: sluice.wire.Configuration
+	(*Declare)(nil),                     // 67: sluice.wire.Declare
+	(*DroppedTool)(nil),                 // 68: sluice.wire.DroppedTool
+	(*EarlierLifetime)(nil),             // 69: sluice.wire.EarlierLifetime
+	(*LoweredLifetime)(nil),             // 70: sluice.wire.LoweredLifetime
+	(*Leave)(nil),                       // 71: sluice.wire.Leave
+	(*Identity)(nil),                    // 72: sluice.wire.Identity
+	(*Settings)(nil),                    // 73: sluice.wire.Settings
+	(*EmbeddedCollection)(nil),          // 74: sluice.wire.EmbeddedCollection
+	(*Route)(nil),                       // 75: sluice.wire.Route
+	(*ServiceLimits)(nil),               // 76: sluice.wire.ServiceLimits
+	(*HeartbeatBatch)(nil),              // 77: sluice.wire.HeartbeatBatch
+	(*Offers)(nil),                      // 78: sluice.wire.Offers
+	(*Offer)(nil),                       // 79: sluice.wire.Offer
+	(*Forward)(nil),                     // 80: sluice.wire.Forward
+	(*Ticket)(nil),                      // 81: sluice.wire.Ticket
+	(*Grant)(nil),                       // 82: sluice.wire.Grant
+	(*Payload)(nil),                     // 83: sluice.wire.Payload
+	(*Effect)(nil),                      // 84: sluice.wire.Effect
+	(*Links)(nil),                       // 85: sluice.wire.Links
+	(*Write)(nil),                       // 86: sluice.wire.Write
+	(*Reference)(nil),                   // 87: sluice.wire.Reference
+	(*Job)(nil),                         // 88: sluice.wire.Job
+	(*Assigned)(nil),                    // 89: sluice.wire.Assigned
+	(*Send)(nil),                        // 90: sluice.wire.Send
+	(*Report)(nil),                      // 91: sluice.wire.Report
+	(*Postponement)(nil),                // 92: sluice.wire.Postponement
+	(*Failing)(nil),                     // 93: sluice.wire.Failing
+	(*Result)(nil),                      // 94: sluice.wire.Result
+	(*Receipt)(nil),                     // 95: sluice.wire.Receipt
+	(*Digest)(nil),                      // 96: sluice.wire.Digest
+	nil,                                 // 97: sluice.wire.Command.TimeoutsMsEntry
+	nil,                                 // 98: sluice.wire.Command.LifetimesMsEntry
+	(*Standing_Call)(nil),               // 99: sluice.wire.Standing.Call
+	(*api.GetSubmissionRequest)(nil),    // 100: sluice.v1.GetSubmissionRequest
+	(*api.SteerRequest)(nil),            // 101: sluice.v1.SteerRequest
+	(*api.RecordSteps)(nil),             // 102: sluice.v1.RecordSteps
+	(*api.Release)(nil),                 // 103: sluice.v1.Release
+	(*api.ResolveRequest)(nil),          // 104: sluice.v1.ResolveRequest
+	(*api.ApprovalDecision)(nil),        // 105: sluice.v1.ApprovalDecision
+	(*api.GetOutcomeRequest)(nil),       // 106: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 107: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 108: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 109: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 110: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 111: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 112: sluice.v1.ListSubmissionsRequest
+	(*api.ListResolutionsRequest)(nil),  // 113: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 114: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 115: sluice.v1.ListApprovalsRequest
+	(*api.Error)(nil),                   // 116: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 117: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 118: sluice.v1.Status
+	(*api.HotResource)(nil),             // 119: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 120: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 121: sluice.v1.ListWorkflowsResponse
+	(*api.Submission)(nil),              // 122: sluice.v1.Submission
+	(*api.Assignment)(nil),              // 123: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 124: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 125: sluice.v1.ListApprovalsResponse
+	(*api.Preview)(nil),                 // 126: sluice.v1.Preview
+	(*api.SubmitRequest)(nil),           // 127: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 128: sluice.v1.Take
+	(*api.ConfigureRequest)(nil),        // 129: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 130: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 131: sluice.v1.Declaration
+	(*api.Invocation)(nil),              // 132: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 133: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	8,   // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
 	9,   // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
 	22,  // 2: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
 	13,  // 3: sluice.wire.Command.lookup:type_name -> sluice.wire.Lookup
-	96,  // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
-	97,  // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
+	97,  // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
+	98,  // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
 	23,  // 6: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
 	26,  // 7: sluice.wire.Command.read:type_name -> sluice.wire.Read
 	29,  // 8: sluice.wire.Command.opaque_read:type_name -> sluice.wire.OpaqueRead
@@ -10694,27 +10810,27 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	44,  // 12: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
 	45,  // 13: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
 	46,  // 14: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
-	99,  // 15: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
-	100, // 16: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
+	100, // 15: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
+	101, // 16: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
 	50,  // 17: sluice.wire.Command.take:type_name -> sluice.wire.Take
-	101, // 18: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
-	102, // 19: sluice.wire.Command.release:type_name -> sluice.v1.Release
+	102, // 18: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
+	103, // 19: sluice.wire.Command.release:type_name -> sluice.v1.Release
 	48,  // 20: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
 	47,  // 21: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
-	60,  // 22: sluice.wire.Command.join:type_name -> sluice.wire.Join
-	61,  // 23: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
-	66,  // 24: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
-	79,  // 25: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
-	76,  // 26: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
-	81,  // 27: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	89,  // 28: sluice.wire.Command.send:type_name -> sluice.wire.Send
-	90,  // 29: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	103, // 30: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	61,  // 22: sluice.wire.Command.join:type_name -> sluice.wire.Join
+	62,  // 23: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
+	67,  // 24: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
+	80,  // 25: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
+	77,  // 26: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
+	82,  // 27: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	90,  // 28: sluice.wire.Command.send:type_name -> sluice.wire.Send
+	91,  // 29: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	104, // 30: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
 	10,  // 31: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	70,  // 32: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	71,  // 32: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
 	43,  // 33: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
-	104, // 34: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
-	55,  // 35: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
+	105, // 34: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
+	56,  // 35: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
 	21,  // 36: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
 	14,  // 37: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
 	15,  // 38: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
@@ -10725,46 +10841,46 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	25,  // 43: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
 	39,  // 44: sluice.wire.Query.search:type_name -> sluice.wire.Search
 	29,  // 45: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	88,  // 46: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	105, // 47: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	106, // 48: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	107, // 49: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	108, // 50: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	109, // 51: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	110, // 52: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	111, // 53: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	112, // 54: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	113, // 55: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	114, // 56: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	89,  // 46: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	106, // 47: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	107, // 48: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	108, // 49: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	109, // 50: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	110, // 51: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	111, // 52: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	112, // 53: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	113, // 54: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	114, // 55: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	115, // 56: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
 	35,  // 57: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
 	12,  // 58: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	115, // 59: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	116, // 60: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	116, // 59: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	117, // 60: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
 	24,  // 61: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
 	31,  // 62: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	87,  // 63: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	88,  // 63: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
 	42,  // 64: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	82,  // 65: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
+	83,  // 65: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
 	49,  // 66: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
 	36,  // 67: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
-	71,  // 68: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	65,  // 69: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	117, // 70: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	118, // 71: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	119, // 72: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	120, // 73: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	83,  // 74: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	54,  // 75: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	121, // 76: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	121, // 77: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	122, // 78: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	123, // 79: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	124, // 80: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	72,  // 68: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	66,  // 69: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	118, // 70: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	119, // 71: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	120, // 72: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	121, // 73: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	84,  // 74: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	55,  // 75: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
+	122, // 76: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	122, // 77: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	123, // 78: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	124, // 79: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	125, // 80: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
 	13,  // 81: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
 	17,  // 82: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
 	21,  // 83: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
 	18,  // 84: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	95,  // 85: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	96,  // 85: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
 	16,  // 86: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
 	14,  // 87: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
 	19,  // 88: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
@@ -10781,98 +10897,100 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	22,  // 99: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
 	31,  // 100: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
 	34,  // 101: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
-	93,  // 102: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	94,  // 102: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
 	38,  // 103: sluice.wire.Seal.records:type_name -> sluice.wire.Access
 	29,  // 104: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
 	39,  // 105: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
 	41,  // 106: sluice.wire.Seal.held:type_name -> sluice.wire.Held
 	46,  // 107: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	115, // 108: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	116, // 108: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
 	37,  // 109: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
 	51,  // 110: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
 	49,  // 111: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
 	36,  // 112: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
 	34,  // 113: sluice.wire.Seal.told:type_name -> sluice.wire.Told
 	34,  // 114: sluice.wire.Answers.told:type_name -> sluice.wire.Told
-	98,  // 115: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	125, // 116: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	99,  // 115: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	126, // 116: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
 	24,  // 117: sluice.wire.Access.base:type_name -> sluice.wire.Base
 	40,  // 118: sluice.wire.Access.ops:type_name -> sluice.wire.Op
 	1,   // 119: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	58,  // 120: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	115, // 121: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	82,  // 122: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
-	115, // 123: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	59,  // 120: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	116, // 121: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	83,  // 122: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
+	116, // 123: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
 	49,  // 124: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	126, // 125: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	102, // 126: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	127, // 125: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	103, // 126: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
 	49,  // 127: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
 	29,  // 128: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	93,  // 129: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	127, // 130: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	94,  // 129: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	128, // 130: sluice.wire.Take.request:type_name -> sluice.v1.Take
 	2,   // 131: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	53,  // 132: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	58,  // 133: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	57,  // 134: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	40,  // 135: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	93,  // 136: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	3,   // 137: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	59,  // 138: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	72,  // 139: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	71,  // 140: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	128, // 141: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	72,  // 142: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	62,  // 143: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	69,  // 144: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	67,  // 145: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	63,  // 146: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	74,  // 147: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	129, // 148: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	68,  // 149: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	69,  // 150: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	67,  // 151: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	62,  // 152: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	64,  // 153: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	130, // 154: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	130, // 155: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	72,  // 156: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	67,  // 157: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	75,  // 158: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	74,  // 159: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	73,  // 160: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	77,  // 161: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	95,  // 162: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	78,  // 163: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	131, // 164: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	132, // 165: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	90,  // 166: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	89,  // 167: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	4,   // 168: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	85,  // 169: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	86,  // 170: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	93,  // 171: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	92,  // 172: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	84,  // 173: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	40,  // 174: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	31,  // 175: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	5,   // 176: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	83,  // 177: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	52,  // 178: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	79,  // 179: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	93,  // 180: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	91,  // 181: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	92,  // 182: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	93,  // 183: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	6,   // 184: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	58,  // 185: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	24,  // 186: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	29,  // 187: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	93,  // 188: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	189, // [189:189] is the sub-list for method output_type
-	189, // [189:189] is the sub-list for method input_type
-	189, // [189:189] is the sub-list for extension type_name
-	189, // [189:189] is the sub-list for extension extendee
-	0,   // [0:189] is the sub-list for field type_name
+	54,  // 132: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	53,  // 133: sluice.wire.Intents.unfinished:type_name -> sluice.wire.BranchMark
+	59,  // 134: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	53,  // 135: sluice.wire.Verdicts.finished:type_name -> sluice.wire.BranchMark
+	58,  // 136: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	40,  // 137: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	94,  // 138: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	3,   // 139: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	60,  // 140: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	73,  // 141: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	72,  // 142: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	129, // 143: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	73,  // 144: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	63,  // 145: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	70,  // 146: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	68,  // 147: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	64,  // 148: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	75,  // 149: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	130, // 150: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	69,  // 151: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	70,  // 152: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	68,  // 153: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	63,  // 154: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	65,  // 155: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	131, // 156: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	131, // 157: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	73,  // 158: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	68,  // 159: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	76,  // 160: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	75,  // 161: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	74,  // 162: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	78,  // 163: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	96,  // 164: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	79,  // 165: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	132, // 166: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	133, // 167: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	91,  // 168: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	90,  // 169: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	4,   // 170: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	86,  // 171: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	87,  // 172: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	94,  // 173: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	93,  // 174: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	85,  // 175: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	40,  // 176: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	31,  // 177: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	5,   // 178: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	84,  // 179: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	52,  // 180: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	80,  // 181: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	94,  // 182: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	92,  // 183: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	93,  // 184: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	94,  // 185: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	6,   // 186: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	59,  // 187: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	24,  // 188: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	29,  // 189: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	94,  // 190: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	191, // [191:191] is the sub-list for method output_type
+	191, // [191:191] is the sub-list for method input_type
+	191, // [191:191] is the sub-list for extension type_name
+	191, // [191:191] is the sub-list for extension extendee
+	0,   // [0:191] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -10943,17 +11061,17 @@ func file_internal_transport_wire_log_proto_init() {
 	file_internal_transport_wire_log_proto_msgTypes[24].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[26].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[33].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[76].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[77].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[83].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[86].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[78].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[84].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[87].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_log_proto_rawDesc), len(file_internal_transport_wire_log_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   92,
+			NumMessages:   93,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2309,9 +2309,11 @@ type PendingIntent struct {
 	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`   // in its lane, if it has one
 	Effect        uint64                 `protobuf:"varint,2,opt,name=effect,proto3" json:"effect,omitempty"`   // whose result is the verdict, if there is one
 	SinceUs       int64                  `protobuf:"varint,3,opt,name=since_us,json=sinceUs,proto3" json:"since_us,omitempty"`
-	Revoked       *api.Error             `protobuf:"bytes,4,opt,name=revoked,proto3" json:"revoked,omitempty"`   // why the attempt aborts unless it is accepted
-	Owed          []string               `protobuf:"bytes,5,rep,name=owed,proto3" json:"owed,omitempty"`         // the resources on which it counts as an undelivered effect
-	Deferred      []*Wait                `protobuf:"bytes,6,rep,name=deferred,proto3" json:"deferred,omitempty"` // aborts, and commands of later incarnations, which are executed after the verdict
+	Revoked       *api.Error             `protobuf:"bytes,4,opt,name=revoked,proto3" json:"revoked,omitempty"`                       // why the attempt aborts unless it is accepted
+	Owed          []string               `protobuf:"bytes,5,rep,name=owed,proto3" json:"owed,omitempty"`                             // the resources on which it counts as an undelivered effect
+	Deferred      []*Wait                `protobuf:"bytes,6,rep,name=deferred,proto3" json:"deferred,omitempty"`                     // aborts, and commands of later incarnations, which are executed after the verdict
+	SetAside      bool                   `protobuf:"varint,1100,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"` // others may pass it, unless they share a resource with it
+	Held          *Verdict               `protobuf:"bytes,1101,opt,name=held,proto3" json:"held,omitempty"`                          // its verdict, if that has come and must wait
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2395,21 +2397,40 @@ func (x *PendingIntent) GetDeferred() []*Wait {
 	return nil
 }
 
+func (x *PendingIntent) GetSetAside() bool {
+	if x != nil {
+		return x.SetAside
+	}
+	return false
+}
+
+func (x *PendingIntent) GetHeld() *Verdict {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
 // LaneRow is the numbered stream of one database's intents.
 type LaneRow struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // as in Intents, as are the next two
-	Decided       uint64                 `protobuf:"varint,3,opt,name=decided,proto3" json:"decided,omitempty"`
-	DecidedId     uint64                 `protobuf:"fixed64,4,opt,name=decided_id,json=decidedId,proto3" json:"decided_id,omitempty"`
-	Gateway       uint64                 `protobuf:"fixed64,5,opt,name=gateway,proto3" json:"gateway,omitempty"` // its relay, or 0
-	Grant         uint64                 `protobuf:"varint,6,opt,name=grant,proto3" json:"grant,omitempty"`
-	ProgressUs    int64                  `protobuf:"varint,7,opt,name=progress_us,json=progressUs,proto3" json:"progress_us,omitempty"`          // when there was last a verdict, or the relay was sent every intent
-	Trouble       string                 `protobuf:"bytes,8,opt,name=trouble,proto3" json:"trouble,omitempty"`                                   // as last reported
-	FailingUs     int64                  `protobuf:"varint,9,opt,name=failing_us,json=failingUs,proto3" json:"failing_us,omitempty"`             // since when its relay's requests have failed, or 0
-	FullUs        int64                  `protobuf:"varint,10,opt,name=full_us,json=fullUs,proto3" json:"full_us,omitempty"`                     // since when seals have been waiting for room
-	Stopped       bool                   `protobuf:"varint,11,opt,name=stopped,proto3" json:"stopped,omitempty"`                                 // its intents are parked for an operator
-	StoppedIds    []uint64               `protobuf:"fixed64,12,rep,packed,name=stopped_ids,json=stoppedIds,proto3" json:"stopped_ids,omitempty"` // the ids of all that it had then, by number
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Service     string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Incarnation uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // as in Intents, as are the next two
+	Decided     uint64                 `protobuf:"varint,3,opt,name=decided,proto3" json:"decided,omitempty"`
+	DecidedId   uint64                 `protobuf:"fixed64,4,opt,name=decided_id,json=decidedId,proto3" json:"decided_id,omitempty"`
+	Gateway     uint64                 `protobuf:"fixed64,5,opt,name=gateway,proto3" json:"gateway,omitempty"` // its relay, or 0
+	Grant       uint64                 `protobuf:"varint,6,opt,name=grant,proto3" json:"grant,omitempty"`
+	ProgressUs  int64                  `protobuf:"varint,7,opt,name=progress_us,json=progressUs,proto3" json:"progress_us,omitempty"`          // when there was last a verdict, or the relay was sent every intent
+	Trouble     string                 `protobuf:"bytes,8,opt,name=trouble,proto3" json:"trouble,omitempty"`                                   // as last reported
+	FailingUs   int64                  `protobuf:"varint,9,opt,name=failing_us,json=failingUs,proto3" json:"failing_us,omitempty"`             // since when its relay's requests have failed, or 0
+	FullUs      int64                  `protobuf:"varint,10,opt,name=full_us,json=fullUs,proto3" json:"full_us,omitempty"`                     // since when seals have been waiting for room
+	Stopped     bool                   `protobuf:"varint,11,opt,name=stopped,proto3" json:"stopped,omitempty"`                                 // its intents are parked for an operator
+	StoppedIds  []uint64               `protobuf:"fixed64,12,rep,packed,name=stopped_ids,json=stoppedIds,proto3" json:"stopped_ids,omitempty"` // the ids of all that it had then, by number
+	NeededUs    int64                  `protobuf:"varint,1100,opt,name=needed_us,json=neededUs,proto3" json:"needed_us,omitempty"`             // when a seal last came that no other lane could take
+	// The position at which seals began to wait for this lane's turn, and the databases that they use.
+	TurnAsked     uint64                `protobuf:"varint,1101,opt,name=turn_asked,json=turnAsked,proto3" json:"turn_asked,omitempty"`
+	TurnDatabases []string              `protobuf:"bytes,1102,rep,name=turn_databases,json=turnDatabases,proto3" json:"turn_databases,omitempty"`
+	Awaited       []*AwaitedParticipant `protobuf:"bytes,1103,rep,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2528,6 +2549,95 @@ func (x *LaneRow) GetStoppedIds() []uint64 {
 	return nil
 }
 
+func (x *LaneRow) GetNeededUs() int64 {
+	if x != nil {
+		return x.NeededUs
+	}
+	return 0
+}
+
+func (x *LaneRow) GetTurnAsked() uint64 {
+	if x != nil {
+		return x.TurnAsked
+	}
+	return 0
+}
+
+func (x *LaneRow) GetTurnDatabases() []string {
+	if x != nil {
+		return x.TurnDatabases
+	}
+	return nil
+}
+
+func (x *LaneRow) GetAwaited() []*AwaitedParticipant {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
+}
+
+// AwaitedParticipant is a database that a lane's relay has failed to reach.
+type AwaitedParticipant struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	SinceUs       int64                  `protobuf:"varint,2,opt,name=since_us,json=sinceUs,proto3" json:"since_us,omitempty"` // under the present grant
+	Unfinished    uint64                 `protobuf:"varint,3,opt,name=unfinished,proto3" json:"unfinished,omitempty"`          // the last number whose verdict is held for it, or 0
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitedParticipant) Reset() {
+	*x = AwaitedParticipant{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitedParticipant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitedParticipant) ProtoMessage() {}
+
+func (x *AwaitedParticipant) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitedParticipant.ProtoReflect.Descriptor instead.
+func (*AwaitedParticipant) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *AwaitedParticipant) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *AwaitedParticipant) GetSinceUs() int64 {
+	if x != nil {
+		return x.SinceUs
+	}
+	return 0
+}
+
+func (x *AwaitedParticipant) GetUnfinished() uint64 {
+	if x != nil {
+		return x.Unfinished
+	}
+	return 0
+}
+
 // RetryState is what an attempt leaves to the next attempt of its id, if it lost a deadlock, or if its approval request
 // expired and it has a contested resource.
 type RetryState struct {
@@ -2543,7 +2653,7 @@ type RetryState struct {
 
 func (x *RetryState) Reset() {
 	*x = RetryState{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2555,7 +2665,7 @@ func (x *RetryState) String() string {
 func (*RetryState) ProtoMessage() {}
 
 func (x *RetryState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2568,7 +2678,7 @@ func (x *RetryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryState.ProtoReflect.Descriptor instead.
 func (*RetryState) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RetryState) GetSince() uint64 {
@@ -2612,7 +2722,7 @@ type ApprovalRequest struct {
 
 func (x *ApprovalRequest) Reset() {
 	*x = ApprovalRequest{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2624,7 +2734,7 @@ func (x *ApprovalRequest) String() string {
 func (*ApprovalRequest) ProtoMessage() {}
 
 func (x *ApprovalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2637,7 +2747,7 @@ func (x *ApprovalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalRequest.ProtoReflect.Descriptor instead.
 func (*ApprovalRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ApprovalRequest) GetAsk() *Ask {
@@ -2679,7 +2789,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2691,7 +2801,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2704,7 +2814,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Claim) GetResource() string {
@@ -2752,7 +2862,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +2874,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2777,7 +2887,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Wait) GetGateway() uint64 {
@@ -2910,7 +3020,7 @@ type ResourceRow struct {
 
 func (x *ResourceRow) Reset() {
 	*x = ResourceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2922,7 +3032,7 @@ func (x *ResourceRow) String() string {
 func (*ResourceRow) ProtoMessage() {}
 
 func (x *ResourceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2935,7 +3045,7 @@ func (x *ResourceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceRow.ProtoReflect.Descriptor instead.
 func (*ResourceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{30}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ResourceRow) GetName() string {
@@ -3070,7 +3180,7 @@ type ResourcesRow struct {
 
 func (x *ResourcesRow) Reset() {
 	*x = ResourcesRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3082,7 +3192,7 @@ func (x *ResourcesRow) String() string {
 func (*ResourcesRow) ProtoMessage() {}
 
 func (x *ResourcesRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3095,7 +3205,7 @@ func (x *ResourcesRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourcesRow.ProtoReflect.Descriptor instead.
 func (*ResourcesRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{31}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ResourcesRow) GetHorizon() uint64 {
@@ -3136,7 +3246,7 @@ type NarrowedRow struct {
 
 func (x *NarrowedRow) Reset() {
 	*x = NarrowedRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3148,7 +3258,7 @@ func (x *NarrowedRow) String() string {
 func (*NarrowedRow) ProtoMessage() {}
 
 func (x *NarrowedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3161,7 +3271,7 @@ func (x *NarrowedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NarrowedRow.ProtoReflect.Descriptor instead.
 func (*NarrowedRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{32}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *NarrowedRow) GetResources() []string {
@@ -3184,7 +3294,7 @@ type IndexRow struct {
 
 func (x *IndexRow) Reset() {
 	*x = IndexRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3196,7 +3306,7 @@ func (x *IndexRow) String() string {
 func (*IndexRow) ProtoMessage() {}
 
 func (x *IndexRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3209,7 +3319,7 @@ func (x *IndexRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRow.ProtoReflect.Descriptor instead.
 func (*IndexRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{33}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *IndexRow) GetCollection() string {
@@ -3253,7 +3363,7 @@ type OrderingKeyRow struct {
 
 func (x *OrderingKeyRow) Reset() {
 	*x = OrderingKeyRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3265,7 +3375,7 @@ func (x *OrderingKeyRow) String() string {
 func (*OrderingKeyRow) ProtoMessage() {}
 
 func (x *OrderingKeyRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3278,7 +3388,7 @@ func (x *OrderingKeyRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderingKeyRow.ProtoReflect.Descriptor instead.
 func (*OrderingKeyRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{34}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *OrderingKeyRow) GetKey() string {
@@ -3341,7 +3451,7 @@ type BalanceTracker struct {
 
 func (x *BalanceTracker) Reset() {
 	*x = BalanceTracker{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3353,7 +3463,7 @@ func (x *BalanceTracker) String() string {
 func (*BalanceTracker) ProtoMessage() {}
 
 func (x *BalanceTracker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3366,7 +3476,7 @@ func (x *BalanceTracker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceTracker.ProtoReflect.Descriptor instead.
 func (*BalanceTracker) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{35}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *BalanceTracker) GetUncommitted() int64 {
@@ -3537,7 +3647,7 @@ type Reconciliation struct {
 
 func (x *Reconciliation) Reset() {
 	*x = Reconciliation{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3549,7 +3659,7 @@ func (x *Reconciliation) String() string {
 func (*Reconciliation) ProtoMessage() {}
 
 func (x *Reconciliation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3562,7 +3672,7 @@ func (x *Reconciliation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconciliation.ProtoReflect.Descriptor instead.
 func (*Reconciliation) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{36}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Reconciliation) GetStartedAt() uint64 {
@@ -3612,7 +3722,7 @@ type Unchanged struct {
 
 func (x *Unchanged) Reset() {
 	*x = Unchanged{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3624,7 +3734,7 @@ func (x *Unchanged) String() string {
 func (*Unchanged) ProtoMessage() {}
 
 func (x *Unchanged) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3637,7 +3747,7 @@ func (x *Unchanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unchanged.ProtoReflect.Descriptor instead.
 func (*Unchanged) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{37}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Unchanged) GetResource() string {
@@ -3673,7 +3783,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3685,7 +3795,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3698,7 +3808,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{38}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Reading) GetAccount() string {
@@ -3742,7 +3852,7 @@ type OutcomeRow struct {
 
 func (x *OutcomeRow) Reset() {
 	*x = OutcomeRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3754,7 +3864,7 @@ func (x *OutcomeRow) String() string {
 func (*OutcomeRow) ProtoMessage() {}
 
 func (x *OutcomeRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3767,7 +3877,7 @@ func (x *OutcomeRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRow.ProtoReflect.Descriptor instead.
 func (*OutcomeRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{39}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *OutcomeRow) GetOutcome() *api.Outcome {
@@ -3858,7 +3968,7 @@ type Pointer struct {
 
 func (x *Pointer) Reset() {
 	*x = Pointer{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3870,7 +3980,7 @@ func (x *Pointer) String() string {
 func (*Pointer) ProtoMessage() {}
 
 func (x *Pointer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3883,7 +3993,7 @@ func (x *Pointer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pointer.ProtoReflect.Descriptor instead.
 func (*Pointer) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{40}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Pointer) GetEffect() uint64 {
@@ -3920,7 +4030,7 @@ type ServiceRow struct {
 
 func (x *ServiceRow) Reset() {
 	*x = ServiceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3932,7 +4042,7 @@ func (x *ServiceRow) String() string {
 func (*ServiceRow) ProtoMessage() {}
 
 func (x *ServiceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3945,7 +4055,7 @@ func (x *ServiceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRow.ProtoReflect.Descriptor instead.
 func (*ServiceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{41}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ServiceRow) GetWithholding() bool {
@@ -4046,7 +4156,7 @@ type JobRow struct {
 
 func (x *JobRow) Reset() {
 	*x = JobRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4058,7 +4168,7 @@ func (x *JobRow) String() string {
 func (*JobRow) ProtoMessage() {}
 
 func (x *JobRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4071,7 +4181,7 @@ func (x *JobRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRow.ProtoReflect.Descriptor instead.
 func (*JobRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{42}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *JobRow) GetEffect() uint64 {
@@ -4127,7 +4237,7 @@ type PostponedRow struct {
 
 func (x *PostponedRow) Reset() {
 	*x = PostponedRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4139,7 +4249,7 @@ func (x *PostponedRow) String() string {
 func (*PostponedRow) ProtoMessage() {}
 
 func (x *PostponedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4152,7 +4262,7 @@ func (x *PostponedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostponedRow.ProtoReflect.Descriptor instead.
 func (*PostponedRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{43}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *PostponedRow) GetEffect() uint64 {
@@ -4187,7 +4297,7 @@ type LingeringRow struct {
 
 func (x *LingeringRow) Reset() {
 	*x = LingeringRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4199,7 +4309,7 @@ func (x *LingeringRow) String() string {
 func (*LingeringRow) ProtoMessage() {}
 
 func (x *LingeringRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4212,7 +4322,7 @@ func (x *LingeringRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LingeringRow.ProtoReflect.Descriptor instead.
 func (*LingeringRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{44}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LingeringRow) GetPurchase() *Effect {
@@ -4241,7 +4351,7 @@ type SpanRow struct {
 
 func (x *SpanRow) Reset() {
 	*x = SpanRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4253,7 +4363,7 @@ func (x *SpanRow) String() string {
 func (*SpanRow) ProtoMessage() {}
 
 func (x *SpanRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4266,7 +4376,7 @@ func (x *SpanRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanRow.ProtoReflect.Descriptor instead.
 func (*SpanRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{45}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SpanRow) GetSpan() uint64 {
@@ -4303,7 +4413,7 @@ type RelayRow struct {
 
 func (x *RelayRow) Reset() {
 	*x = RelayRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4315,7 +4425,7 @@ func (x *RelayRow) String() string {
 func (*RelayRow) ProtoMessage() {}
 
 func (x *RelayRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4328,7 +4438,7 @@ func (x *RelayRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRow.ProtoReflect.Descriptor instead.
 func (*RelayRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{46}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RelayRow) GetGateway() uint64 {
@@ -4377,7 +4487,7 @@ type Detour struct {
 
 func (x *Detour) Reset() {
 	*x = Detour{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4389,7 +4499,7 @@ func (x *Detour) String() string {
 func (*Detour) ProtoMessage() {}
 
 func (x *Detour) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4402,7 +4512,7 @@ func (x *Detour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detour.ProtoReflect.Descriptor instead.
 func (*Detour) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{47}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Detour) GetService() string {
@@ -4431,7 +4541,7 @@ type GivenUpRow struct {
 
 func (x *GivenUpRow) Reset() {
 	*x = GivenUpRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4443,7 +4553,7 @@ func (x *GivenUpRow) String() string {
 func (*GivenUpRow) ProtoMessage() {}
 
 func (x *GivenUpRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4456,7 +4566,7 @@ func (x *GivenUpRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GivenUpRow.ProtoReflect.Descriptor instead.
 func (*GivenUpRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{48}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GivenUpRow) GetWorkflow() string {
@@ -4709,7 +4819,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\fovertaken_at\x18\xea\a \x01(\x04R\vovertakenAt\"[\n" +
 	"\x11ContradictionsRow\x12#\n" +
 	"\rother_writers\x18\x01 \x03(\tR\fotherWriters\x12!\n" +
-	"\ffalse_bounds\x18\x02 \x03(\tR\vfalseBounds\"\xe3\x01\n" +
+	"\ffalse_bounds\x18\x02 \x03(\tR\vfalseBounds\"\xac\x02\n" +
 	"\rPendingIntent\x12\x18\n" +
 	"\aattempt\x18\a \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
@@ -4717,7 +4827,9 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\bsince_us\x18\x03 \x01(\x03R\asinceUs\x12*\n" +
 	"\arevoked\x18\x04 \x01(\v2\x10.sluice.v1.ErrorR\arevoked\x12\x12\n" +
 	"\x04owed\x18\x05 \x03(\tR\x04owed\x12-\n" +
-	"\bdeferred\x18\x06 \x03(\v2\x11.sluice.wire.WaitR\bdeferred\"\xdc\x02\n" +
+	"\bdeferred\x18\x06 \x03(\v2\x11.sluice.wire.WaitR\bdeferred\x12\x1c\n" +
+	"\tset_aside\x18\xcc\b \x01(\bR\bsetAside\x12)\n" +
+	"\x04held\x18\xcd\b \x01(\v2\x14.sluice.wire.VerdictR\x04held\"\xfe\x03\n" +
 	"\aLaneRow\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -4735,7 +4847,18 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	" \x01(\x03R\x06fullUs\x12\x18\n" +
 	"\astopped\x18\v \x01(\bR\astopped\x12\x1f\n" +
 	"\vstopped_ids\x18\f \x03(\x06R\n" +
-	"stoppedIds\"\x8b\x01\n" +
+	"stoppedIds\x12\x1c\n" +
+	"\tneeded_us\x18\xcc\b \x01(\x03R\bneededUs\x12\x1e\n" +
+	"\n" +
+	"turn_asked\x18\xcd\b \x01(\x04R\tturnAsked\x12&\n" +
+	"\x0eturn_databases\x18\xce\b \x03(\tR\rturnDatabases\x12:\n" +
+	"\aawaited\x18\xcf\b \x03(\v2\x1f.sluice.wire.AwaitedParticipantR\aawaited\"i\n" +
+	"\x12AwaitedParticipant\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x19\n" +
+	"\bsince_us\x18\x02 \x01(\x03R\asinceUs\x12\x1e\n" +
+	"\n" +
+	"unfinished\x18\x03 \x01(\x04R\n" +
+	"unfinished\"\x8b\x01\n" +
 	"\n" +
 	"RetryState\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x1a\n" +
@@ -4944,7 +5067,7 @@ func file_internal_transport_wire_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_internal_transport_wire_state_proto_goTypes = []any{
 	(Turn_Phase)(0),              // 0: sluice.wire.Turn.Phase
 	(*ClusterRow)(nil),           // 1: sluice.wire.ClusterRow
@@ -4973,106 +5096,110 @@ var file_internal_transport_wire_state_proto_goTypes = []any{
 	(*ContradictionsRow)(nil),    // 24: sluice.wire.ContradictionsRow
 	(*PendingIntent)(nil),        // 25: sluice.wire.PendingIntent
 	(*LaneRow)(nil),              // 26: sluice.wire.LaneRow
-	(*RetryState)(nil),           // 27: sluice.wire.RetryState
-	(*ApprovalRequest)(nil),      // 28: sluice.wire.ApprovalRequest
-	(*Claim)(nil),                // 29: sluice.wire.Claim
-	(*Wait)(nil),                 // 30: sluice.wire.Wait
-	(*ResourceRow)(nil),          // 31: sluice.wire.ResourceRow
-	(*ResourcesRow)(nil),         // 32: sluice.wire.ResourcesRow
-	(*NarrowedRow)(nil),          // 33: sluice.wire.NarrowedRow
-	(*IndexRow)(nil),             // 34: sluice.wire.IndexRow
-	(*OrderingKeyRow)(nil),       // 35: sluice.wire.OrderingKeyRow
-	(*BalanceTracker)(nil),       // 36: sluice.wire.BalanceTracker
-	(*Reconciliation)(nil),       // 37: sluice.wire.Reconciliation
-	(*Unchanged)(nil),            // 38: sluice.wire.Unchanged
-	(*Reading)(nil),              // 39: sluice.wire.Reading
-	(*OutcomeRow)(nil),           // 40: sluice.wire.OutcomeRow
-	(*Pointer)(nil),              // 41: sluice.wire.Pointer
-	(*ServiceRow)(nil),           // 42: sluice.wire.ServiceRow
-	(*JobRow)(nil),               // 43: sluice.wire.JobRow
-	(*PostponedRow)(nil),         // 44: sluice.wire.PostponedRow
-	(*LingeringRow)(nil),         // 45: sluice.wire.LingeringRow
-	(*SpanRow)(nil),              // 46: sluice.wire.SpanRow
-	(*RelayRow)(nil),             // 47: sluice.wire.RelayRow
-	(*Detour)(nil),               // 48: sluice.wire.Detour
-	(*GivenUpRow)(nil),           // 49: sluice.wire.GivenUpRow
-	(*Identity)(nil),             // 50: sluice.wire.Identity
-	(*Settings)(nil),             // 51: sluice.wire.Settings
-	(*Mark)(nil),                 // 52: sluice.wire.Mark
-	(*api.Resolution)(nil),       // 53: sluice.v1.Resolution
-	(*Digest)(nil),               // 54: sluice.wire.Digest
-	(*Attempt)(nil),              // 55: sluice.wire.Attempt
-	(*Standing)(nil),             // 56: sluice.wire.Standing
-	(api.Submission_State)(0),    // 57: sluice.v1.Submission.State
-	(*api.Question)(nil),         // 58: sluice.v1.Question
-	(*api.Offer)(nil),            // 59: sluice.v1.Offer
-	(*Told)(nil),                 // 60: sluice.wire.Told
-	(*BuriedRead)(nil),           // 61: sluice.wire.BuriedRead
-	(*api.ApprovalDecision)(nil), // 62: sluice.v1.ApprovalDecision
-	(*Payload)(nil),              // 63: sluice.wire.Payload
-	(*Base)(nil),                 // 64: sluice.wire.Base
-	(*Watched)(nil),              // 65: sluice.wire.Watched
-	(*api.Error)(nil),            // 66: sluice.v1.Error
-	(*Ask)(nil),                  // 67: sluice.wire.Ask
-	(*Op)(nil),                   // 68: sluice.wire.Op
-	(*Command)(nil),              // 69: sluice.wire.Command
-	(*api.Outcome)(nil),          // 70: sluice.v1.Outcome
-	(*Effect)(nil),               // 71: sluice.wire.Effect
-	(Result_Kind)(0),             // 72: sluice.wire.Result.Kind
-	(*Offers)(nil),               // 73: sluice.wire.Offers
+	(*AwaitedParticipant)(nil),   // 27: sluice.wire.AwaitedParticipant
+	(*RetryState)(nil),           // 28: sluice.wire.RetryState
+	(*ApprovalRequest)(nil),      // 29: sluice.wire.ApprovalRequest
+	(*Claim)(nil),                // 30: sluice.wire.Claim
+	(*Wait)(nil),                 // 31: sluice.wire.Wait
+	(*ResourceRow)(nil),          // 32: sluice.wire.ResourceRow
+	(*ResourcesRow)(nil),         // 33: sluice.wire.ResourcesRow
+	(*NarrowedRow)(nil),          // 34: sluice.wire.NarrowedRow
+	(*IndexRow)(nil),             // 35: sluice.wire.IndexRow
+	(*OrderingKeyRow)(nil),       // 36: sluice.wire.OrderingKeyRow
+	(*BalanceTracker)(nil),       // 37: sluice.wire.BalanceTracker
+	(*Reconciliation)(nil),       // 38: sluice.wire.Reconciliation
+	(*Unchanged)(nil),            // 39: sluice.wire.Unchanged
+	(*Reading)(nil),              // 40: sluice.wire.Reading
+	(*OutcomeRow)(nil),           // 41: sluice.wire.OutcomeRow
+	(*Pointer)(nil),              // 42: sluice.wire.Pointer
+	(*ServiceRow)(nil),           // 43: sluice.wire.ServiceRow
+	(*JobRow)(nil),               // 44: sluice.wire.JobRow
+	(*PostponedRow)(nil),         // 45: sluice.wire.PostponedRow
+	(*LingeringRow)(nil),         // 46: sluice.wire.LingeringRow
+	(*SpanRow)(nil),              // 47: sluice.wire.SpanRow
+	(*RelayRow)(nil),             // 48: sluice.wire.RelayRow
+	(*Detour)(nil),               // 49: sluice.wire.Detour
+	(*GivenUpRow)(nil),           // 50: sluice.wire.GivenUpRow
+	(*Identity)(nil),             // 51: sluice.wire.Identity
+	(*Settings)(nil),             // 52: sluice.wire.Settings
+	(*Mark)(nil),                 // 53: sluice.wire.Mark
+	(*api.Resolution)(nil),       // 54: sluice.v1.Resolution
+	(*Digest)(nil),               // 55: sluice.wire.Digest
+	(*Attempt)(nil),              // 56: sluice.wire.Attempt
+	(*Standing)(nil),             // 57: sluice.wire.Standing
+	(api.Submission_State)(0),    // 58: sluice.v1.Submission.State
+	(*api.Question)(nil),         // 59: sluice.v1.Question
+	(*api.Offer)(nil),            // 60: sluice.v1.Offer
+	(*Told)(nil),                 // 61: sluice.wire.Told
+	(*BuriedRead)(nil),           // 62: sluice.wire.BuriedRead
+	(*api.ApprovalDecision)(nil), // 63: sluice.v1.ApprovalDecision
+	(*Payload)(nil),              // 64: sluice.wire.Payload
+	(*Base)(nil),                 // 65: sluice.wire.Base
+	(*Watched)(nil),              // 66: sluice.wire.Watched
+	(*api.Error)(nil),            // 67: sluice.v1.Error
+	(*Verdict)(nil),              // 68: sluice.wire.Verdict
+	(*Ask)(nil),                  // 69: sluice.wire.Ask
+	(*Op)(nil),                   // 70: sluice.wire.Op
+	(*Command)(nil),              // 71: sluice.wire.Command
+	(*api.Outcome)(nil),          // 72: sluice.v1.Outcome
+	(*Effect)(nil),               // 73: sluice.wire.Effect
+	(Result_Kind)(0),             // 74: sluice.wire.Result.Kind
+	(*Offers)(nil),               // 75: sluice.wire.Offers
 }
 var file_internal_transport_wire_state_proto_depIdxs = []int32{
-	50, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
-	51, // 1: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
-	52, // 2: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
-	53, // 3: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
-	54, // 4: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
+	51, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
+	52, // 1: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
+	53, // 2: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
+	54, // 3: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
+	55, // 4: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
 	3,  // 5: sluice.wire.WaitingListsRow.lists:type_name -> sluice.wire.WaitingList
 	4,  // 6: sluice.wire.WaitingList.places:type_name -> sluice.wire.Place
-	55, // 7: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
-	30, // 8: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
-	56, // 9: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
-	57, // 10: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
+	56, // 7: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
+	31, // 8: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
+	57, // 9: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
+	58, // 10: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
 	21, // 11: sluice.wire.SubmissionRow.obstacle:type_name -> sluice.wire.Obstacle
-	58, // 12: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
+	59, // 12: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
 	8,  // 13: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
 	8,  // 14: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
-	59, // 15: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
-	60, // 16: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
-	61, // 17: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
-	29, // 18: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
-	29, // 19: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
-	38, // 20: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
-	28, // 21: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
-	62, // 22: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
-	38, // 23: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
+	60, // 15: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
+	61, // 16: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
+	62, // 17: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
+	30, // 18: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
+	30, // 19: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
+	39, // 20: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
+	29, // 21: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
+	63, // 22: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
+	39, // 23: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
 	17, // 24: sluice.wire.ApprovalRow.turn:type_name -> sluice.wire.Turn
 	0,  // 25: sluice.wire.Turn.phase:type_name -> sluice.wire.Turn.Phase
 	20, // 26: sluice.wire.ExpiredRow.requests:type_name -> sluice.wire.ExpiredRequest
-	62, // 27: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
-	63, // 28: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
-	62, // 29: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
-	39, // 30: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
-	64, // 31: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
-	65, // 32: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
-	66, // 33: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
-	30, // 34: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
-	67, // 35: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
-	68, // 36: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	69, // 37: sluice.wire.Wait.command:type_name -> sluice.wire.Command
-	37, // 38: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
-	70, // 39: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
-	27, // 40: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
-	11, // 41: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
-	71, // 42: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
-	72, // 43: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
-	73, // 44: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
-	48, // 45: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	63, // 27: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
+	64, // 28: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
+	63, // 29: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
+	40, // 30: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
+	65, // 31: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
+	66, // 32: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
+	67, // 33: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
+	31, // 34: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
+	68, // 35: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
+	27, // 36: sluice.wire.LaneRow.awaited:type_name -> sluice.wire.AwaitedParticipant
+	69, // 37: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
+	70, // 38: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	71, // 39: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	38, // 40: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
+	72, // 41: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	28, // 42: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
+	11, // 43: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
+	73, // 44: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
+	74, // 45: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
+	75, // 46: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	49, // 47: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_state_proto_init() }
@@ -5081,15 +5208,15 @@ func file_internal_transport_wire_state_proto_init() {
 		return
 	}
 	file_internal_transport_wire_log_proto_init()
-	file_internal_transport_wire_state_proto_msgTypes[29].OneofWrappers = []any{}
-	file_internal_transport_wire_state_proto_msgTypes[35].OneofWrappers = []any{}
+	file_internal_transport_wire_state_proto_msgTypes[30].OneofWrappers = []any{}
+	file_internal_transport_wire_state_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_state_proto_rawDesc), len(file_internal_transport_wire_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   49,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
