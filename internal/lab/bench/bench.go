@@ -187,7 +187,7 @@ func (r *run) record(ctx context.Context) (manifest history.Manifest, err error)
 func (r *run) startServers(ctx context.Context) (err error) {
 	options := cluster.Options{TLS: r.TLS, Aged: r.Aged, Dir: filepath.Join(r.dir, "disks"), Gateways: cmp.Or(r.Gateways, max(2, processesFor(r.workload)))}
 	options.Homes, options.LocalGateways = r.Homes, r.LocalGateways
-	if r.workload.RTT > 0 || r.schedule.Isolates(workload.Leader, workload.Follower, workload.Replicas, workload.Gateway) {
+	if r.workload.RTT > 0 || r.schedule.NeedsNetwork(workload.Leader, workload.Follower, workload.Replicas, workload.Gateway) {
 		options.Network = r.network
 	}
 	services := map[workload.Store]string{workload.Stub: "4 stubs", workload.Postgres: "PostgreSQL, 3 stubs"}

@@ -20,12 +20,6 @@ func checkBuilt(w *workload.Workload) error {
 	}
 
 	for _, f := range w.Faults {
-		if f.Do == workload.Starve || f.Do == workload.Delay || f.Do == workload.Hide || f.Target == workload.Zone {
-			return fmt.Errorf("the lab cannot run the fault %s on %s yet", f.Do, f.Target)
-		}
-	}
-
-	for _, f := range w.Faults {
 		if f.Do == workload.Failover {
 			return fmt.Errorf("the lab cannot fail %s over yet", f.Target)
 		}

@@ -41,7 +41,7 @@ func (r *run) startWorkers() error {
 	r.exposed = map[int]*cluster.Process{}
 	for _, worker := range exposed {
 		name := history.WorkerName(worker)
-		gateways, err := r.gatewayFlags(name, worker, r.schedule.Isolates(workload.Worker))
+		gateways, err := r.gatewayFlags(name, worker, r.schedule.NeedsNetwork(workload.Worker))
 		if err != nil {
 			return err
 		}
@@ -82,9 +82,10 @@ func (r *run) gatewayFlags(name string, n int, mayBeCut bool) ([]string, error) 
 	if err != nil || r.LocalGateways == 0 {
 		return flags, err
 	}
-	local := r.cluster.LocalGateways[n%r.LocalGateways].Addr
-	if mayBeCut {
-		local, err = r.network.Route(name, "", local)
+	gateway := r.cluster.LocalGateways[n%r.LocalGateways]
+	local := gateway.Addr
+	if mayBeCut || r.schedule.DelaysGateways() {
+		local, err = r.network.ClientRoute(name, gateway.Name, local)
 	}
 	return append(flags, "--local-gateway", local), err
 }
@@ -92,9 +93,9 @@ func (r *run) gatewayFlags(name string, n int, mayBeCut bool) ([]string, error) 
 // gatewaysFor returns the addresses at which the named process of workers reaches the gateways.
 func (r *run) gatewaysFor(name string, mayBeCut bool) (addrs []string, err error) {
 	addrs = r.cluster.GatewayAddrs()
-	if mayBeCut || r.workload.RTT > 0 {
+	if mayBeCut || r.workload.RTT > 0 || r.schedule.DelaysGateways() {
 		for i := 0; i < len(addrs) && err == nil; i++ {
-			addrs[i], err = r.network.Route(name, "", addrs[i]) // An isolated gateway still has its clients.
+			addrs[i], err = r.network.ClientRoute(name, r.cluster.Gateways[i].Name, addrs[i])
 		}
 	}
 	return addrs, err

@@ -212,6 +212,15 @@ func (c *Cluster) GatewayAddrs() []string {
 	return addrs
 }
 
+// Hide cuts a replica off from every gateway. The cluster must have a Network.
+func (c *Cluster) Hide(replica *Process) (undo func()) {
+	names := []string{anyGateway}
+	for _, gateway := range slices.Concat(c.Gateways, c.LocalGateways) {
+		names = append(names, gateway.Name)
+	}
+	return c.options.Network.Hide(replica.Name, names)
+}
+
 // Leader returns the orderer's leader, as LeaderOf does.
 func (c *Cluster) Leader(ctx context.Context) *Process { return LeaderOf(ctx, c.Replicas) }
 

@@ -51,31 +51,59 @@ func TestKillsAndFinishedWorkersAreNotDeaths(t *testing.T) {
 	must(t, context.Cause(ctx))
 }
 
-func TestAnIsolatedRouteHoldsBytesUntilItHeals(t *testing.T) {
+// connected returns both ends of a connection from a to b.
+func connected(t *testing.T) (network *Network, near, far net.Conn) {
 	server, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	defer server.Close()
-	network := NewNetwork(0)
-	defer network.Close()
+	network = NewNetwork(0)
+	t.Cleanup(network.Close)
 	addr, err := network.Route("a", "b", server.Addr().String())
 	must(t, err)
-	near, err := net.Dial("tcp", addr)
+	near, err = net.Dial("tcp", addr)
 	must(t, err)
-	defer near.Close()
-	far, err := server.Accept()
+	far, err = server.Accept()
 	must(t, err)
-	defer far.Close()
+	t.Cleanup(func() { near.Close(); far.Close() })
+	return network, near, far
+}
 
-	for _, name := range []string{"a", "b"} {
-		network.Isolate(name)
-		_, err = near.Write([]byte(name))
+func TestADelayHoldsUpOnlyWhatItsProcessSends(t *testing.T) {
+	network, near, far := connected(t)
+	cross := func(from, to net.Conn) time.Duration {
+		sent := time.Now()
+		_, err := from.Write([]byte{0})
+		must(t, err)
+		_, err = to.Read([]byte{0})
+		must(t, err)
+		return time.Since(sent)
+	}
+	undo := network.Delay("b", time.Hour)
+	cross(near, far)
+	undo()
+	network.Delay("b", 100*time.Millisecond)
+	if took := cross(far, near); took < 100*time.Millisecond {
+		t.Errorf("it took %v", took)
+	}
+}
+
+func TestACutRouteHoldsBytesUntilItHeals(t *testing.T) {
+	network, near, far := connected(t)
+	for _, name := range []string{"a", "b", "h"} {
+		heal := func() { network.Heal(name) }
+		if name == "h" {
+			heal = network.Hide("b", []string{"a"})
+		} else {
+			network.Isolate(name)
+		}
+		_, err := near.Write([]byte(name))
 		must(t, err)
 		got := make([]byte, 1)
 		must(t, far.SetReadDeadline(time.Now().Add(100*time.Millisecond)))
 		if _, err := far.Read(got); !errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Fatalf("with %s isolated, a read gave %q, %v; want silence", name, got, err)
 		}
-		network.Heal(name)
+		heal()
 		must(t, far.SetReadDeadline(time.Time{}))
 		if _, err := io.ReadFull(far, got); err != nil || string(got) != name {
 			t.Fatalf("after the heal, a read gave %q, %v", got, err)

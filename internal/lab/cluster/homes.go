@@ -12,6 +12,9 @@ import (
 	"sluice/api"
 )
 
+// anyGateway is the name under which every gateway reaches the homes.
+const anyGateway = "any gateway"
+
 // addHome starts the next home's replicas, and waits until the home is in use.
 func (c *Cluster) addHome(ctx context.Context) error {
 	number := len(c.Homes) + 1
@@ -42,7 +45,7 @@ func (c *Cluster) addHome(ctx context.Context) error {
 	}
 	c.Homes = append(c.Homes, replicas)
 	// All gateways get the same addresses from the orderer. So a gateway that is isolated still reaches the homes.
-	forGateways, err := c.replicasFlag("any gateway", addrs, nameOf)
+	forGateways, err := c.replicasFlag(anyGateway, addrs, nameOf)
 	if err != nil {
 		return err
 	}

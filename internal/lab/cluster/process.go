@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -149,6 +150,25 @@ func (p *Process) Pause() { p.signal(syscall.SIGSTOP, func(run *incarnation) { r
 
 // Resume undoes Pause.
 func (p *Process) Resume() { p.signal(syscall.SIGCONT, func(run *incarnation) { run.paused = false }) }
+
+// Starve lets the process run for only 5 ms in every 100, until undo is called.
+func (p *Process) Starve() (undo func()) {
+	const runs, period = 5 * time.Millisecond, 100 * time.Millisecond
+	ctx, stop := context.WithCancel(p.group.ctx)
+	var starving sync.WaitGroup
+	starving.Go(func() {
+		for ctx.Err() == nil {
+			p.signal(syscall.SIGSTOP, func(*incarnation) {})
+			_ = Sleep(ctx, period-runs)
+			p.signal(syscall.SIGCONT, func(*incarnation) {})
+			_ = Sleep(ctx, runs)
+		}
+	})
+	return func() {
+		stop()
+		starving.Wait()
+	}
+}
 
 func (p *Process) signal(signal syscall.Signal, note func(*incarnation)) {
 	p.mu.Lock()

@@ -73,7 +73,7 @@ func (in *Injector) backUp(blows []blow, backups map[*cluster.Process]string) (e
 func (in *Injector) awaitClaim(ctx context.Context, index int, event Event) ([]blow, error) {
 	var putOff time.Duration
 	for {
-		if blows := in.claim(index, event, in.candidates(ctx, event)); len(blows) > 0 {
+		if blows := in.claimAll(ctx, index, event); len(blows) > 0 {
 			for i := range blows {
 				blows[i].putOff = putOff
 			}
@@ -89,6 +89,21 @@ func (in *Injector) awaitClaim(ctx context.Context, index int, event Event) ([]b
 		}
 		putOff = max(0, now-event.At)
 	}
+}
+
+// claimAll claims targets for every part of an event, or for none.
+func (in *Injector) claimAll(ctx context.Context, index int, event Event) (blows []blow) {
+	for _, part := range in.parts(event) {
+		claimed := in.claim(index, part, in.candidates(ctx, part))
+		if len(claimed) == 0 {
+			for _, b := range blows {
+				in.release(b)
+			}
+			return nil
+		}
+		blows = append(blows, claimed...)
+	}
+	return blows
 }
 
 // candidates lists the processes that have the event's role now.

@@ -148,12 +148,12 @@ func (b blow) String() string {
 
 // land does a fault, undoes it after its time, and records it.
 func (in *Injector) land(ctx context.Context, b blow) error {
-	fault := history.Fault{Do: string(b.Do), Target: string(b.Target), Process: b.process.Name, At: history.Now(), PutOff: b.putOff}
+	fault := history.Fault{Do: string(b.Do), Target: string(b.Target), Process: b.process.Name, At: history.Now(), PutOff: b.putOff, InZone: b.inZone}
 	if b.Home != 0 {
 		fault.Target = string(b.Target.InHome())
 	}
 	in.Say(b.String())
-	in.do(b)
+	undo := in.do(b)
 	var watching sync.WaitGroup
 	var watchErr error
 	if b.Target == workload.Worker {
@@ -167,7 +167,7 @@ func (in *Injector) land(ctx context.Context, b blow) error {
 	err := cluster.Sleep(ctx, b.For)
 	if err == nil {
 		fault.Undone = history.Now()
-		err = in.undo(b)
+		err = undo()
 	}
 	if err == nil {
 		in.announceReturn(ctx, b)
@@ -178,27 +178,39 @@ func (in *Injector) land(ctx context.Context, b blow) error {
 	return cmp.Or(err, watchErr)
 }
 
-func (in *Injector) do(b blow) {
+func (in *Injector) do(b blow) (undo func() error) {
+	if mend := in.hamper(b); mend != nil {
+		return func() error { mend(); return nil }
+	}
+	if b.Do == workload.Restart {
+		b.process.Stop()
+	} else {
+		b.process.Kill()
+	}
+	return func() error { return in.startAgain(b) }
+}
+
+// hamper does a fault that leaves the process alive. It returns nil for any other.
+func (in *Injector) hamper(b blow) (undo func()) {
 	switch b.Do {
 	case workload.Pause:
 		b.process.Pause()
+		return b.process.Resume
+	case workload.Starve:
+		return b.process.Starve()
 	case workload.Isolate:
 		in.Network.Isolate(b.process.Name)
-	case workload.Restart:
-		b.process.Stop()
-	default:
-		b.process.Kill()
+		return func() { in.Network.Heal(b.process.Name) }
+	case workload.Hide:
+		return in.Cluster.Hide(b.process)
+	case workload.Delay:
+		return in.Network.Delay(b.process.Name, b.By)
 	}
+	return nil
 }
 
-func (in *Injector) undo(b blow) (err error) {
+func (in *Injector) startAgain(b blow) (err error) {
 	switch {
-	case b.Do == workload.Pause:
-		b.process.Resume()
-		return nil
-	case b.Do == workload.Isolate:
-		in.Network.Heal(b.process.Name)
-		return nil
 	case b.Target == workload.Worker:
 		return b.process.Start("--born", b.back().String())
 	case b.Target == workload.Gateway: // It has no disk to lose.

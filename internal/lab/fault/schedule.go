@@ -16,17 +16,23 @@ const comeback = 500 * time.Millisecond
 // Event is one occurrence of a fault: At is its own time, also for a repeat.
 type Event struct {
 	workload.Fault
-	// Workers are the targets of a fault on workers. Other targets depend on who
+	// Workers are the targets of a fault on workers or a zone. Other targets depend on who
 	// leads and what is down at the time, and are drawn then.
 	Workers []int
 	// Home is the group that a fault on replicas hits: an added home, or 0 for the orderer.
 	Home int
+	// inZone is set on each of the parts of a fault on a zone.
+	inZone bool
 }
 
 // back is when the workers that the event hits are dealt arrivals again.
 func (e Event) back() time.Duration { return e.At + e.For + comeback }
 
 func (e Event) kills() bool { return e.Do == workload.Kill || e.losesDisk() }
+
+func (e Event) onLinks() bool {
+	return e.Do == workload.Isolate || e.Do == workload.Hide || e.Do == workload.Delay
+}
 
 func (e Event) losesDisk() bool { return e.Do == workload.Wipe || e.Do == workload.Rollback }
 
@@ -57,14 +63,17 @@ func NewSchedule(w *workload.Workload, seed uint64) *Schedule {
 	}
 	slices.SortStableFunc(s.Events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
 	for i := range s.Events {
-		if s.Events[i].Target == workload.Worker {
-			s.drawWorkers(i)
+		switch event := s.Events[i]; event.Target {
+		case workload.Worker:
+			s.drawWorkers(i, event.Count)
+		case workload.Zone:
+			s.drawWorkers(i, inOneZone(w.Workers))
 		}
 	}
 	return s
 }
 
-func (s *Schedule) drawWorkers(index int) {
+func (s *Schedule) drawWorkers(index, count int) {
 	event := &s.Events[index]
 	var up []int
 	for worker := range s.workload.Workers {
@@ -72,7 +81,7 @@ func (s *Schedule) drawWorkers(index int) {
 			up = append(up, worker)
 		}
 	}
-	event.Workers = draw(s.seed, index, up, event.Count)
+	event.Workers = draw(s.seed, index, up, count)
 	for _, worker := range event.Workers {
 		s.absences[worker] = append(s.absences[worker], absence{event.At, event.back(), event.kills()})
 	}
@@ -118,11 +127,14 @@ func LeaseName(worker int, born time.Duration) string {
 // Exposed lists the workers that some fault hits, in order. Each needs a process of its own.
 func (s *Schedule) Exposed() []int { return slices.Sorted(maps.Keys(s.absences)) }
 
-// Isolates reports whether some fault cuts off one of the targets.
-func (s *Schedule) Isolates(targets ...workload.Target) bool {
-	return slices.ContainsFunc(s.Events, func(e Event) bool {
-		return e.Do == workload.Isolate && slices.Contains(targets, e.Target)
-	})
+// NeedsNetwork reports whether some fault is on the links of one of the targets.
+func (s *Schedule) NeedsNetwork(targets ...workload.Target) bool {
+	return slices.ContainsFunc(s.Events, func(e Event) bool { return e.onLinks() && slices.Contains(targets, e.Target) })
+}
+
+// DelaysGateways reports whether some fault holds up what a gateway sends, to its workers too.
+func (s *Schedule) DelaysGateways() bool {
+	return slices.ContainsFunc(s.Events, func(e Event) bool { return e.Do == workload.Delay && e.Target == workload.Gateway })
 }
 
 // Deal returns the worker that runs an arrival, and when it starts to. That is a

@@ -184,7 +184,7 @@ func TestRecovery(t *testing.T) {
 		{"a stall that the burst after it makes up for", 10_002, 10_700, 700},
 		{"a long stall", 10_000, 19_000, 9000},
 	} {
-		if got := stalled(test.from, test.to).recovery(at(10_000)); got != test.want {
+		if got := stalled(test.from, test.to).recovery(at(10_000), at(10_000)); got != test.want {
 			t.Errorf("%s: got %v, want %v", test.name, got, test.want)
 		}
 	}

@@ -48,6 +48,9 @@ type Report struct {
 	SlowestRecovery   Millis     `json:"slowest_recovery_ms"`
 	Recoveries        []Recovery `json:"recoveries,omitempty"`
 	DrainSeconds      float64    `json:"drain_s"`
+	// CalmAddedWait is of the workflows that were not open during a fault, or in the 10 s after it.
+	CalmAddedWait    Waits  `json:"calm_added_wait_ms"`
+	WorstSettledWait Millis `json:"worst_settled_wait_ms"` // of the Recoveries
 	// Overdue is the longest that an effect was due and not at its stub, faults aside. Beyond the limit it is a violation.
 	Overdue      Millis `json:"most_overdue_effect_ms"`
 	OverdueLimit Millis `json:"overdue_limit_ms"`
@@ -101,12 +104,14 @@ type Counts struct {
 	Lost      int `json:"lost"`
 }
 
-// Recovery is how long after a fault on one process commits were back at 90% of their rate.
+// Recovery is how long after a fault on a node or a zone, or a database's return, commits were back at 90% of their rate.
 type Recovery struct {
 	Do        string  `json:"do"`
 	Process   string  `json:"process"`
 	AtSeconds float64 `json:"at_s"`
 	Took      Millis  `json:"took_ms"`
+	// SettledWait is the p99 added wait of those that arrived from 5 s into a fault on one node until it was undone.
+	SettledWait Millis `json:"settled_wait_ms"`
 }
 
 // CPU is processor time per committed workflow.

@@ -11,12 +11,8 @@ import (
 	"sluice/internal/lab/workload"
 )
 
-const (
-	// leaseLimit is the promise: a stalled worker loses its lease within it.
-	leaseLimit = 5 * time.Second
-	// rateBefore is how far before a fault the rate to recover is measured.
-	rateBefore = 5 * time.Second
-)
+// leaseLimit is the promise: a stalled worker loses its lease within it.
+const leaseLimit = 5 * time.Second
 
 // finishRun computes the figures that are about the run as a whole.
 func (t *tally) finishRun() {
@@ -113,19 +109,15 @@ func (t *tally) addFault(f history.Fault) {
 		t.Notes = append(t.Notes, fmt.Sprintf("%s %s at %.1fs was put off for %.1fs, until the cluster was ready for it",
 			f.Do, f.Target, f.At.Sub(t.manifest.Start).Seconds(), f.PutOff.Seconds()))
 	}
-	switch workload.Target(f.Target) {
-	case workload.Worker:
+	if workload.Target(f.Target) == workload.Worker {
 		kept := t.leaseExpiry(f)
 		t.SlowestLeaseExpiry = max(t.SlowestLeaseExpiry, kept)
 		t.addOutlived(f)
 		if f.LeaseExpired == 0 && kept > 0 {
 			t.Verdict.Add(check.LeaseKept, fmt.Sprintf("%s still had its lease %v ms after its %s", f.Process, kept, f.Do))
 		}
-	case workload.Leader, workload.Follower, workload.Gateway, workload.Leader.InHome(), workload.Follower.InHome(),
-		"replica", "home": // A collector knows only a process's role.
-		recovery := Recovery{Do: f.Do, Process: f.Process, AtSeconds: f.At.Sub(t.manifest.Start).Seconds(), Took: t.recovery(f.At)}
-		t.Recoveries, t.SlowestRecovery = append(t.Recoveries, recovery), max(t.SlowestRecovery, recovery.Took)
 	}
+	t.addRecovery(f)
 }
 
 // addOutlived accounts for the workflows of a stalled worker that were still open when its lease was gone.
@@ -163,24 +155,4 @@ func (t *tally) leaseExpiry(stall history.Fault) Millis {
 		return 0
 	}
 	return millis(to.Sub(from))
-}
-
-// recovery is the time from a fault to the first commit from which the next quarter of
-// a second and the next second both have 90% of the earlier rate. The short window
-// keeps the burst that follows a stall from hiding it, and the long one a lucky moment.
-func (t *tally) recovery(fault history.Time) Millis {
-	from := max(fault.Add(-rateBefore), t.manifest.Start)
-	if from >= fault {
-		return 0
-	}
-	want := 0.9 * rate(t.commits, from, fault)
-	if want == 0 {
-		return 0
-	}
-	for _, at := range t.commits[countBefore(t.commits, fault):] {
-		if rate(t.commits, at, at.Add(time.Second/4)) >= want && rate(t.commits, at, at.Add(time.Second)) >= want {
-			return millis(at.Sub(fault))
-		}
-	}
-	return infinite
 }

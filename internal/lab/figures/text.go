@@ -49,6 +49,9 @@ func (r *Report) writeWaits(w io.Writer) {
 	}
 	fmt.Fprintln(w, "ms\tp50\tp99\tp99.9\tmax")
 	row("added wait", r.AddedWait)
+	if len(r.manifest.Faults) > 0 {
+		row("calm added wait", r.CalmAddedWait)
+	}
 	row("strict added wait", r.StrictAddedWait)
 	row("release lag", r.ReleaseLag)
 	row("end to end", r.EndToEnd)
@@ -91,7 +94,11 @@ func (r *Report) writeRun(w io.Writer) {
 		fmt.Fprintf(w, "repeated steps\t%.4f of the %d pauses that killed workers had finished\n", *r.RepeatedSteps, r.PausesOnKilledWorkers)
 	}
 	for _, after := range r.Recoveries {
-		fmt.Fprintf(w, "recovery\t%v ms after the %s of %s at %.1f s\n", after.Took, after.Do, after.Process, after.AtSeconds)
+		fmt.Fprintf(w, "recovery\t%v ms after the %s of %s at %.1f s", after.Took, after.Do, after.Process, after.AtSeconds)
+		if after.SettledWait > 0 {
+			fmt.Fprintf(w, ", and a p99 of %v ms once it had settled", after.SettledWait)
+		}
+		fmt.Fprintln(w)
 	}
 	if r.WaitedForDatabase > 0 {
 		fmt.Fprintf(w, "intents\t%d outlived their lease while the database was down\n", r.WaitedForDatabase)

@@ -22,6 +22,8 @@ type tally struct {
 	loadEnd history.Time
 
 	releaseLags, endToEnds []Millis
+	calmWaits              []Millis
+	arrivals               []arrival
 	opened, closed         []history.Time
 	commits                []history.Time // every acknowledgement of one to a worker
 	lastOutcome            history.Time
@@ -84,6 +86,9 @@ func (t *tally) add(w *history.Workflow, delivery check.Delivery) {
 		return
 	}
 	t.Group.add(w.End, wait, waited)
+	if waited {
+		t.addWait(w.Scheduled, closed, wait.plain)
+	}
 	if shape := t.Shapes[w.Shape]; shape != nil {
 		shape.add(w.End, wait, waited)
 	}
@@ -252,5 +257,6 @@ func (t *tally) finishWorkflows() {
 	if t.manifest.Durable {
 		t.RepeatedSteps, t.PausesOnKilledWorkers = new(float64(t.pausesRepeated)/float64(max(t.pausesOnKilled, 1))), t.pausesOnKilled
 	}
+	t.CalmAddedWait = summarize(t.calmWaits)
 	t.ReleaseLag, t.EndToEnd = summarize(t.releaseLags), summarize(t.endToEnds)
 }

@@ -67,6 +67,8 @@ type Fault struct {
 	At      Time          `json:"at_us"`
 	Undone  Time          `json:"undone_us"`
 	PutOff  time.Duration `json:"put_off_ns"` // how long it waited, as for a replica to catch up
+	// InZone is set on each of the faults that make up the loss of a zone. Target is then the process's role.
+	InZone bool `json:"in_zone,omitempty"`
 	// LeaseExpired is when a killed or paused worker's last lease was seen to be gone.
 	// It is 0 if the worker came back first.
 	LeaseExpired Time `json:"lease_expired_us"`

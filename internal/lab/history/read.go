@@ -349,5 +349,9 @@ func (f Fault) Hits(log string) bool {
 
 // EndsProcess says whether the process that was hit lost its memory.
 func (f Fault) EndsProcess() bool {
-	return f.Do != string(workload.Pause) && f.Do != string(workload.Isolate)
+	switch workload.Action(f.Do) {
+	case workload.Pause, workload.Isolate, workload.Starve, workload.Delay, workload.Hide:
+		return false
+	}
+	return true
 }

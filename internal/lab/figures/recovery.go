@@ -1,0 +1,97 @@
+package figures
+
+import (
+	"slices"
+	"time"
+
+	"sluice/internal/lab/history"
+	"sluice/internal/lab/workload"
+)
+
+const (
+	// rateBefore is how far before a fault the rate to recover is measured, and keptFor how long it must then be kept.
+	rateBefore, keptFor = 5 * time.Second, 5 * time.Second
+	// settleAfter is the time that the cluster has to route around a fault.
+	settleAfter = 5 * time.Second
+	// calmAfter is how long the wake of a fault lasts.
+	calmAfter = 10 * time.Second
+)
+
+// arrival is a workflow that counts towards the added wait.
+type arrival struct {
+	at   history.Time
+	wait Millis
+}
+
+func onNode(f history.Fault) bool {
+	switch workload.Target(f.Target) {
+	case workload.Leader, workload.Follower, workload.Gateway, workload.Leader.InHome(), workload.Follower.InHome(),
+		"replica", "home": // A collector knows only a process's role.
+		return true
+	}
+	return false
+}
+
+func onDatabase(f history.Fault) bool {
+	return (f.Target == workload.Inventory || f.Target == workload.Ledger) && f.Do != string(workload.Outage)
+}
+
+// addWait takes a workflow that was open between two moments.
+func (t *tally) addWait(opened, closed history.Time, wait Millis) {
+	t.arrivals = append(t.arrivals, arrival{opened, wait})
+	disturbs := func(f history.Fault) bool {
+		return f.At <= closed && (f.Undone == 0 || opened <= f.Undone.Add(calmAfter))
+	}
+	if !slices.ContainsFunc(t.manifest.Faults, disturbs) {
+		t.calmWaits = append(t.calmWaits, wait)
+	}
+}
+
+func (t *tally) addRecovery(f history.Fault) {
+	r := Recovery{Do: f.Do, Process: f.Process, AtSeconds: f.At.Sub(t.manifest.Start).Seconds()}
+	switch {
+	case f.InZone && f.Target == string(workload.Leader): // which stands for all the parts
+		r.Process, r.Took = "a zone", t.recovery(f.At, f.At)
+	case !f.InZone && onNode(f):
+		r.Took, r.SettledWait = t.recovery(f.At, f.At), t.settledWait(f)
+	case onDatabase(f):
+		r.Took = t.recovery(f.At, f.Undone)
+	default:
+		return
+	}
+	t.Recoveries = append(t.Recoveries, r)
+	t.SlowestRecovery, t.WorstSettledWait = max(t.SlowestRecovery, r.Took), max(t.WorstSettledWait, r.SettledWait)
+}
+
+// recovery is the time from since to the first commit from which the next quarter of a second, the next second and keptFor all
+// have 90% of the rate before the fault. The short windows keep the burst that follows a stall from hiding it.
+// The long one is cut short where the load ends.
+func (t *tally) recovery(fault, since history.Time) Millis {
+	from := max(fault.Add(-rateBefore), t.manifest.Start)
+	if from >= fault {
+		return 0
+	}
+	want := 0.9 * rate(t.commits, from, fault)
+	if want == 0 {
+		return 0
+	}
+	for _, at := range t.commits[countBefore(t.commits, since):] {
+		holds := func(until history.Time) bool { return rate(t.commits, at, until) >= want }
+		second := at.Add(time.Second)
+		if holds(at.Add(time.Second/4)) && holds(second) && holds(max(second, min(at.Add(keptFor), t.loadEnd))) {
+			return millis(at.Sub(since))
+		}
+	}
+	return infinite
+}
+
+// settledWait is the p99 of those that arrived from settleAfter into a fault until it was undone.
+func (t *tally) settledWait(f history.Fault) Millis {
+	var waits []Millis
+	for _, a := range t.arrivals {
+		if a.at >= f.At.Add(settleAfter) && (f.Undone == 0 || a.at < f.Undone) {
+			waits = append(waits, a.wait)
+		}
+	}
+	return summarize(waits).P99
+}
