@@ -69,7 +69,7 @@ Nine submissions met an outage of two minutes, with four kills. Each was charged
 
 - **Thinking for longer than `record_memory` does no harm.** A first test said that it did: the read grew too old, so the commit undid the order on top of it. A cure was written, and taken out, since real processes
   committed without it after 100 s. That test had left out the gateway's refreshes. An attempt that does miss them, as after the loss of its gateway, may still fail for its trace, which is safe.
-- **A call from level 3 whose tool was silent leaves no trace.** That is [open](bugs/silent-call-across-an-upgrade.md).
+- **A call from level 3 whose tool was silent left no trace.** That is [closed](bugs/silent-call-across-an-upgrade.md).
 - **With `true`, a retry that is given the same seat fails,** if the undo names only that seat. It cannot be told from a duplicate that is answered with the cancelled booking, so it stays, and the guide says so.
 
 The other changed tests are as strict as they were. No test has an outage with a scope at level 4, where a scope is no special case.

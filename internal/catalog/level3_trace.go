@@ -3,6 +3,8 @@ package catalog
 import (
 	"slices"
 	"strings"
+
+	"sluice/internal/transport/wire"
 )
 
 // EntriesStateTraces reports whether an entry has undo_leaves_trace, which a gateway of level 3 knows only of other tools.
@@ -13,4 +15,15 @@ func (c *Catalog) EntriesStateTraces() bool {
 // CheckStatedButTraces is CheckStated at level 3.
 func (c *Catalog) CheckStatedButTraces(name string) error {
 	return reportUnstated(name, slices.DeleteFunc(c.unstated(), func(line string) bool { return strings.HasSuffix(line, statesTrace) }))
+}
+
+// ErasingTools returns the reversible tools that say undo_leaves_trace = false.
+func (c *Catalog) ErasingTools() *wire.ErasingTools {
+	erasing := &wire.ErasingTools{}
+	for _, t := range inOrder(c.Tools) {
+		if t.statesTrace && !t.UndoLeavesTrace {
+			erasing.Routes = append(erasing.Routes, wire.ToolRoute(t.Name))
+		}
+	}
+	return erasing
 }

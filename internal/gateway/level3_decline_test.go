@@ -10,7 +10,6 @@ import (
 
 	"sluice/api"
 	"sluice/internal/gateway/driver"
-	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 )
 
@@ -29,7 +28,7 @@ func (r *rig) chooseLevel(c *wire.Command) {
 }
 
 func (r *rig) finishUpgrade(gatewayHears bool) {
-	reply := <-r.apply(&wire.Command{Body: &wire.Command_RaiseLevel{RaiseLevel: 4}}, 0)
+	reply := <-r.apply(&wire.Command{ErasingTools: r.gateway.Catalog().ErasingTools(), Body: &wire.Command_RaiseLevel{RaiseLevel: 4}}, 0)
 	if r.want("the level", reply.GetStatus().GetLevel(), 4); gatewayHears {
 		r.gateway.status.Store(reply.Status)
 	}
@@ -61,19 +60,23 @@ func TestASilentToolLeavesATraceOnlyFromLevel4(t *testing.T) {
 }
 
 func TestASilentToolsCallThatIsUndoneAfterTheUpgradeLeavesATrace(t *testing.T) {
-	if knownbug.Open(t, "silent-call-across-an-upgrade", "the commit: got COMMITTED") {
-		return
-	}
 	atLevel3(t)
-	(&shop{silent: true, keepsTrace: true}).serve(t, func(r *rig) {
-		a := r.begin("a")
-		a.call("add_fee", "ann", 1)
-		r.finishUpgrade(true)
-		a.abort()
-		a = a.retry()
-		r.want("it finds an order", a.call("paid", "ann", 0), true)
-		r.want("the commit", a.commit(), metTrace)
-	})
+	for _, silent := range []bool{true, false} {
+		for _, loggedLate := range []bool{false, true} { // by a gateway that has not yet heard of the upgrade
+			(&shop{silent: silent, keepsTrace: silent}).serve(t, func(r *rig) {
+				a := r.begin("a")
+				if loggedLate {
+					r.finishUpgrade(false)
+				}
+				a.call("add_fee", "ann", 1)
+				r.finishUpgrade(true)
+				a.abort()
+				a = a.retry()
+				r.want("it finds an order", a.call("paid", "ann", 0), silent)
+				r.want("the commit", a.commit(), map[bool]string{true: metTrace, false: "COMMITTED"}[silent])
+			})
+		}
+	}
 }
 
 func TestAFailureThatStillHoldsCostsNoRepair(t *testing.T) {

@@ -58,7 +58,7 @@ func (t *Attempt) describeTrace(c *Call, logCall *wire.LogCall) {
 		p.LeavesTrace = tool.DeclaresTrace()
 		return
 	}
-	p.LeavesTrace = tool.UndoLeavesTrace
+	p.DescribesTrace, p.LeavesTrace = true, tool.UndoLeavesTrace
 	if p.LeavesTrace {
 		p.UndoDigest, p.UndoPaths = c.reversible.DescribeUndo()
 		logCall.Beneath = slices.DeleteFunc(t.told(t.calls[:c.index]), func(told *wire.Told) bool {

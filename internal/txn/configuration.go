@@ -380,7 +380,7 @@ func (m *Machine) outdatedPendingCall(p *wire.PendingCall) *api.Error {
 
 // raiseLevel switches on the rules of the next level, from this position of the log on. The gateway
 // that sends it has asked every replica. One that has been put back since then stops here.
-func (m *Machine) raiseLevel(level uint32) *wire.Reply {
+func (m *Machine) raiseLevel(level uint32, erasing *wire.ErasingTools) *wire.Reply {
 	switch now := m.log.Level(); {
 	case level <= now:
 	case now == 0 || level > now+1:
@@ -388,6 +388,7 @@ func (m *Machine) raiseLevel(level uint32) *wire.Reply {
 	default:
 		wire.RequireLevel(level)
 		m.log.Settings.Level = level
+		m.noteErasingTools(erasing)
 		m.submissions.LeaveLevel3()
 		m.dispatch.ShareSettings()
 	}

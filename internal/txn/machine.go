@@ -175,7 +175,7 @@ func (m *Machine) execute(gateway uint64, command *wire.Command) *wire.Reply {
 	case *wire.Command_Chunks:
 		return m.dispatch.Receive(body.Chunks)
 	case *wire.Command_RaiseLevel:
-		return m.raiseLevel(body.RaiseLevel)
+		return m.raiseLevel(body.RaiseLevel, command.ErasingTools)
 	case *wire.Command_AddHome:
 		return m.dispatch.AddHome(body.AddHome)
 	case *wire.Command_PauseReturns:

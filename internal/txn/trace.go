@@ -24,6 +24,8 @@ func (m *Machine) noteAnswersBeneath(t *attempts.Attempt, answers []*wire.Told) 
 // noteTrace takes a call whose undo is about to enter the outbox.
 func (m *Machine) noteTrace(t *attempts.Attempt, c *attempts.Call) {
 	switch {
+	case m.mayLeaveUndescribedTrace(c):
+		m.traces.LeaveUndescribed(t.Id.Workflow, &c.PendingCall)
 	case !c.LeavesTrace:
 	case m.tracesTouchAll():
 		m.traces.LeaveOnAll(t.Id.Workflow, c.Tool)

@@ -23,7 +23,11 @@ func (a admin) Upgrade(ctx context.Context, _ *api.UpgradeRequest) (*api.Upgrade
 	if err := checkWorkers(status); err != nil {
 		return nil, err
 	}
-	reply, err := a.gateway.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_RaiseLevel{RaiseLevel: wire.Level}})
+	erasing, err := a.gateway.ErasingTools(ctx)
+	if err != nil {
+		return typed(&api.UpgradeResponse{}, err)
+	}
+	reply, err := a.gateway.LeaderClient.Do(ctx, &wire.Command{ErasingTools: erasing, Body: &wire.Command_RaiseLevel{RaiseLevel: wire.Level}})
 	if err == nil && reply.Error != nil {
 		err = reply.Error
 	}

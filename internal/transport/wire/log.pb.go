@@ -125,7 +125,7 @@ func (x Op_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Op_Kind.Descriptor instead.
 func (Op_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{33, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{34, 0}
 }
 
 type Decider_Kind int32
@@ -174,7 +174,7 @@ func (x Decider_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decider_Kind.Descriptor instead.
 func (Decider_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{44, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{45, 0}
 }
 
 type Verdict_Kind int32
@@ -232,7 +232,7 @@ func (x Verdict_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Verdict_Kind.Descriptor instead.
 func (Verdict_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{53, 0}
 }
 
 // What a json or jsonb parameter of its statement, or of its undo, makes of a string.
@@ -282,7 +282,7 @@ func (x Payload_Strings) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Payload_Strings.Descriptor instead.
 func (Payload_Strings) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77, 0}
 }
 
 type Links_Followers int32
@@ -331,7 +331,7 @@ func (x Links_Followers) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Links_Followers.Descriptor instead.
 func (Links_Followers) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79, 0}
 }
 
 type Result_Kind int32
@@ -383,7 +383,7 @@ func (x Result_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Kind.Descriptor instead.
 func (Result_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88, 0}
 }
 
 // Entry is the payload of one Raft entry, and the only way that time reaches
@@ -516,12 +516,13 @@ func (x *Batch) GetCommands() []*Command {
 // every unanswered one again, in the original order, before any new one. Its
 // reply may come with a much later entry, and there may be more than one.
 type Command struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Id          uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`                                                                                                                   // unique for its gateway, and not 0
-	Attempt     *Attempt               `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"`                                                                                                          // for begin to abort
-	Lookup      *Lookup                `protobuf:"bytes,19,opt,name=lookup,proto3" json:"lookup,omitempty"`                                                                                                           // with attempt, unless the cluster has only its built-in home
-	TimeoutsMs  map[string]int64       `protobuf:"bytes,870,rep,name=timeouts_ms,json=timeoutsMs,proto3" json:"timeouts_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`     // with resolve, by service
-	LifetimesMs map[string]int64       `protobuf:"bytes,6520,rep,name=lifetimes_ms,json=lifetimesMs,proto3" json:"lifetimes_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // with resolve, by route, for the tools whose calls expire
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Id           uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`                                                                                                                   // unique for its gateway, and not 0
+	Attempt      *Attempt               `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"`                                                                                                          // for begin to abort
+	Lookup       *Lookup                `protobuf:"bytes,19,opt,name=lookup,proto3" json:"lookup,omitempty"`                                                                                                           // with attempt, unless the cluster has only its built-in home
+	TimeoutsMs   map[string]int64       `protobuf:"bytes,870,rep,name=timeouts_ms,json=timeoutsMs,proto3" json:"timeouts_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`     // with resolve, by service
+	LifetimesMs  map[string]int64       `protobuf:"bytes,6520,rep,name=lifetimes_ms,json=lifetimesMs,proto3" json:"lifetimes_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // with resolve, by route, for the tools whose calls expire
+	ErasingTools *ErasingTools          `protobuf:"bytes,1240,opt,name=erasing_tools,json=erasingTools,proto3" json:"erasing_tools,omitempty"`                                                                         // with raise_level, from level 3
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Command_Begin
@@ -625,6 +626,13 @@ func (x *Command) GetTimeoutsMs() map[string]int64 {
 func (x *Command) GetLifetimesMs() map[string]int64 {
 	if x != nil {
 		return x.LifetimesMs
+	}
+	return nil
+}
+
+func (x *Command) GetErasingTools() *ErasingTools {
+	if x != nil {
+		return x.ErasingTools
 	}
 	return nil
 }
@@ -3359,6 +3367,51 @@ func (x *LogCall) GetBeneath() []*Told {
 	return nil
 }
 
+// ErasingTools names the tools that say undo_leaves_trace = false as level 3 ends.
+type ErasingTools struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Routes        []string               `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ErasingTools) Reset() {
+	*x = ErasingTools{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ErasingTools) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ErasingTools) ProtoMessage() {}
+
+func (x *ErasingTools) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ErasingTools.ProtoReflect.Descriptor instead.
+func (*ErasingTools) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ErasingTools) GetRoutes() []string {
+	if x != nil {
+		return x.Routes
+	}
+	return nil
+}
+
 // PendingCall is a reversible call that has been logged and is not yet settled.
 type PendingCall struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -3377,6 +3430,7 @@ type PendingCall struct {
 	FreshForMs           int64                  `protobuf:"varint,90,opt,name=fresh_for_ms,json=freshForMs,proto3" json:"fresh_for_ms,omitempty"` // unless 0, a commit may rest on it for only so long after
 	MadeWallMs           int64                  `protobuf:"varint,91,opt,name=made_wall_ms,json=madeWallMs,proto3" json:"made_wall_ms,omitempty"`
 	OverByUs             int64                  `protobuf:"varint,6400,opt,name=over_by_us,json=overByUs,proto3" json:"over_by_us,omitempty"`                                 // with fresh_for_ms and a result: when it has surely run out, by the log's clock
+	DescribesTrace       bool                   `protobuf:"varint,1240,opt,name=describes_trace,json=describesTrace,proto3" json:"describes_trace,omitempty"`                 // the next three follow the rules of level 4
 	LeavesTrace          bool                   `protobuf:"varint,5400,opt,name=leaves_trace,json=leavesTrace,proto3" json:"leaves_trace,omitempty"`                          // its service still shows it after its undo
 	UndoPaths            []string               `protobuf:"bytes,1000,rep,name=undo_paths,json=undoPaths,proto3" json:"undo_paths,omitempty"`                                 // with leaves_trace: what its undo takes from its result, and
 	UndoDigest           uint64                 `protobuf:"fixed64,1001,opt,name=undo_digest,json=undoDigest,proto3" json:"undo_digest,omitempty"`                            // a digest of the rest of that undo
@@ -3394,7 +3448,7 @@ type PendingCall struct {
 
 func (x *PendingCall) Reset() {
 	*x = PendingCall{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[24]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3406,7 +3460,7 @@ func (x *PendingCall) String() string {
 func (*PendingCall) ProtoMessage() {}
 
 func (x *PendingCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[24]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3419,7 +3473,7 @@ func (x *PendingCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingCall.ProtoReflect.Descriptor instead.
 func (*PendingCall) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{24}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PendingCall) GetName() []byte {
@@ -3527,6 +3581,13 @@ func (x *PendingCall) GetOverByUs() int64 {
 	return 0
 }
 
+func (x *PendingCall) GetDescribesTrace() bool {
+	if x != nil {
+		return x.DescribesTrace
+	}
+	return false
+}
+
 func (x *PendingCall) GetLeavesTrace() bool {
 	if x != nil {
 		return x.LeavesTrace
@@ -3614,7 +3675,7 @@ type Undo struct {
 
 func (x *Undo) Reset() {
 	*x = Undo{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[25]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3626,7 +3687,7 @@ func (x *Undo) String() string {
 func (*Undo) ProtoMessage() {}
 
 func (x *Undo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[25]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3639,7 +3700,7 @@ func (x *Undo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undo.ProtoReflect.Descriptor instead.
 func (*Undo) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{25}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Undo) GetEffects() []uint64 {
@@ -3689,7 +3750,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[26]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3701,7 +3762,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[26]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3714,7 +3775,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{26}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Seal) GetNumber() uint32 {
@@ -3933,7 +3994,7 @@ type Told struct {
 
 func (x *Told) Reset() {
 	*x = Told{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[27]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3945,7 +4006,7 @@ func (x *Told) String() string {
 func (*Told) ProtoMessage() {}
 
 func (x *Told) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[27]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3958,7 +4019,7 @@ func (x *Told) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Told.ProtoReflect.Descriptor instead.
 func (*Told) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{27}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Told) GetRoute() string {
@@ -3999,7 +4060,7 @@ type Answers struct {
 
 func (x *Answers) Reset() {
 	*x = Answers{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[28]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4011,7 +4072,7 @@ func (x *Answers) String() string {
 func (*Answers) ProtoMessage() {}
 
 func (x *Answers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[28]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4024,7 +4085,7 @@ func (x *Answers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answers.ProtoReflect.Descriptor instead.
 func (*Answers) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{28}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Answers) GetWorkflow() string {
@@ -4054,7 +4115,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[29]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4066,7 +4127,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[29]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4079,7 +4140,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{29}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Standing) GetCalls() []*Standing_Call {
@@ -4125,7 +4186,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[30]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4137,7 +4198,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[30]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4150,7 +4211,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{30}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Ask) GetPreview() *api.Preview {
@@ -4212,7 +4273,7 @@ type Access struct {
 
 func (x *Access) Reset() {
 	*x = Access{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[31]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4224,7 +4285,7 @@ func (x *Access) String() string {
 func (*Access) ProtoMessage() {}
 
 func (x *Access) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[31]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4237,7 +4298,7 @@ func (x *Access) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Access.ProtoReflect.Descriptor instead.
 func (*Access) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{31}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Access) GetBase() *Base {
@@ -4312,7 +4373,7 @@ type Search struct {
 
 func (x *Search) Reset() {
 	*x = Search{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[32]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4324,7 +4385,7 @@ func (x *Search) String() string {
 func (*Search) ProtoMessage() {}
 
 func (x *Search) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[32]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4337,7 +4398,7 @@ func (x *Search) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Search.ProtoReflect.Descriptor instead.
 func (*Search) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{32}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Search) GetCollection() string {
@@ -4404,7 +4465,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[33]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4416,7 +4477,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[33]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4429,7 +4490,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{33}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Op) GetKind() Op_Kind {
@@ -4507,7 +4568,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[34]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4519,7 +4580,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[34]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4532,7 +4593,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{34}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Held) GetService() string {
@@ -4669,7 +4730,7 @@ type Stale struct {
 
 func (x *Stale) Reset() {
 	*x = Stale{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4681,7 +4742,7 @@ func (x *Stale) String() string {
 func (*Stale) ProtoMessage() {}
 
 func (x *Stale) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4694,7 +4755,7 @@ func (x *Stale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stale.ProtoReflect.Descriptor instead.
 func (*Stale) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{35}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Stale) GetHadClaims() bool {
@@ -4799,7 +4860,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4811,7 +4872,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4824,7 +4885,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{36}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Refusal) GetBound() string {
@@ -4852,7 +4913,7 @@ type KeepAlive struct {
 
 func (x *KeepAlive) Reset() {
 	*x = KeepAlive{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4864,7 +4925,7 @@ func (x *KeepAlive) String() string {
 func (*KeepAlive) ProtoMessage() {}
 
 func (x *KeepAlive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4877,7 +4938,7 @@ func (x *KeepAlive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAlive.ProtoReflect.Descriptor instead.
 func (*KeepAlive) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{37}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *KeepAlive) GetAbsent() bool {
@@ -4909,7 +4970,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4921,7 +4982,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4934,7 +4995,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{38}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Abort) GetReason() *api.Error {
@@ -4991,7 +5052,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5003,7 +5064,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5016,7 +5077,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{39}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Submit) GetRequest() *api.SubmitRequest {
@@ -5051,7 +5112,7 @@ type Excuse struct {
 
 func (x *Excuse) Reset() {
 	*x = Excuse{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5063,7 +5124,7 @@ func (x *Excuse) String() string {
 func (*Excuse) ProtoMessage() {}
 
 func (x *Excuse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5076,7 +5137,7 @@ func (x *Excuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Excuse.ProtoReflect.Descriptor instead.
 func (*Excuse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{40}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Excuse) GetWorkflow() string {
@@ -5104,7 +5165,7 @@ type PauseWithReads struct {
 
 func (x *PauseWithReads) Reset() {
 	*x = PauseWithReads{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5116,7 +5177,7 @@ func (x *PauseWithReads) String() string {
 func (*PauseWithReads) ProtoMessage() {}
 
 func (x *PauseWithReads) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5129,7 +5190,7 @@ func (x *PauseWithReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseWithReads.ProtoReflect.Descriptor instead.
 func (*PauseWithReads) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{41}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PauseWithReads) GetRelease() *api.Release {
@@ -5161,7 +5222,7 @@ type BuriedRead struct {
 
 func (x *BuriedRead) Reset() {
 	*x = BuriedRead{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5173,7 +5234,7 @@ func (x *BuriedRead) String() string {
 func (*BuriedRead) ProtoMessage() {}
 
 func (x *BuriedRead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5186,7 +5247,7 @@ func (x *BuriedRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuriedRead.ProtoReflect.Descriptor instead.
 func (*BuriedRead) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{42}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *BuriedRead) GetName() []byte {
@@ -5236,7 +5297,7 @@ type Take struct {
 
 func (x *Take) Reset() {
 	*x = Take{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5248,7 +5309,7 @@ func (x *Take) String() string {
 func (*Take) ProtoMessage() {}
 
 func (x *Take) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5261,7 +5322,7 @@ func (x *Take) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Take.ProtoReflect.Descriptor instead.
 func (*Take) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{43}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Take) GetRequest() *api.Take {
@@ -5301,7 +5362,7 @@ type Decider struct {
 
 func (x *Decider) Reset() {
 	*x = Decider{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5313,7 +5374,7 @@ func (x *Decider) String() string {
 func (*Decider) ProtoMessage() {}
 
 func (x *Decider) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5326,7 +5387,7 @@ func (x *Decider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decider.ProtoReflect.Descriptor instead.
 func (*Decider) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{44}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Decider) GetKind() Decider_Kind {
@@ -5387,7 +5448,7 @@ type Intents struct {
 
 func (x *Intents) Reset() {
 	*x = Intents{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5399,7 +5460,7 @@ func (x *Intents) String() string {
 func (*Intents) ProtoMessage() {}
 
 func (x *Intents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5412,7 +5473,7 @@ func (x *Intents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intents.ProtoReflect.Descriptor instead.
 func (*Intents) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{45}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Intents) GetService() string {
@@ -5475,7 +5536,7 @@ type BranchMark struct {
 
 func (x *BranchMark) Reset() {
 	*x = BranchMark{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5487,7 +5548,7 @@ func (x *BranchMark) String() string {
 func (*BranchMark) ProtoMessage() {}
 
 func (x *BranchMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5500,7 +5561,7 @@ func (x *BranchMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BranchMark.ProtoReflect.Descriptor instead.
 func (*BranchMark) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{46}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *BranchMark) GetService() string {
@@ -5532,7 +5593,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5544,7 +5605,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5557,7 +5618,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{47}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Intent) GetNumber() uint64 {
@@ -5616,7 +5677,7 @@ type StoppedIntent struct {
 
 func (x *StoppedIntent) Reset() {
 	*x = StoppedIntent{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5628,7 +5689,7 @@ func (x *StoppedIntent) String() string {
 func (*StoppedIntent) ProtoMessage() {}
 
 func (x *StoppedIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5641,7 +5702,7 @@ func (x *StoppedIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedIntent.ProtoReflect.Descriptor instead.
 func (*StoppedIntent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{48}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *StoppedIntent) GetService() string {
@@ -5695,7 +5756,7 @@ type Verdicts struct {
 
 func (x *Verdicts) Reset() {
 	*x = Verdicts{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5707,7 +5768,7 @@ func (x *Verdicts) String() string {
 func (*Verdicts) ProtoMessage() {}
 
 func (x *Verdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5720,7 +5781,7 @@ func (x *Verdicts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdicts.ProtoReflect.Descriptor instead.
 func (*Verdicts) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{49}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Verdicts) GetService() string {
@@ -5782,7 +5843,7 @@ type Steps struct {
 
 func (x *Steps) Reset() {
 	*x = Steps{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5794,7 +5855,7 @@ func (x *Steps) String() string {
 func (*Steps) ProtoMessage() {}
 
 func (x *Steps) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5807,7 +5868,7 @@ func (x *Steps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Steps.ProtoReflect.Descriptor instead.
 func (*Steps) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{50}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Steps) GetSteps() []*Step {
@@ -5837,7 +5898,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5849,7 +5910,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5862,7 +5923,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{51}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Step) GetResource() string {
@@ -5935,7 +5996,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5947,7 +6008,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5960,7 +6021,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Verdict) GetKind() Verdict_Kind {
@@ -6036,7 +6097,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6048,7 +6109,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6061,7 +6122,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{53}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Row) GetResource() string {
@@ -6091,7 +6152,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6103,7 +6164,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6116,7 +6177,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{54}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Join) GetSettings() *Settings {
@@ -6161,7 +6222,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6173,7 +6234,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6186,7 +6247,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{55}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Configure) GetRequest() *api.ConfigureRequest {
@@ -6238,7 +6299,7 @@ type EarlierSchema struct {
 
 func (x *EarlierSchema) Reset() {
 	*x = EarlierSchema{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6250,7 +6311,7 @@ func (x *EarlierSchema) String() string {
 func (*EarlierSchema) ProtoMessage() {}
 
 func (x *EarlierSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6263,7 +6324,7 @@ func (x *EarlierSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierSchema.ProtoReflect.Descriptor instead.
 func (*EarlierSchema) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *EarlierSchema) GetTool() string {
@@ -6312,7 +6373,7 @@ type EarlierRequests struct {
 
 func (x *EarlierRequests) Reset() {
 	*x = EarlierRequests{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6324,7 +6385,7 @@ func (x *EarlierRequests) String() string {
 func (*EarlierRequests) ProtoMessage() {}
 
 func (x *EarlierRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6337,7 +6398,7 @@ func (x *EarlierRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierRequests.ProtoReflect.Descriptor instead.
 func (*EarlierRequests) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *EarlierRequests) GetRequest() []string {
@@ -6365,7 +6426,7 @@ type EarlierOutcomeMemory struct {
 
 func (x *EarlierOutcomeMemory) Reset() {
 	*x = EarlierOutcomeMemory{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6377,7 +6438,7 @@ func (x *EarlierOutcomeMemory) String() string {
 func (*EarlierOutcomeMemory) ProtoMessage() {}
 
 func (x *EarlierOutcomeMemory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6390,7 +6451,7 @@ func (x *EarlierOutcomeMemory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierOutcomeMemory.ProtoReflect.Descriptor instead.
 func (*EarlierOutcomeMemory) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *EarlierOutcomeMemory) GetRaisedWallMs() int64 {
@@ -6429,7 +6490,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6441,7 +6502,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6454,7 +6515,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Configuration) GetVersion() uint64 {
@@ -6565,7 +6626,7 @@ type Declare struct {
 
 func (x *Declare) Reset() {
 	*x = Declare{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6577,7 +6638,7 @@ func (x *Declare) String() string {
 func (*Declare) ProtoMessage() {}
 
 func (x *Declare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6590,7 +6651,7 @@ func (x *Declare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declare.ProtoReflect.Descriptor instead.
 func (*Declare) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Declare) GetReplaces() uint64 {
@@ -6660,7 +6721,7 @@ type DroppedTool struct {
 
 func (x *DroppedTool) Reset() {
 	*x = DroppedTool{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6672,7 +6733,7 @@ func (x *DroppedTool) String() string {
 func (*DroppedTool) ProtoMessage() {}
 
 func (x *DroppedTool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6685,7 +6746,7 @@ func (x *DroppedTool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DroppedTool.ProtoReflect.Descriptor instead.
 func (*DroppedTool) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *DroppedTool) GetName() string {
@@ -6763,7 +6824,7 @@ type EarlierLifetime struct {
 
 func (x *EarlierLifetime) Reset() {
 	*x = EarlierLifetime{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6775,7 +6836,7 @@ func (x *EarlierLifetime) String() string {
 func (*EarlierLifetime) ProtoMessage() {}
 
 func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6788,7 +6849,7 @@ func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierLifetime.ProtoReflect.Descriptor instead.
 func (*EarlierLifetime) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *EarlierLifetime) GetService() string {
@@ -6824,7 +6885,7 @@ type LoweredLifetime struct {
 
 func (x *LoweredLifetime) Reset() {
 	*x = LoweredLifetime{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6836,7 +6897,7 @@ func (x *LoweredLifetime) String() string {
 func (*LoweredLifetime) ProtoMessage() {}
 
 func (x *LoweredLifetime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6849,7 +6910,7 @@ func (x *LoweredLifetime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoweredLifetime.ProtoReflect.Descriptor instead.
 func (*LoweredLifetime) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *LoweredLifetime) GetRoute() string {
@@ -6882,7 +6943,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6894,7 +6955,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6907,7 +6968,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
 }
 
 type Identity struct {
@@ -6920,7 +6981,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6932,7 +6993,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6945,7 +7006,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Identity) GetCluster() string {
@@ -6985,7 +7046,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6997,7 +7058,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7010,7 +7071,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Settings) GetLeaseUs() int64 {
@@ -7129,7 +7190,7 @@ type EmbeddedCollection struct {
 
 func (x *EmbeddedCollection) Reset() {
 	*x = EmbeddedCollection{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7141,7 +7202,7 @@ func (x *EmbeddedCollection) String() string {
 func (*EmbeddedCollection) ProtoMessage() {}
 
 func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7154,7 +7215,7 @@ func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmbeddedCollection.ProtoReflect.Descriptor instead.
 func (*EmbeddedCollection) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *EmbeddedCollection) GetName() string {
@@ -7187,7 +7248,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7199,7 +7260,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7212,7 +7273,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Route) GetName() string {
@@ -7278,7 +7339,7 @@ type ServiceLimits struct {
 
 func (x *ServiceLimits) Reset() {
 	*x = ServiceLimits{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7290,7 +7351,7 @@ func (x *ServiceLimits) String() string {
 func (*ServiceLimits) ProtoMessage() {}
 
 func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7303,7 +7364,7 @@ func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLimits.ProtoReflect.Descriptor instead.
 func (*ServiceLimits) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ServiceLimits) GetName() string {
@@ -7366,7 +7427,7 @@ type HeartbeatBatch struct {
 
 func (x *HeartbeatBatch) Reset() {
 	*x = HeartbeatBatch{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7378,7 +7439,7 @@ func (x *HeartbeatBatch) String() string {
 func (*HeartbeatBatch) ProtoMessage() {}
 
 func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7391,7 +7452,7 @@ func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatBatch.ProtoReflect.Descriptor instead.
 func (*HeartbeatBatch) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *HeartbeatBatch) GetLeases() []uint64 {
@@ -7461,7 +7522,7 @@ type Offers struct {
 
 func (x *Offers) Reset() {
 	*x = Offers{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7473,7 +7534,7 @@ func (x *Offers) String() string {
 func (*Offers) ProtoMessage() {}
 
 func (x *Offers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7486,7 +7547,7 @@ func (x *Offers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offers.ProtoReflect.Descriptor instead.
 func (*Offers) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Offers) GetNumber() uint64 {
@@ -7513,7 +7574,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7525,7 +7586,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7538,7 +7599,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Offer) GetService() string {
@@ -7572,7 +7633,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7584,7 +7645,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7597,7 +7658,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Forward) GetFrom() uint64 {
@@ -7660,7 +7721,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7672,7 +7733,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7685,7 +7746,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Ticket) GetReport() *Report {
@@ -7713,7 +7774,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7725,7 +7786,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7738,7 +7799,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Grant) GetWorker() string {
@@ -7768,7 +7829,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7780,7 +7841,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7793,7 +7854,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Payload) GetTool() string {
@@ -7870,7 +7931,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7882,7 +7943,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7895,7 +7956,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Effect) GetId() uint64 {
@@ -8218,7 +8279,7 @@ type Links struct {
 
 func (x *Links) Reset() {
 	*x = Links{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8230,7 +8291,7 @@ func (x *Links) String() string {
 func (*Links) ProtoMessage() {}
 
 func (x *Links) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8243,7 +8304,7 @@ func (x *Links) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Links.ProtoReflect.Descriptor instead.
 func (*Links) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Links) GetInherited() bool {
@@ -8713,7 +8774,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8725,7 +8786,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8738,7 +8799,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Write) GetResource() string {
@@ -8774,7 +8835,7 @@ type Reference struct {
 
 func (x *Reference) Reset() {
 	*x = Reference{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8786,7 +8847,7 @@ func (x *Reference) String() string {
 func (*Reference) ProtoMessage() {}
 
 func (x *Reference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8799,7 +8860,7 @@ func (x *Reference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reference.ProtoReflect.Descriptor instead.
 func (*Reference) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Reference) GetIndex() uint32 {
@@ -8845,7 +8906,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8857,7 +8918,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8870,7 +8931,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Job) GetGrant() uint64 {
@@ -8920,7 +8981,7 @@ type Assigned struct {
 
 func (x *Assigned) Reset() {
 	*x = Assigned{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8932,7 +8993,7 @@ func (x *Assigned) String() string {
 func (*Assigned) ProtoMessage() {}
 
 func (x *Assigned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8945,7 +9006,7 @@ func (x *Assigned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assigned.ProtoReflect.Descriptor instead.
 func (*Assigned) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Assigned) GetGateway() uint64 {
@@ -8985,7 +9046,7 @@ type Send struct {
 
 func (x *Send) Reset() {
 	*x = Send{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8997,7 +9058,7 @@ func (x *Send) String() string {
 func (*Send) ProtoMessage() {}
 
 func (x *Send) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9010,7 +9071,7 @@ func (x *Send) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Send.ProtoReflect.Descriptor instead.
 func (*Send) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{83}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Send) GetEffect() uint64 {
@@ -9071,7 +9132,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9083,7 +9144,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9096,7 +9157,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{84}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Report) GetEffect() uint64 {
@@ -9164,7 +9225,7 @@ type Postponement struct {
 
 func (x *Postponement) Reset() {
 	*x = Postponement{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9176,7 +9237,7 @@ func (x *Postponement) String() string {
 func (*Postponement) ProtoMessage() {}
 
 func (x *Postponement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9189,7 +9250,7 @@ func (x *Postponement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
 func (*Postponement) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{85}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Postponement) GetPauseUs() int64 {
@@ -9259,7 +9320,7 @@ type Failing struct {
 
 func (x *Failing) Reset() {
 	*x = Failing{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9271,7 +9332,7 @@ func (x *Failing) String() string {
 func (*Failing) ProtoMessage() {}
 
 func (x *Failing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9284,7 +9345,7 @@ func (x *Failing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failing.ProtoReflect.Descriptor instead.
 func (*Failing) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Failing) GetCount() uint32 {
@@ -9368,7 +9429,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9380,7 +9441,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9393,7 +9454,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Result) GetKind() Result_Kind {
@@ -9515,7 +9576,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9527,7 +9588,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9540,7 +9601,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Receipt) GetBase() *Base {
@@ -9590,7 +9651,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9602,7 +9663,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9615,7 +9676,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{89}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Digest) GetLeadership() uint64 {
@@ -9652,7 +9713,7 @@ type Standing_Call struct {
 
 func (x *Standing_Call) Reset() {
 	*x = Standing_Call{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9664,7 +9725,7 @@ func (x *Standing_Call) String() string {
 func (*Standing_Call) ProtoMessage() {}
 
 func (x *Standing_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9677,7 +9738,7 @@ func (x *Standing_Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing_Call.ProtoReflect.Descriptor instead.
 func (*Standing_Call) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{29, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{30, 0}
 }
 
 func (x *Standing_Call) GetEffect() uint64 {
@@ -9730,14 +9791,15 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"leadership\"S\n" +
 	"\x05Batch\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x120\n" +
-	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xf8\x10\n" +
+	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xb9\x11\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\aattempt\x18\x02 \x01(\v2\x14.sluice.wire.AttemptR\aattempt\x12+\n" +
 	"\x06lookup\x18\x13 \x01(\v2\x13.sluice.wire.LookupR\x06lookup\x12F\n" +
 	"\vtimeouts_ms\x18\xe6\x06 \x03(\v2$.sluice.wire.Command.TimeoutsMsEntryR\n" +
 	"timeoutsMs\x12I\n" +
-	"\flifetimes_ms\x18\xf82 \x03(\v2%.sluice.wire.Command.LifetimesMsEntryR\vlifetimesMs\x12*\n" +
+	"\flifetimes_ms\x18\xf82 \x03(\v2%.sluice.wire.Command.LifetimesMsEntryR\vlifetimesMs\x12?\n" +
+	"\rerasing_tools\x18\xd8\t \x01(\v2\x19.sluice.wire.ErasingToolsR\ferasingTools\x12*\n" +
 	"\x05begin\x18\x03 \x01(\v2\x12.sluice.wire.BeginH\x00R\x05begin\x12'\n" +
 	"\x04read\x18\x04 \x01(\v2\x11.sluice.wire.ReadH\x00R\x04read\x12:\n" +
 	"\vopaque_read\x18\x05 \x01(\v2\x17.sluice.wire.OpaqueReadH\x00R\n" +
@@ -9982,7 +10044,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\aLogCall\x12;\n" +
 	"\fpending_call\x18\x01 \x01(\v2\x18.sluice.wire.PendingCallR\vpendingCall\x12\x1a\n" +
 	"\binformed\x18x \x01(\bR\binformed\x12,\n" +
-	"\abeneath\x18\xe8\a \x03(\v2\x11.sluice.wire.ToldR\abeneath\"\xdd\x06\n" +
+	"\abeneath\x18\xe8\a \x03(\v2\x11.sluice.wire.ToldR\abeneath\"&\n" +
+	"\fErasingTools\x12\x16\n" +
+	"\x06routes\x18\x01 \x03(\tR\x06routes\"\x87\a\n" +
 	"\vPendingCall\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12#\n" +
 	"\rmade_clock_us\x18\xc8\x06 \x01(\x03R\vmadeClockUs\x12\x17\n" +
@@ -10001,7 +10065,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\fmade_wall_ms\x18[ \x01(\x03R\n" +
 	"madeWallMs\x12\x1d\n" +
 	"\n" +
-	"over_by_us\x18\x802 \x01(\x03R\boverByUs\x12\"\n" +
+	"over_by_us\x18\x802 \x01(\x03R\boverByUs\x12(\n" +
+	"\x0fdescribes_trace\x18\xd8\t \x01(\bR\x0edescribesTrace\x12\"\n" +
 	"\fleaves_trace\x18\x98* \x01(\bR\vleavesTrace\x12\x1e\n" +
 	"\n" +
 	"undo_paths\x18\xe8\a \x03(\tR\tundoPaths\x12 \n" +
@@ -10657,7 +10722,7 @@ func file_internal_transport_wire_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 93)
+var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 94)
 var file_internal_transport_wire_log_proto_goTypes = []any{
 	(Base_State)(0),                     // 0: sluice.wire.Base.State
 	(Op_Kind)(0),                        // 1: sluice.wire.Op.Kind
@@ -10690,307 +10755,309 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*Watched)(nil),                     // 28: sluice.wire.Watched
 	(*OpaqueRead)(nil),                  // 29: sluice.wire.OpaqueRead
 	(*LogCall)(nil),                     // 30: sluice.wire.LogCall
-	(*PendingCall)(nil),                 // 31: sluice.wire.PendingCall
-	(*Undo)(nil),                        // 32: sluice.wire.Undo
-	(*Seal)(nil),                        // 33: sluice.wire.Seal
-	(*Told)(nil),                        // 34: sluice.wire.Told
-	(*Answers)(nil),                     // 35: sluice.wire.Answers
-	(*Standing)(nil),                    // 36: sluice.wire.Standing
-	(*Ask)(nil),                         // 37: sluice.wire.Ask
-	(*Access)(nil),                      // 38: sluice.wire.Access
-	(*Search)(nil),                      // 39: sluice.wire.Search
-	(*Op)(nil),                          // 40: sluice.wire.Op
-	(*Held)(nil),                        // 41: sluice.wire.Held
-	(*Stale)(nil),                       // 42: sluice.wire.Stale
-	(*Refusal)(nil),                     // 43: sluice.wire.Refusal
-	(*KeepAlive)(nil),                   // 44: sluice.wire.KeepAlive
-	(*Abort)(nil),                       // 45: sluice.wire.Abort
-	(*Submit)(nil),                      // 46: sluice.wire.Submit
-	(*Excuse)(nil),                      // 47: sluice.wire.Excuse
-	(*PauseWithReads)(nil),              // 48: sluice.wire.PauseWithReads
-	(*BuriedRead)(nil),                  // 49: sluice.wire.BuriedRead
-	(*Take)(nil),                        // 50: sluice.wire.Take
-	(*Decider)(nil),                     // 51: sluice.wire.Decider
-	(*Intents)(nil),                     // 52: sluice.wire.Intents
-	(*BranchMark)(nil),                  // 53: sluice.wire.BranchMark
-	(*Intent)(nil),                      // 54: sluice.wire.Intent
-	(*StoppedIntent)(nil),               // 55: sluice.wire.StoppedIntent
-	(*Verdicts)(nil),                    // 56: sluice.wire.Verdicts
-	(*Steps)(nil),                       // 57: sluice.wire.Steps
-	(*Step)(nil),                        // 58: sluice.wire.Step
-	(*Verdict)(nil),                     // 59: sluice.wire.Verdict
-	(*Row)(nil),                         // 60: sluice.wire.Row
-	(*Join)(nil),                        // 61: sluice.wire.Join
-	(*Configure)(nil),                   // 62: sluice.wire.Configure
-	(*EarlierSchema)(nil),               // 63: sluice.wire.EarlierSchema
-	(*EarlierRequests)(nil),             // 64: sluice.wire.EarlierRequests
-	(*EarlierOutcomeMemory)(nil),        // 65: sluice.wire.EarlierOutcomeMemory
-	(*Configuration)(nil),               // 66: sluice.wire.Configuration
-	(*Declare)(nil),                     // 67: sluice.wire.Declare
-	(*DroppedTool)(nil),                 // 68: sluice.wire.DroppedTool
-	(*EarlierLifetime)(nil),             // 69: sluice.wire.EarlierLifetime
-	(*LoweredLifetime)(nil),             // 70: sluice.wire.LoweredLifetime
-	(*Leave)(nil),                       // 71: sluice.wire.Leave
-	(*Identity)(nil),                    // 72: sluice.wire.Identity
-	(*Settings)(nil),                    // 73: sluice.wire.Settings
-	(*EmbeddedCollection)(nil),          // 74: sluice.wire.EmbeddedCollection
-	(*Route)(nil),                       // 75: sluice.wire.Route
-	(*ServiceLimits)(nil),               // 76: sluice.wire.ServiceLimits
-	(*HeartbeatBatch)(nil),              // 77: sluice.wire.HeartbeatBatch
-	(*Offers)(nil),                      // 78: sluice.wire.Offers
-	(*Offer)(nil),                       // 79: sluice.wire.Offer
-	(*Forward)(nil),                     // 80: sluice.wire.Forward
-	(*Ticket)(nil),                      // 81: sluice.wire.Ticket
-	(*Grant)(nil),                       // 82: sluice.wire.Grant
-	(*Payload)(nil),                     // 83: sluice.wire.Payload
-	(*Effect)(nil),                      // 84: sluice.wire.Effect
-	(*Links)(nil),                       // 85: sluice.wire.Links
-	(*Write)(nil),                       // 86: sluice.wire.Write
-	(*Reference)(nil),                   // 87: sluice.wire.Reference
-	(*Job)(nil),                         // 88: sluice.wire.Job
-	(*Assigned)(nil),                    // 89: sluice.wire.Assigned
-	(*Send)(nil),                        // 90: sluice.wire.Send
-	(*Report)(nil),                      // 91: sluice.wire.Report
-	(*Postponement)(nil),                // 92: sluice.wire.Postponement
-	(*Failing)(nil),                     // 93: sluice.wire.Failing
-	(*Result)(nil),                      // 94: sluice.wire.Result
-	(*Receipt)(nil),                     // 95: sluice.wire.Receipt
-	(*Digest)(nil),                      // 96: sluice.wire.Digest
-	nil,                                 // 97: sluice.wire.Command.TimeoutsMsEntry
-	nil,                                 // 98: sluice.wire.Command.LifetimesMsEntry
-	(*Standing_Call)(nil),               // 99: sluice.wire.Standing.Call
-	(*api.GetSubmissionRequest)(nil),    // 100: sluice.v1.GetSubmissionRequest
-	(*api.SteerRequest)(nil),            // 101: sluice.v1.SteerRequest
-	(*api.RecordSteps)(nil),             // 102: sluice.v1.RecordSteps
-	(*api.Release)(nil),                 // 103: sluice.v1.Release
-	(*api.ResolveRequest)(nil),          // 104: sluice.v1.ResolveRequest
-	(*api.ApprovalDecision)(nil),        // 105: sluice.v1.ApprovalDecision
-	(*api.GetOutcomeRequest)(nil),       // 106: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 107: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 108: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 109: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 110: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 111: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 112: sluice.v1.ListSubmissionsRequest
-	(*api.ListResolutionsRequest)(nil),  // 113: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 114: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 115: sluice.v1.ListApprovalsRequest
-	(*api.Error)(nil),                   // 116: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 117: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 118: sluice.v1.Status
-	(*api.HotResource)(nil),             // 119: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 120: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 121: sluice.v1.ListWorkflowsResponse
-	(*api.Submission)(nil),              // 122: sluice.v1.Submission
-	(*api.Assignment)(nil),              // 123: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 124: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 125: sluice.v1.ListApprovalsResponse
-	(*api.Preview)(nil),                 // 126: sluice.v1.Preview
-	(*api.SubmitRequest)(nil),           // 127: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 128: sluice.v1.Take
-	(*api.ConfigureRequest)(nil),        // 129: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 130: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 131: sluice.v1.Declaration
-	(*api.Invocation)(nil),              // 132: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 133: sluice.v1.Return
+	(*ErasingTools)(nil),                // 31: sluice.wire.ErasingTools
+	(*PendingCall)(nil),                 // 32: sluice.wire.PendingCall
+	(*Undo)(nil),                        // 33: sluice.wire.Undo
+	(*Seal)(nil),                        // 34: sluice.wire.Seal
+	(*Told)(nil),                        // 35: sluice.wire.Told
+	(*Answers)(nil),                     // 36: sluice.wire.Answers
+	(*Standing)(nil),                    // 37: sluice.wire.Standing
+	(*Ask)(nil),                         // 38: sluice.wire.Ask
+	(*Access)(nil),                      // 39: sluice.wire.Access
+	(*Search)(nil),                      // 40: sluice.wire.Search
+	(*Op)(nil),                          // 41: sluice.wire.Op
+	(*Held)(nil),                        // 42: sluice.wire.Held
+	(*Stale)(nil),                       // 43: sluice.wire.Stale
+	(*Refusal)(nil),                     // 44: sluice.wire.Refusal
+	(*KeepAlive)(nil),                   // 45: sluice.wire.KeepAlive
+	(*Abort)(nil),                       // 46: sluice.wire.Abort
+	(*Submit)(nil),                      // 47: sluice.wire.Submit
+	(*Excuse)(nil),                      // 48: sluice.wire.Excuse
+	(*PauseWithReads)(nil),              // 49: sluice.wire.PauseWithReads
+	(*BuriedRead)(nil),                  // 50: sluice.wire.BuriedRead
+	(*Take)(nil),                        // 51: sluice.wire.Take
+	(*Decider)(nil),                     // 52: sluice.wire.Decider
+	(*Intents)(nil),                     // 53: sluice.wire.Intents
+	(*BranchMark)(nil),                  // 54: sluice.wire.BranchMark
+	(*Intent)(nil),                      // 55: sluice.wire.Intent
+	(*StoppedIntent)(nil),               // 56: sluice.wire.StoppedIntent
+	(*Verdicts)(nil),                    // 57: sluice.wire.Verdicts
+	(*Steps)(nil),                       // 58: sluice.wire.Steps
+	(*Step)(nil),                        // 59: sluice.wire.Step
+	(*Verdict)(nil),                     // 60: sluice.wire.Verdict
+	(*Row)(nil),                         // 61: sluice.wire.Row
+	(*Join)(nil),                        // 62: sluice.wire.Join
+	(*Configure)(nil),                   // 63: sluice.wire.Configure
+	(*EarlierSchema)(nil),               // 64: sluice.wire.EarlierSchema
+	(*EarlierRequests)(nil),             // 65: sluice.wire.EarlierRequests
+	(*EarlierOutcomeMemory)(nil),        // 66: sluice.wire.EarlierOutcomeMemory
+	(*Configuration)(nil),               // 67: sluice.wire.Configuration
+	(*Declare)(nil),                     // 68: sluice.wire.Declare
+	(*DroppedTool)(nil),                 // 69: sluice.wire.DroppedTool
+	(*EarlierLifetime)(nil),             // 70: sluice.wire.EarlierLifetime
+	(*LoweredLifetime)(nil),             // 71: sluice.wire.LoweredLifetime
+	(*Leave)(nil),                       // 72: sluice.wire.Leave
+	(*Identity)(nil),                    // 73: sluice.wire.Identity
+	(*Settings)(nil),                    // 74: sluice.wire.Settings
+	(*EmbeddedCollection)(nil),          // 75: sluice.wire.EmbeddedCollection
+	(*Route)(nil),                       // 76: sluice.wire.Route
+	(*ServiceLimits)(nil),               // 77: sluice.wire.ServiceLimits
+	(*HeartbeatBatch)(nil),              // 78: sluice.wire.HeartbeatBatch
+	(*Offers)(nil),                      // 79: sluice.wire.Offers
+	(*Offer)(nil),                       // 80: sluice.wire.Offer
+	(*Forward)(nil),                     // 81: sluice.wire.Forward
+	(*Ticket)(nil),                      // 82: sluice.wire.Ticket
+	(*Grant)(nil),                       // 83: sluice.wire.Grant
+	(*Payload)(nil),                     // 84: sluice.wire.Payload
+	(*Effect)(nil),                      // 85: sluice.wire.Effect
+	(*Links)(nil),                       // 86: sluice.wire.Links
+	(*Write)(nil),                       // 87: sluice.wire.Write
+	(*Reference)(nil),                   // 88: sluice.wire.Reference
+	(*Job)(nil),                         // 89: sluice.wire.Job
+	(*Assigned)(nil),                    // 90: sluice.wire.Assigned
+	(*Send)(nil),                        // 91: sluice.wire.Send
+	(*Report)(nil),                      // 92: sluice.wire.Report
+	(*Postponement)(nil),                // 93: sluice.wire.Postponement
+	(*Failing)(nil),                     // 94: sluice.wire.Failing
+	(*Result)(nil),                      // 95: sluice.wire.Result
+	(*Receipt)(nil),                     // 96: sluice.wire.Receipt
+	(*Digest)(nil),                      // 97: sluice.wire.Digest
+	nil,                                 // 98: sluice.wire.Command.TimeoutsMsEntry
+	nil,                                 // 99: sluice.wire.Command.LifetimesMsEntry
+	(*Standing_Call)(nil),               // 100: sluice.wire.Standing.Call
+	(*api.GetSubmissionRequest)(nil),    // 101: sluice.v1.GetSubmissionRequest
+	(*api.SteerRequest)(nil),            // 102: sluice.v1.SteerRequest
+	(*api.RecordSteps)(nil),             // 103: sluice.v1.RecordSteps
+	(*api.Release)(nil),                 // 104: sluice.v1.Release
+	(*api.ResolveRequest)(nil),          // 105: sluice.v1.ResolveRequest
+	(*api.ApprovalDecision)(nil),        // 106: sluice.v1.ApprovalDecision
+	(*api.GetOutcomeRequest)(nil),       // 107: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 108: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 109: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 110: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 111: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 112: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 113: sluice.v1.ListSubmissionsRequest
+	(*api.ListResolutionsRequest)(nil),  // 114: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 115: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 116: sluice.v1.ListApprovalsRequest
+	(*api.Error)(nil),                   // 117: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 118: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 119: sluice.v1.Status
+	(*api.HotResource)(nil),             // 120: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 121: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 122: sluice.v1.ListWorkflowsResponse
+	(*api.Submission)(nil),              // 123: sluice.v1.Submission
+	(*api.Assignment)(nil),              // 124: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 125: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 126: sluice.v1.ListApprovalsResponse
+	(*api.Preview)(nil),                 // 127: sluice.v1.Preview
+	(*api.SubmitRequest)(nil),           // 128: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 129: sluice.v1.Take
+	(*api.ConfigureRequest)(nil),        // 130: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 131: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 132: sluice.v1.Declaration
+	(*api.Invocation)(nil),              // 133: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 134: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	8,   // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
 	9,   // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
 	22,  // 2: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
 	13,  // 3: sluice.wire.Command.lookup:type_name -> sluice.wire.Lookup
-	97,  // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
-	98,  // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
-	23,  // 6: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
-	26,  // 7: sluice.wire.Command.read:type_name -> sluice.wire.Read
-	29,  // 8: sluice.wire.Command.opaque_read:type_name -> sluice.wire.OpaqueRead
-	30,  // 9: sluice.wire.Command.log_call:type_name -> sluice.wire.LogCall
-	32,  // 10: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
-	33,  // 11: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
-	44,  // 12: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
-	45,  // 13: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
-	46,  // 14: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
-	100, // 15: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
-	101, // 16: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
-	50,  // 17: sluice.wire.Command.take:type_name -> sluice.wire.Take
-	102, // 18: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
-	103, // 19: sluice.wire.Command.release:type_name -> sluice.v1.Release
-	48,  // 20: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
-	47,  // 21: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
-	61,  // 22: sluice.wire.Command.join:type_name -> sluice.wire.Join
-	62,  // 23: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
-	67,  // 24: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
-	80,  // 25: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
-	77,  // 26: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
-	82,  // 27: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	90,  // 28: sluice.wire.Command.send:type_name -> sluice.wire.Send
-	91,  // 29: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	104, // 30: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
-	10,  // 31: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	71,  // 32: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
-	43,  // 33: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
-	105, // 34: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
-	56,  // 35: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
-	21,  // 36: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
-	14,  // 37: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
-	15,  // 38: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
-	22,  // 39: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
-	13,  // 40: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
-	20,  // 41: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
-	22,  // 42: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
-	25,  // 43: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
-	39,  // 44: sluice.wire.Query.search:type_name -> sluice.wire.Search
-	29,  // 45: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	89,  // 46: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	106, // 47: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	107, // 48: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	108, // 49: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	109, // 50: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	110, // 51: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	111, // 52: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	112, // 53: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	113, // 54: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	114, // 55: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	115, // 56: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	35,  // 57: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
-	12,  // 58: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	116, // 59: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	117, // 60: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
-	24,  // 61: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
-	31,  // 62: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	88,  // 63: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
-	42,  // 64: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	83,  // 65: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
-	49,  // 66: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
-	36,  // 67: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
-	72,  // 68: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	66,  // 69: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	118, // 70: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	119, // 71: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	120, // 72: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	121, // 73: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	84,  // 74: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	55,  // 75: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	122, // 76: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	122, // 77: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	123, // 78: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	124, // 79: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	125, // 80: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
-	13,  // 81: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
-	17,  // 82: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
-	21,  // 83: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
-	18,  // 84: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	96,  // 85: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
-	16,  // 86: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
-	14,  // 87: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
-	19,  // 88: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
-	18,  // 89: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
-	18,  // 90: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
-	0,   // 91: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	24,  // 92: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	24,  // 93: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	24,  // 94: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	27,  // 95: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
-	28,  // 96: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
-	38,  // 97: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
-	39,  // 98: sluice.wire.Watched.search:type_name -> sluice.wire.Search
-	22,  // 99: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
-	31,  // 100: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	34,  // 101: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
-	94,  // 102: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
-	38,  // 103: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	29,  // 104: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
-	39,  // 105: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
-	41,  // 106: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	46,  // 107: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	116, // 108: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	37,  // 109: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	51,  // 110: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	49,  // 111: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
-	36,  // 112: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
-	34,  // 113: sluice.wire.Seal.told:type_name -> sluice.wire.Told
-	34,  // 114: sluice.wire.Answers.told:type_name -> sluice.wire.Told
-	99,  // 115: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	126, // 116: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	24,  // 117: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	40,  // 118: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	1,   // 119: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	59,  // 120: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	116, // 121: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	83,  // 122: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
-	116, // 123: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
-	49,  // 124: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	127, // 125: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	103, // 126: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	49,  // 127: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	29,  // 128: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	94,  // 129: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	128, // 130: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	2,   // 131: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	54,  // 132: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	53,  // 133: sluice.wire.Intents.unfinished:type_name -> sluice.wire.BranchMark
-	59,  // 134: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	53,  // 135: sluice.wire.Verdicts.finished:type_name -> sluice.wire.BranchMark
-	58,  // 136: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	40,  // 137: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	94,  // 138: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	3,   // 139: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	60,  // 140: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	73,  // 141: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	72,  // 142: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	129, // 143: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	73,  // 144: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	63,  // 145: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	70,  // 146: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	68,  // 147: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	64,  // 148: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	75,  // 149: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	130, // 150: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	69,  // 151: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	70,  // 152: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	68,  // 153: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	63,  // 154: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	65,  // 155: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	131, // 156: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	131, // 157: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	73,  // 158: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	68,  // 159: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	76,  // 160: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	75,  // 161: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	74,  // 162: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	78,  // 163: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	96,  // 164: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	79,  // 165: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	132, // 166: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	133, // 167: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	91,  // 168: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	90,  // 169: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	4,   // 170: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	86,  // 171: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	87,  // 172: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	94,  // 173: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	93,  // 174: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	85,  // 175: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	40,  // 176: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	31,  // 177: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	5,   // 178: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	84,  // 179: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	52,  // 180: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	80,  // 181: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	94,  // 182: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	92,  // 183: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	93,  // 184: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	94,  // 185: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	6,   // 186: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	59,  // 187: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	24,  // 188: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	29,  // 189: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	94,  // 190: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	191, // [191:191] is the sub-list for method output_type
-	191, // [191:191] is the sub-list for method input_type
-	191, // [191:191] is the sub-list for extension type_name
-	191, // [191:191] is the sub-list for extension extendee
-	0,   // [0:191] is the sub-list for field type_name
+	98,  // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
+	99,  // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
+	31,  // 6: sluice.wire.Command.erasing_tools:type_name -> sluice.wire.ErasingTools
+	23,  // 7: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
+	26,  // 8: sluice.wire.Command.read:type_name -> sluice.wire.Read
+	29,  // 9: sluice.wire.Command.opaque_read:type_name -> sluice.wire.OpaqueRead
+	30,  // 10: sluice.wire.Command.log_call:type_name -> sluice.wire.LogCall
+	33,  // 11: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
+	34,  // 12: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
+	45,  // 13: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
+	46,  // 14: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
+	47,  // 15: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
+	101, // 16: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
+	102, // 17: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
+	51,  // 18: sluice.wire.Command.take:type_name -> sluice.wire.Take
+	103, // 19: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
+	104, // 20: sluice.wire.Command.release:type_name -> sluice.v1.Release
+	49,  // 21: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
+	48,  // 22: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
+	62,  // 23: sluice.wire.Command.join:type_name -> sluice.wire.Join
+	63,  // 24: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
+	68,  // 25: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
+	81,  // 26: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
+	78,  // 27: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
+	83,  // 28: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	91,  // 29: sluice.wire.Command.send:type_name -> sluice.wire.Send
+	92,  // 30: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	105, // 31: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	10,  // 32: sluice.wire.Command.query:type_name -> sluice.wire.Query
+	72,  // 33: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	44,  // 34: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
+	106, // 35: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
+	57,  // 36: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
+	21,  // 37: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
+	14,  // 38: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
+	15,  // 39: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
+	22,  // 40: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
+	13,  // 41: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
+	20,  // 42: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
+	22,  // 43: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
+	25,  // 44: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
+	40,  // 45: sluice.wire.Query.search:type_name -> sluice.wire.Search
+	29,  // 46: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
+	90,  // 47: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	107, // 48: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	108, // 49: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	109, // 50: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	110, // 51: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	111, // 52: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	112, // 53: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	113, // 54: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	114, // 55: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	115, // 56: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	116, // 57: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	36,  // 58: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
+	12,  // 59: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
+	117, // 60: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	118, // 61: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	24,  // 62: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
+	32,  // 63: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
+	89,  // 64: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	43,  // 65: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
+	84,  // 66: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
+	50,  // 67: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
+	37,  // 68: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
+	73,  // 69: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	67,  // 70: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	119, // 71: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	120, // 72: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	121, // 73: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	122, // 74: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	85,  // 75: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	56,  // 76: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
+	123, // 77: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	123, // 78: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	124, // 79: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	125, // 80: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	126, // 81: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	13,  // 82: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
+	17,  // 83: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
+	21,  // 84: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
+	18,  // 85: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
+	97,  // 86: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	16,  // 87: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
+	14,  // 88: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
+	19,  // 89: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
+	18,  // 90: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
+	18,  // 91: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
+	0,   // 92: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
+	24,  // 93: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	24,  // 94: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	24,  // 95: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	27,  // 96: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
+	28,  // 97: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
+	39,  // 98: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
+	40,  // 99: sluice.wire.Watched.search:type_name -> sluice.wire.Search
+	22,  // 100: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
+	32,  // 101: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
+	35,  // 102: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
+	95,  // 103: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	39,  // 104: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	29,  // 105: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
+	40,  // 106: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
+	42,  // 107: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	47,  // 108: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	117, // 109: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	38,  // 110: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	52,  // 111: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	50,  // 112: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	37,  // 113: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
+	35,  // 114: sluice.wire.Seal.told:type_name -> sluice.wire.Told
+	35,  // 115: sluice.wire.Answers.told:type_name -> sluice.wire.Told
+	100, // 116: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	127, // 117: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	24,  // 118: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	41,  // 119: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	1,   // 120: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	60,  // 121: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	117, // 122: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	84,  // 123: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
+	117, // 124: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	50,  // 125: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
+	128, // 126: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	104, // 127: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	50,  // 128: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	29,  // 129: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	95,  // 130: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	129, // 131: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	2,   // 132: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	55,  // 133: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	54,  // 134: sluice.wire.Intents.unfinished:type_name -> sluice.wire.BranchMark
+	60,  // 135: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	54,  // 136: sluice.wire.Verdicts.finished:type_name -> sluice.wire.BranchMark
+	59,  // 137: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	41,  // 138: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	95,  // 139: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	3,   // 140: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	61,  // 141: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	74,  // 142: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	73,  // 143: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	130, // 144: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	74,  // 145: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	64,  // 146: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	71,  // 147: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	69,  // 148: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	65,  // 149: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	76,  // 150: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	131, // 151: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	70,  // 152: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	71,  // 153: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	69,  // 154: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	64,  // 155: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	66,  // 156: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	132, // 157: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	132, // 158: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	74,  // 159: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	69,  // 160: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	77,  // 161: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	76,  // 162: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	75,  // 163: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	79,  // 164: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	97,  // 165: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	80,  // 166: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	133, // 167: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	134, // 168: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	92,  // 169: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	91,  // 170: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	4,   // 171: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	87,  // 172: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	88,  // 173: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	95,  // 174: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	94,  // 175: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	86,  // 176: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	41,  // 177: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	32,  // 178: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	5,   // 179: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	85,  // 180: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	53,  // 181: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	81,  // 182: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	95,  // 183: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	93,  // 184: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	94,  // 185: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	95,  // 186: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	6,   // 187: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	60,  // 188: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	24,  // 189: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	29,  // 190: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	95,  // 191: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	192, // [192:192] is the sub-list for method output_type
+	192, // [192:192] is the sub-list for method input_type
+	192, // [192:192] is the sub-list for extension type_name
+	192, // [192:192] is the sub-list for extension extendee
+	0,   // [0:192] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -11058,20 +11125,20 @@ func file_internal_transport_wire_log_proto_init() {
 		(*Query_OfferedBy)(nil),
 		(*Query_HasReached)(nil),
 	}
-	file_internal_transport_wire_log_proto_msgTypes[24].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[26].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[33].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[77].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[25].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[27].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[34].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[78].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[84].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[87].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[79].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[85].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[88].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_log_proto_rawDesc), len(file_internal_transport_wire_log_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   93,
+			NumMessages:   94,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -96,6 +96,7 @@ type ClusterRow struct {
 	ResolveCommands       []uint64               `protobuf:"fixed64,910,rep,packed,name=resolve_commands,json=resolveCommands,proto3" json:"resolve_commands,omitempty"`                // the gateway plus the id of each of the latest that took effect
 	OutcomeHorizon        uint64                 `protobuf:"varint,300,opt,name=outcome_horizon,json=outcomeHorizon,proto3" json:"outcome_horizon,omitempty"`                           // the last decision that has gone to a home, and that the orderer has forgotten
 	TracesArchivedUntilUs int64                  `protobuf:"varint,1000,opt,name=traces_archived_until_us,json=tracesArchivedUntilUs,proto3" json:"traces_archived_until_us,omitempty"` // when the last trace that is only on disk expires
+	ErasingTools          *ErasingTools          `protobuf:"bytes,1240,opt,name=erasing_tools,json=erasingTools,proto3" json:"erasing_tools,omitempty"`                                 // only in a cluster that has been at level 3
 	Decisions             uint64                 `protobuf:"fixed64,700,opt,name=decisions,proto3" json:"decisions,omitempty"`                                                          // a running hash of them all
 	Digest                *Digest                `protobuf:"bytes,701,opt,name=digest,proto3" json:"digest,omitempty"`                                                                  // the latest
 	unknownFields         protoimpl.UnknownFields
@@ -249,6 +250,13 @@ func (x *ClusterRow) GetTracesArchivedUntilUs() int64 {
 		return x.TracesArchivedUntilUs
 	}
 	return 0
+}
+
+func (x *ClusterRow) GetErasingTools() *ErasingTools {
+	if x != nil {
+		return x.ErasingTools
+	}
+	return nil
 }
 
 func (x *ClusterRow) GetDecisions() uint64 {
@@ -4594,7 +4602,7 @@ var File_internal_transport_wire_state_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\n" +
-	"#internal/transport/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\"\xef\x05\n" +
+	"#internal/transport/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\"\xb0\x06\n" +
 	"\n" +
 	"ClusterRow\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.sluice.wire.IdentityR\bidentity\x12!\n" +
@@ -4617,7 +4625,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\vresolutions\x18\f \x03(\v2\x15.sluice.v1.ResolutionR\vresolutions\x12*\n" +
 	"\x10resolve_commands\x18\x8e\a \x03(\x06R\x0fresolveCommands\x12(\n" +
 	"\x0foutcome_horizon\x18\xac\x02 \x01(\x04R\x0eoutcomeHorizon\x128\n" +
-	"\x18traces_archived_until_us\x18\xe8\a \x01(\x03R\x15tracesArchivedUntilUs\x12\x1d\n" +
+	"\x18traces_archived_until_us\x18\xe8\a \x01(\x03R\x15tracesArchivedUntilUs\x12?\n" +
+	"\rerasing_tools\x18\xd8\t \x01(\v2\x19.sluice.wire.ErasingToolsR\ferasingTools\x12\x1d\n" +
 	"\tdecisions\x18\xbc\x05 \x01(\x06R\tdecisions\x12,\n" +
 	"\x06digest\x18\xbd\x05 \x01(\v2\x13.sluice.wire.DigestR\x06digest\"A\n" +
 	"\x0fWaitingListsRow\x12.\n" +
@@ -5124,82 +5133,84 @@ var file_internal_transport_wire_state_proto_goTypes = []any{
 	(*Settings)(nil),             // 52: sluice.wire.Settings
 	(*Mark)(nil),                 // 53: sluice.wire.Mark
 	(*api.Resolution)(nil),       // 54: sluice.v1.Resolution
-	(*Digest)(nil),               // 55: sluice.wire.Digest
-	(*Attempt)(nil),              // 56: sluice.wire.Attempt
-	(*Standing)(nil),             // 57: sluice.wire.Standing
-	(api.Submission_State)(0),    // 58: sluice.v1.Submission.State
-	(*api.Question)(nil),         // 59: sluice.v1.Question
-	(*api.Offer)(nil),            // 60: sluice.v1.Offer
-	(*Told)(nil),                 // 61: sluice.wire.Told
-	(*BuriedRead)(nil),           // 62: sluice.wire.BuriedRead
-	(*api.ApprovalDecision)(nil), // 63: sluice.v1.ApprovalDecision
-	(*Payload)(nil),              // 64: sluice.wire.Payload
-	(*Base)(nil),                 // 65: sluice.wire.Base
-	(*Watched)(nil),              // 66: sluice.wire.Watched
-	(*api.Error)(nil),            // 67: sluice.v1.Error
-	(*Verdict)(nil),              // 68: sluice.wire.Verdict
-	(*Ask)(nil),                  // 69: sluice.wire.Ask
-	(*Op)(nil),                   // 70: sluice.wire.Op
-	(*Command)(nil),              // 71: sluice.wire.Command
-	(*api.Outcome)(nil),          // 72: sluice.v1.Outcome
-	(*Effect)(nil),               // 73: sluice.wire.Effect
-	(Result_Kind)(0),             // 74: sluice.wire.Result.Kind
-	(*Offers)(nil),               // 75: sluice.wire.Offers
+	(*ErasingTools)(nil),         // 55: sluice.wire.ErasingTools
+	(*Digest)(nil),               // 56: sluice.wire.Digest
+	(*Attempt)(nil),              // 57: sluice.wire.Attempt
+	(*Standing)(nil),             // 58: sluice.wire.Standing
+	(api.Submission_State)(0),    // 59: sluice.v1.Submission.State
+	(*api.Question)(nil),         // 60: sluice.v1.Question
+	(*api.Offer)(nil),            // 61: sluice.v1.Offer
+	(*Told)(nil),                 // 62: sluice.wire.Told
+	(*BuriedRead)(nil),           // 63: sluice.wire.BuriedRead
+	(*api.ApprovalDecision)(nil), // 64: sluice.v1.ApprovalDecision
+	(*Payload)(nil),              // 65: sluice.wire.Payload
+	(*Base)(nil),                 // 66: sluice.wire.Base
+	(*Watched)(nil),              // 67: sluice.wire.Watched
+	(*api.Error)(nil),            // 68: sluice.v1.Error
+	(*Verdict)(nil),              // 69: sluice.wire.Verdict
+	(*Ask)(nil),                  // 70: sluice.wire.Ask
+	(*Op)(nil),                   // 71: sluice.wire.Op
+	(*Command)(nil),              // 72: sluice.wire.Command
+	(*api.Outcome)(nil),          // 73: sluice.v1.Outcome
+	(*Effect)(nil),               // 74: sluice.wire.Effect
+	(Result_Kind)(0),             // 75: sluice.wire.Result.Kind
+	(*Offers)(nil),               // 76: sluice.wire.Offers
 }
 var file_internal_transport_wire_state_proto_depIdxs = []int32{
 	51, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
 	52, // 1: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
 	53, // 2: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
 	54, // 3: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
-	55, // 4: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
-	3,  // 5: sluice.wire.WaitingListsRow.lists:type_name -> sluice.wire.WaitingList
-	4,  // 6: sluice.wire.WaitingList.places:type_name -> sluice.wire.Place
-	56, // 7: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
-	31, // 8: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
-	57, // 9: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
-	58, // 10: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
-	21, // 11: sluice.wire.SubmissionRow.obstacle:type_name -> sluice.wire.Obstacle
-	59, // 12: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
-	8,  // 13: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
-	8,  // 14: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
-	60, // 15: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
-	61, // 16: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
-	62, // 17: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
-	30, // 18: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
-	30, // 19: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
-	39, // 20: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
-	29, // 21: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
-	63, // 22: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
-	39, // 23: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
-	17, // 24: sluice.wire.ApprovalRow.turn:type_name -> sluice.wire.Turn
-	0,  // 25: sluice.wire.Turn.phase:type_name -> sluice.wire.Turn.Phase
-	20, // 26: sluice.wire.ExpiredRow.requests:type_name -> sluice.wire.ExpiredRequest
-	63, // 27: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
-	64, // 28: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
-	63, // 29: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
-	40, // 30: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
-	65, // 31: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
-	66, // 32: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
-	67, // 33: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
-	31, // 34: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
-	68, // 35: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
-	27, // 36: sluice.wire.LaneRow.awaited:type_name -> sluice.wire.AwaitedParticipant
-	69, // 37: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
-	70, // 38: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	71, // 39: sluice.wire.Wait.command:type_name -> sluice.wire.Command
-	38, // 40: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
-	72, // 41: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
-	28, // 42: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
-	11, // 43: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
-	73, // 44: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
-	74, // 45: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
-	75, // 46: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
-	49, // 47: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	55, // 4: sluice.wire.ClusterRow.erasing_tools:type_name -> sluice.wire.ErasingTools
+	56, // 5: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
+	3,  // 6: sluice.wire.WaitingListsRow.lists:type_name -> sluice.wire.WaitingList
+	4,  // 7: sluice.wire.WaitingList.places:type_name -> sluice.wire.Place
+	57, // 8: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
+	31, // 9: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
+	58, // 10: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
+	59, // 11: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
+	21, // 12: sluice.wire.SubmissionRow.obstacle:type_name -> sluice.wire.Obstacle
+	60, // 13: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
+	8,  // 14: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
+	8,  // 15: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
+	61, // 16: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
+	62, // 17: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
+	63, // 18: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
+	30, // 19: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
+	30, // 20: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
+	39, // 21: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
+	29, // 22: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
+	64, // 23: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
+	39, // 24: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
+	17, // 25: sluice.wire.ApprovalRow.turn:type_name -> sluice.wire.Turn
+	0,  // 26: sluice.wire.Turn.phase:type_name -> sluice.wire.Turn.Phase
+	20, // 27: sluice.wire.ExpiredRow.requests:type_name -> sluice.wire.ExpiredRequest
+	64, // 28: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
+	65, // 29: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
+	64, // 30: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
+	40, // 31: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
+	66, // 32: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
+	67, // 33: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
+	68, // 34: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
+	31, // 35: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
+	69, // 36: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
+	27, // 37: sluice.wire.LaneRow.awaited:type_name -> sluice.wire.AwaitedParticipant
+	70, // 38: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
+	71, // 39: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	72, // 40: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	38, // 41: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
+	73, // 42: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	28, // 43: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
+	11, // 44: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
+	74, // 45: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
+	75, // 46: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
+	76, // 47: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	49, // 48: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_state_proto_init() }

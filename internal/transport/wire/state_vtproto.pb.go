@@ -51,6 +51,18 @@ func (m *ClusterRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ErasingTools != nil {
+		size, err := m.ErasingTools.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4d
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.DueOffsetMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DueOffsetMs))
 		i--
@@ -4369,6 +4381,10 @@ func (m *ClusterRow) SizeVT() (n int) {
 	if m.DueOffsetMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DueOffsetMs))
 	}
+	if m.ErasingTools != nil {
+		l = m.ErasingTools.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6528,6 +6544,42 @@ func (m *ClusterRow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1240:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasingTools", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ErasingTools == nil {
+				m.ErasingTools = &ErasingTools{}
+			}
+			if err := m.ErasingTools.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

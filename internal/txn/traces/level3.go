@@ -20,6 +20,11 @@ func (tr *Table) LeaveOnAll(workflow, tool string) {
 	})
 }
 
+// LeaveUndescribed is Leave at level 4 for a call from level 3.
+func (tr *Table) LeaveUndescribed(workflow string, c *wire.PendingCall) {
+	tr.LeaveOnAll(workflow, toolOf(wire.PayloadRoute(c.Payload)))
+}
+
 // CheckNone returns an error if an id has any trace.
 func (tr *Table) CheckNone(workflow string) *api.Error {
 	row := tr.get(workflow)

@@ -109,8 +109,11 @@ func (tr *Table) CheckAnswers(workflow string, answers []*wire.Told) *api.Error 
 // with the order that has been cancelled. That shows if the new call has the very undo that has been made already.
 func (tr *Table) CheckCall(workflow string, c *wire.PendingCall) *api.Error {
 	if undo := undoOf(c); undo != 0 {
-		if row := tr.get(workflow); slices.Contains(row.GetUndos(), undo) {
+		switch row := tr.get(workflow); {
+		case slices.Contains(row.GetUndos(), undo):
 			return mayHaveSeen(row, "and the service has answered a new call with the one that was undone")
+		case touchesAll(row):
+			return mayHaveSeen(row, "and the service may have answered a new call with the one that was undone")
 		}
 	}
 	return nil
