@@ -77,15 +77,16 @@ type run struct {
 	dir      string
 	display  *display
 
-	group    *cluster.Group
-	network  *cluster.Network
-	stubs    Stubs
-	database *postgres.Server // nil if the inventory is a stub
-	cluster  *cluster.Cluster
-	admin    *cluster.Admin
-	exposed  map[int]*cluster.Process // the workers that have a process of their own
-	start    time.Time                // of the load
-	config   []byte
+	group     *cluster.Group
+	network   *cluster.Network
+	stubs     Stubs
+	hosts     map[string]postgres.Hosts  // of each service that is in PostgreSQL
+	databases map[string]*fault.Database // the same, if this process has started them
+	cluster   *cluster.Cluster
+	admin     *cluster.Admin
+	exposed   map[int]*cluster.Process // the workers that have a process of their own
+	start     time.Time                // of the load
+	config    []byte
 }
 
 // inDirectory calls do with a run whose directory holds its workload.
@@ -168,7 +169,7 @@ func (r *run) record(ctx context.Context) (manifest history.Manifest, err error)
 	}
 	defer func() {
 		r.group.Close()
-		err = errors.Join(err, r.closeDatabase())
+		err = errors.Join(err, r.closeDatabases())
 	}()
 	r.group.Pins, r.group.OldBinary = r.Pins, r.UpgradeFrom
 	r.network = cluster.NewNetwork(r.workload.RTT)
@@ -190,10 +191,10 @@ func (r *run) startServers(ctx context.Context) (err error) {
 	if r.workload.RTT > 0 || r.schedule.NeedsNetwork(workload.Leader, workload.Follower, workload.Replicas, workload.Gateway) {
 		options.Network = r.network
 	}
-	services := map[workload.Store]string{workload.Stub: "4 stubs", workload.Postgres: "PostgreSQL, 3 stubs"}
+	services := []string{"4 stubs", "PostgreSQL, 3 stubs", "2 databases, 2 stubs"}[len(r.workload.Databases())]
 	r.display.say(fmt.Sprintf("%s, seed %d: starting %d replicas, %d gateways, %s and %d workers",
-		r.workload.Name, r.Seed, 3*(1+r.Homes), options.Gateways+r.LocalGateways, services[r.workload.Store], r.workload.Workers))
-	if err = r.startDatabase(ctx); err != nil {
+		r.workload.Name, r.Seed, 3*(1+r.Homes), options.Gateways+r.LocalGateways, services, r.workload.Workers))
+	if err = r.startDatabases(ctx); err != nil {
 		return err
 	}
 	options.Details = r.Details
@@ -215,7 +216,7 @@ func (r *run) startStubs(ctx context.Context) (path string, err error) {
 	if r.stubs, err = StartStubs(ctx, r.group, r.Setup, r.dir); err != nil {
 		return "", err
 	}
-	urls, err := r.delayDatabase(r.urls())
+	urls, err := r.serviceURLs()
 	if err != nil {
 		return "", err
 	}
@@ -254,8 +255,8 @@ func (r *run) play(ctx context.Context) (history.Manifest, error) {
 	if err == nil {
 		err = r.stubs.Finish(ctx)
 	}
-	if err == nil && r.database != nil { // after the last sample, since this costs the database CPU time
-		err = r.database.Finish(ctx, r.workload, r.dir)
+	if err == nil {
+		err = r.readDatabases(ctx)
 	}
 	return manifest, err
 }
@@ -263,7 +264,7 @@ func (r *run) play(ctx context.Context) (history.Manifest, error) {
 func (r *run) loadAndSettle(ctx context.Context, manifest *history.Manifest) error {
 	injector := &fault.Injector{
 		Schedule: r.schedule, Start: r.start, Cluster: r.cluster, Network: r.network, Admin: r.admin,
-		Workers: r.exposed, Unfinished: r.unfinished, Database: r.database, Outage: r.outage, Say: r.announce,
+		Workers: r.exposed, Unfinished: r.unfinished, Databases: r.databases, Outage: r.stubs.outage, Say: r.announce,
 		Upgrade: fault.Upgrade{From: r.UpgradeFrom, To: r.Binary, Config: r.config, Over: r.workload.Duration()},
 	}
 	var record fault.Record
@@ -272,10 +273,7 @@ func (r *run) loadAndSettle(ctx context.Context, manifest *history.Manifest) err
 		record, err = injector.Run(beside)
 		return err
 	})
-	playing.Go(func() error {
-		options := outsider.Options{Workload: r.workload, Seed: r.Seed, Start: r.start, URLs: r.urls(), Dir: r.dir}
-		return outsider.Run(beside, options)
-	})
+	playing.Go(func() error { return r.playOutsiders(beside) })
 	if err := playing.Wait(); err != nil {
 		return err
 	}
@@ -286,6 +284,10 @@ func (r *run) loadAndSettle(ctx context.Context, manifest *history.Manifest) err
 	}
 	r.announce("every workflow has ended; waiting for the last effects")
 	return settle(ctx, r.admin, r.stubs, r.dir, r.Seed, manifest)
+}
+
+func (r *run) playOutsiders(ctx context.Context) error {
+	return outsider.Run(ctx, outsider.Options{Workload: r.workload, Seed: r.Seed, Start: r.start, Stubs: r.stubs, Databases: r.hosts, Dir: r.dir})
 }
 
 // judge checks the recorded run and prints its figures.

@@ -3,10 +3,12 @@ package bench
 import (
 	"context"
 	"errors"
-	"net/url"
+	"maps"
 	"path/filepath"
-	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"sluice/internal/lab/fault"
 	"sluice/internal/lab/postgres"
 	"sluice/internal/lab/workload"
 )
@@ -17,64 +19,83 @@ var ErrLocalOnly = errors.New("a workload with PostgreSQL or outsiders cannot be
 // RunsInParts reports whether the workload needs nothing but stubs and workers.
 func RunsInParts(w *workload.Workload) bool { return w.Store == workload.Stub && len(w.Outsiders) == 0 }
 
-// startDatabase starts and fills PostgreSQL, if that is the workload's inventory.
-func (r *run) startDatabase(ctx context.Context) error {
-	if r.workload.Store != workload.Postgres {
-		return nil
+// startDatabases starts and fills each service that is in PostgreSQL.
+func (r *run) startDatabases(ctx context.Context) (err error) {
+	r.databases, r.hosts = map[string]*fault.Database{}, map[string]postgres.Hosts{}
+	for _, service := range r.workload.Databases() {
+		d := new(fault.Database)
+		r.databases[service] = d
+		if d.Primary, err = r.newServer(service, service); err == nil && r.workload.HasStandby(service) {
+			d.Standby, err = r.newServer(service, service+"-standby")
+		}
+		if err != nil {
+			return err
+		}
 	}
+	starting, ctx := errgroup.WithContext(ctx)
+	for service, d := range r.databases {
+		starting.Go(func() error { return d.Primary.Lead(ctx, r.workload, service) })
+		if d.Standby != nil {
+			starting.Go(func() error {
+				primary, err := r.across(d.Primary.Addr)
+				if err != nil {
+					return err
+				}
+				return d.Standby.Follow(ctx, primary)
+			})
+		}
+	}
+	return starting.Wait()
+}
+
+func (r *run) newServer(service, name string) (*postgres.Server, error) {
 	addr, err := r.group.FreeAddr()
-	if err != nil {
-		return err
-	}
-	if r.database, err = postgres.Create(addr, filepath.Join(r.dir, "logs", workload.Inventory+".log")); err != nil {
-		return err
-	}
-	if err := r.database.Start(ctx); err != nil {
-		return err
-	}
-	return r.database.Fill(ctx, r.workload)
-}
-
-func (r *run) closeDatabase() error {
-	if r.database == nil {
-		return nil
-	}
-	return r.database.Close()
-}
-
-// urls says where each service is.
-func (r *run) urls() map[string]string {
-	urls := map[string]string{}
-	if r.database != nil {
-		urls[workload.Inventory] = r.database.URL
-	}
-	for name, url := range r.stubs {
-		urls[name] = url
-	}
-	return urls
-}
-
-// delayDatabase puts the network between the gateways and PostgreSQL. A stub adds the round trip itself,
-// since a proxy would need two more files for each of its thousands of connections.
-func (r *run) delayDatabase(urls map[string]string) (map[string]string, error) {
-	if r.database == nil || r.workload.RTT == 0 {
-		return urls, nil
-	}
-	address, err := url.Parse(r.database.URL)
 	if err != nil {
 		return nil, err
 	}
-	address.Host, err = r.network.Route("", "", address.Host)
-	urls[workload.Inventory] = address.String()
-	return urls, err
+	r.hosts[service] = append(r.hosts[service], addr)
+	return postgres.NewServer(addr, filepath.Join(r.dir, "logs", name+".log"))
 }
 
-// outage makes a service answer nothing for a while, and returns at once.
-func (r *run) outage(ctx context.Context, service string, length time.Duration) error {
-	if service != workload.Inventory || r.database == nil {
-		return r.stubs.outage(ctx, service, length)
+// readDatabases writes their logs. It costs them CPU time, so it follows the last sample.
+func (r *run) readDatabases(ctx context.Context) error {
+	var reading errgroup.Group
+	for service, hosts := range r.hosts {
+		reading.Go(func() error { return postgres.WriteLog(ctx, hosts, r.workload, service, r.dir) })
 	}
-	r.database.Pause()
-	time.AfterFunc(length, r.database.Resume)
-	return nil
+	return reading.Wait()
+}
+
+func (r *run) closeDatabases() (err error) {
+	for _, d := range r.databases {
+		for _, server := range d.Servers() {
+			err = errors.Join(err, server.Close())
+		}
+	}
+	return err
+}
+
+// serviceURLs says where the gateways find each service. The network lies between them and PostgreSQL. A stub
+// adds the round trip itself, since a proxy would need two more files for each of its thousands of connections.
+func (r *run) serviceURLs() (urls map[string]string, err error) {
+	urls = maps.Clone(r.stubs)
+	for service, hosts := range r.hosts {
+		var routes postgres.Hosts
+		for _, addr := range hosts {
+			if addr, err = r.across(addr); err != nil {
+				return nil, err
+			}
+			routes = append(routes, addr)
+		}
+		urls[service] = routes.URL()
+	}
+	return urls, nil
+}
+
+// across returns an address that leads to a database's, with the run's round trip.
+func (r *run) across(addr string) (string, error) {
+	if r.workload.RTT == 0 {
+		return addr, nil
+	}
+	return r.network.Route("", "", addr)
 }

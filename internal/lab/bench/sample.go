@@ -57,8 +57,12 @@ func (r *run) sampleProcesses() history.Sample {
 		usage := p.Usage()
 		addProcess(&sample, history.ProcessSample{Name: p.Name, Role: string(p.Role), CPU: usage.CPU, RSSBytes: uint64(usage.RSSBytes)})
 	}
-	if r.database != nil {
-		addProcess(&sample, history.ProcessSample{Name: "postgres", Role: "database", CPU: r.database.CPU()})
+	for _, service := range r.workload.Databases() {
+		database := history.ProcessSample{Name: service, Role: "database"}
+		for _, server := range r.databases[service].Servers() {
+			database.CPU += server.CPU()
+		}
+		addProcess(&sample, database)
 	}
 	return sample
 }

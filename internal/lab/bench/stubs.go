@@ -48,17 +48,14 @@ func (s Stubs) validate() error {
 }
 
 // StartStubs runs each service as a process that logs to the run directory.
-// It leaves out the inventory if that is PostgreSQL.
+// It leaves out those that are in PostgreSQL.
 func StartStubs(ctx context.Context, group *cluster.Group, setup Setup, dir string) (Stubs, error) {
 	w, _, err := setup.Load()
 	if err != nil {
 		return nil, err
 	}
 	stubs := Stubs{}
-	for _, name := range workload.ServiceNames {
-		if name == workload.Inventory && w.Store == workload.Postgres {
-			continue
-		}
+	for _, name := range w.Stubs() {
 		addr, err := group.FreeAddr()
 		if err != nil {
 			return nil, err

@@ -21,6 +21,8 @@ type commit struct {
 
 	// The decision was made between these moments. Both rise with the epoch.
 	earliest, latest history.Time
+	// When its transaction in each database committed. See transactionFor.
+	inventoryAt, ledgerAt history.Time
 }
 
 func (c commit) String() string { return fmt.Sprintf("workflow %d (epoch %d)", c.id, c.epoch) }
@@ -38,6 +40,7 @@ type checker struct {
 	commits     []commit // in epoch order, once ordered
 	places      []int32  // by a workflow's number, its index in commits, or -1
 	keys        map[string]*key
+	rows        []*key           // those of the keys that are in PostgreSQL
 	uncommitted []int32          // the numbers of workflows with a run that did not commit
 	undelivered []undelivered    // irreversible effects that are missing or parked
 	unsent      map[string]int32 // by subject, the first commit whose mail is parked and was never applied
@@ -54,11 +57,13 @@ func Check(h *history.History, file *workload.Workload) *Verdict {
 	c.readWorkflows()
 	c.readOutsiders()
 	c.order()
+	c.readRows()
 	c.replay()
 	c.checkUncommittedRuns()
 	c.checkUndelivered()
 	c.checkMailOrder()
-	c.checkInventory()
+	c.checkAudit()
+	c.checkWritten()
 	c.checkFinalState()
 	for _, stuck := range h.Manifest.Stuck {
 		c.Add(Stuck, stuck)
@@ -125,6 +130,7 @@ func (c *checker) readWorkflows() {
 			winner, acked = &c.w.Runs[decided.run], decided.acked
 			c.checkFencing(winner)
 			decided.released = c.firstRelease()
+			c.dateEntries(&decided)
 			c.commits = append(c.commits, decided)
 		} else {
 			c.noteHolders()

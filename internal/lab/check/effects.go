@@ -64,6 +64,10 @@ func tally(all *[]reversible, r reversible) *reversible {
 func (c *checker) checkReversibles(winner *history.Run) {
 	all := make([]reversible, 0, 8)
 	for _, e := range c.w.Effects {
+		if e.Kind == history.Reversal && c.buffersEntries() {
+			c.blame(StrayEffect, "its entry %s was changed or deleted at %s", e.Memo, c.since(e.Applied))
+			continue
+		}
 		c.countReversible(&all, e)
 	}
 	if winner != nil {
@@ -118,6 +122,8 @@ func (c *checker) checkLeftover(winner *history.Run, r reversible) {
 	})
 	switch {
 	case r.hold && kept && !booked: // it waits for its booking, which is accounted for as missing
+	case !r.hold && c.buffersEntries():
+		c.blame(StrayEffect, "the entry %v of %d on %s is in the database, but is not committed", r.memo, r.amount, r.key)
 	case c.parked.undoes(r.memo):
 		c.leftovers[r.key] += r.amount * int64(r.standing)
 	case r.hold:
@@ -133,7 +139,7 @@ func (c *checker) checkMadeAtCall() {
 	for r := range c.w.Runs {
 		run := &c.w.Runs[r]
 		for i, s := range run.Steps {
-			if s.Refused || !isEntry(s.Verb) && s.Verb != history.Book {
+			if reversible := s.Verb == history.Book || isEntry(s.Verb) && !c.buffersEntries(); s.Refused || !reversible {
 				continue
 			}
 			if made := c.firstMade(run.Memo(i), s); made != nil && c.before(s.Answered, made.Applied) {

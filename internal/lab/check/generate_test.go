@@ -110,7 +110,9 @@ func (g *generator) call(s *history.Step, memo history.Memo, changes []history.E
 	change := history.Effect{Kind: history.Write, Key: s.Key}
 	if change.Value, _ = perform(*s, before); isEntry(s.Verb) {
 		change.Kind, change.Memo, change.Amount = history.Entry, memo.String(), change.Value-before
-		g.apply(change, -ms)
+		if !g.file.InPostgres(workload.Ledger) {
+			g.apply(change, -ms)
+		}
 	}
 	return append(changes, change)
 }
@@ -127,7 +129,7 @@ func (g *generator) apply(e history.Effect, after history.Time) {
 // drop undoes a run's entries and holds.
 func (g *generator) drop(run history.Run, changes []history.Effect) {
 	for _, e := range changes {
-		if e.Kind == history.Entry {
+		if e.Kind == history.Entry && !g.file.InPostgres(workload.Ledger) {
 			g.apply(history.Effect{Kind: history.Reversal, Key: e.Key, Memo: e.Memo, Amount: -e.Amount}, -ms)
 		}
 	}
@@ -160,15 +162,14 @@ func (g *generator) end(run history.Run, changes []history.Effect) {
 		g.tell(run.RunID, abort)
 		return
 	}
-	written := 10 * ms
-	if g.file.Store == workload.Postgres {
-		written = ms / 10
-	}
 	g.tell(run.RunID, history.Outcome{Decision: history.Commit, Epoch: 10 * uint64(run.Workflow), Winner: run.RunID})
 	for _, e := range changes {
-		if g.values[e.Key] = e.Value; e.Kind == history.Write {
-			g.apply(e, written)
+		if e.Reached, e.Applied = g.now+ms/10, g.now+ms/10; g.inPostgres(e.Key) {
+			g.w.Effects = append(g.w.Effects, g.rowsOf(e)...)
+		} else if e.Kind == history.Write {
+			g.apply(e, 10*ms)
 		}
+		g.values[e.Key] = e.Value
 	}
 	reference := func(step int) string { return fmt.Sprint("BK-", run.Workflow, "-", step) }
 	for i, s := range run.Steps {
@@ -180,6 +181,27 @@ func (g *generator) end(run history.Run, changes []history.Effect) {
 			g.apply(e, 10*ms)
 		}
 	}
+}
+
+func (g *generator) inPostgres(key string) bool {
+	return g.file.InPostgres(g.file.KeyspaceOf(key).Kind.Service())
+}
+
+// rowsOf is all that a service logs of a change which is about to be made.
+func (g *generator) rowsOf(e history.Effect) []history.Effect {
+	other := history.Effect{Key: e.Key, Value: e.Value, Reached: e.Reached, Applied: e.Applied}
+	switch {
+	case e.Kind == history.Entry && g.inPostgres(e.Key):
+		other.Kind = history.Write
+		if _, outside := history.ParseChangeID(e.Memo); outside {
+			other.Memo = e.Memo
+		}
+	case e.Kind == history.Write && g.file.Schema == workload.Audited:
+		other.Kind, other.Amount = history.Audit, e.Value-g.value(e.Key)
+	default:
+		return []history.Effect{e}
+	}
+	return []history.Effect{e, other}
 }
 
 // loseWorker leaves only the bench's answer.
@@ -247,10 +269,15 @@ func (r *recorder) effect(e history.Effect) {
 	service := workload.Carrier
 	switch e.Kind {
 	case history.Write:
-		service = workload.Inventory
+		service = r.file.KeyspaceOf(e.Key).Kind.Service()
 		r.final[service][e.Key] = e.Value
+	case history.Audit:
+		service = workload.Inventory
 	case history.Entry, history.Reversal:
 		service = workload.Ledger
+		if r.file.InPostgres(service) {
+			break
+		}
 		if _, touched := r.final[service][e.Key]; !touched {
 			r.final[service][e.Key] = r.file.KeyspaceOf(e.Key).Initial
 		}

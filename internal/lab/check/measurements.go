@@ -176,7 +176,7 @@ func (c *checker) checkWaits() {
 
 // confirm returns as much of a wait as the stub's log bears out.
 func (c *checker) confirm(log *requests, wait history.Wait) history.Wait {
-	service, key := workload.Verb(wait.Verb.String()).Service(), wait.Key
+	service, key := wait.Verb.Service(), wait.Key
 	if !hasValue(wait.Verb) {
 		key = ""
 	}

@@ -12,18 +12,18 @@ import (
 // says which changes took effect, and in what order. Each is placed as late as the commits
 // allow, which leaves the most freedom to those that follow.
 //
-// PostgreSQL's log also says between which two of the runtime's writes to a row a change came.
+// PostgreSQL's log also says between which two of the runtime's writes to a row a change came: see matching.go.
 // So if a workflow reads 10, an outsider makes it 13, and the workflow then writes 10 + 2, the
 // replay has the workflow read 13, and its answer of 10 is a violation.
 //
-// A ledger cannot keep an outside entry from coming between a workflow's read and its commit. So
+// The ledger's stub cannot keep an outside entry from coming between a workflow's read and its commit. So
 // such an entry may go before or after any workflow that was open while it was under way.
 
 // outside is a change by an outsider that took effect.
 type outside struct {
 	*history.Change
 	applied history.Time
-	follows int // for a record: how many of the runtime's writes to it came first
+	follows int // for a row: how many of the runtime's writes to it came first
 }
 
 func (o outside) String() string {
@@ -53,16 +53,16 @@ func (c *checker) readOutsiders() {
 	for i := range c.history.Changes {
 		unapplied[c.history.Changes[i].ID] = &c.history.Changes[i]
 	}
-	writes := map[string]int{}
+	entries := map[history.ChangeID]history.Effect{} // in a database, where the change itself is the write of the account
 	for _, service := range []string{workload.Inventory, workload.Ledger} {
 		for e := range c.history.Effects(service) {
-			id, isOutside := history.ParseChangeID(e.Memo)
-			switch {
-			case isOutside && e.Kind != history.Refusal:
-				c.noteOutside(unapplied[id], e, writes[e.Key])
+			switch id, isOutside := history.ParseChangeID(e.Memo); {
+			case !isOutside || e.Kind == history.Refusal:
+			case e.Kind == history.Entry && c.buffersEntries():
+				entries[id] = e
+			default:
+				c.noteOutside(unapplied[id], e)
 				delete(unapplied, id)
-			case e.Kind == history.Write:
-				writes[e.Key]++
 			}
 		}
 	}
@@ -71,16 +71,22 @@ func (c *checker) readOutsiders() {
 			c.report(OutsideChange, "%v on %s was confirmed at %s, but is not in its service's log",
 				outside{Change: &change}, change.Key, c.since(change.Answered))
 		}
+		if isEntry(change.Verb) && c.buffersEntries() {
+			e, entered := entries[change.ID]
+			if applied := unapplied[change.ID] == nil; entered != applied || entered && (e.Key != change.Key || e.Amount != change.Signed()) {
+				c.report(OutsideChange, "%v on %s: its account and its entry disagree", outside{Change: &change}, change.Key)
+			}
+		}
 	}
 }
 
-func (c *checker) noteOutside(change *history.Change, e history.Effect, follows int) {
+func (c *checker) noteOutside(change *history.Change, e history.Effect) {
 	if change == nil || change.Refused || change.Key != e.Key {
 		c.report(OutsideChange, "the %v %s on %s at %s is not a change that an outsider made, or it came twice",
 			e.Kind, e.Memo, e.Key, c.since(e.Applied))
 		return
 	}
-	o := outside{change, e.Applied, follows}
+	o := outside{Change: change, applied: e.Applied}
 	if !change.Unanswered && change.Value != e.Value {
 		c.report(OutsideChange, "%v was told that it left %s at %d, but the service logged %d", o, e.Key, change.Value, e.Value)
 	}
@@ -110,16 +116,16 @@ func (c *checker) outsideBefore(this *commit, run *history.Run, name string, k *
 	uses := func(test func(history.Step) bool) bool {
 		return slices.ContainsFunc(run.Steps, func(s history.Step) bool { return s.Key == name && test(s) })
 	}
-	// The database checks a workflow's reads when it is asked to commit. A ledger is asked earlier.
-	seenFrom, overwrites := this.requested, k.isRecord && uses(writes)
-	if !k.isRecord {
+	// The database checks a workflow's reads when it is asked to commit. The ledger's stub is asked earlier.
+	seenFrom, overwrites := this.requested, k.row != nil && uses(writes)
+	if k.row == nil {
 		if !uses(func(s history.Step) bool { return hasValue(s.Verb) && s.Verb != history.Credit }) {
 			return 0, 0 // A credit is the same before and after any other entry.
 		}
 		seenFrom = this.begun
 	}
 	for _, o := range k.unplaced() {
-		if k.isRecord && o.follows > k.own || !overwrites && c.before(this.acked, o.applied) {
+		if k.row != nil && o.follows > k.own || !overwrites && c.before(this.acked, o.applied) {
 			break
 		}
 		may++
@@ -146,7 +152,7 @@ func (k *key) unplaced() []outside { return k.outside[k.placed:] }
 // place gives the next n outside changes their place in the replay.
 func (k *key) place(n int) {
 	for _, o := range k.unplaced()[:n] {
-		if k.isRecord {
+		if k.row != nil {
 			made := write{place: byOutsider, value: o.after(k.current()), earliest: o.applied, latest: o.over()}
 			k.writes = append(k.writes, made)
 		} else {
@@ -158,7 +164,7 @@ func (k *key) place(n int) {
 
 // lowestOffset is the least that outsiders may have added to an account at any moment of a span.
 func (c *checker) lowestOffset(k *key, from, to history.Time) (lowest int64) {
-	if k.isRecord {
+	if k.row != nil {
 		return 0
 	}
 	var offset int64

@@ -11,7 +11,7 @@ import (
 // outsideChange is a change as its outsider and its service logged it.
 type outsideChange struct {
 	history.Change
-	effects []history.Effect // one, unless it was refused
+	effects []history.Effect // none if it was refused
 }
 
 // change makes an outsider's change, a quarter of the way from the latest workflow's request to the next one's.
@@ -22,12 +22,12 @@ func (g *generator) change(id history.ChangeID, verb history.Verb, key string, q
 	if c.Refused = c.Value < 0 || g.file.KeyspaceOf(key).Exceeds(c.Value); c.Refused {
 		return c
 	}
-	g.values[key] = c.Value
 	e := history.Effect{Kind: history.Write, Key: key, Memo: id.String(), Value: c.Value, Reached: at, Applied: at}
 	if isEntry(verb) {
 		e.Kind, e.Amount = history.Entry, c.Value-before
 	}
-	c.effects = append(c.effects, e)
+	c.effects = g.rowsOf(e)
+	g.values[key] = c.Value
 	return c
 }
 
@@ -37,12 +37,15 @@ type outsideStory struct {
 	g generator
 }
 
-func newOutsideStory(t *testing.T) *outsideStory {
-	const path = "testdata/outside.toml"
-	s := &outsideStory{
+func newEmptyStory(t *testing.T, path string) *outsideStory {
+	return &outsideStory{
 		story: &story{t: t, path: path, manifest: history.Manifest{Start: start, Claims: "lazy"}},
 		g:     generator{file: loadWorkload(t, path), values: map[string]int64{}},
 	}
+}
+
+func newOutsideStory(t *testing.T) *outsideStory {
+	s := newEmptyStory(t, "testdata/outside.toml")
 	for n := range uint64(400) {
 		s.workflows = append(s.workflows, s.g.workflow(n+1))
 		if draw := workload.NewRand(1, "test", n); n%2 == 0 {

@@ -15,12 +15,13 @@ import (
 type key struct {
 	written history.Time // when the last of its applied writes took effect
 	initial int64
-	writes  []write // each write of each commit and, for a record, of each outsider, in order
+	writes  []write // each write of each commit and, for a row, of each outsider, in order
 	own     int     // how many of those are commits'
+	row     *row    // nil unless it is in PostgreSQL, which decides the workflows that use it
 
 	outside []outside // in the service's order
 	placed  int       // how many of them the replay has placed
-	// offset is the sum of an account's placed outside entries, which its writes leave out.
+	// offset is the sum of the placed outside entries of a stub's account, which its writes leave out.
 	offset int64
 
 	// youngest is, by mode, the commit so far whose attempt began last.
@@ -49,6 +50,9 @@ func (c *checker) key(name string) *key {
 		k = new(key)
 		if space := c.workload.KeyspaceOf(name); space != nil {
 			k.initial, k.isRecord = space.Initial, space.Kind == workload.Record
+			if c.workload.InPostgres(space.Kind.Service()) {
+				k.row, c.rows = new(row), append(c.rows, k)
+			}
 		}
 		c.keys[strings.Clone(name)] = k
 	}
@@ -120,16 +124,13 @@ func (c *checker) replayStep(place, i int, s history.Step, k *key) {
 		c.blame(NotSerial, "at epoch %d, %s makes %d, but the maximum is %d", this.epoch, describe(i, s), after, *space.Max)
 	}
 	made := write{place: int32(place), value: after - k.offset, earliest: this.earliest, latest: this.latest}
-	if c.inDatabase(k) {
+	if k.row != nil {
 		// The row changes before the epoch is assigned. A workflow that does not use the database
 		// may ask to commit after that, and still have a lower epoch.
 		made.earliest = this.requested
 	}
 	k.writes, k.own = append(k.writes, made), k.own+1
 }
-
-// inDatabase says whether a key is a row of PostgreSQL, which decides the workflows that write it.
-func (c *checker) inDatabase(k *key) bool { return k.isRecord && c.workload.Store == workload.Postgres }
 
 func (c *checker) noteUses(this *commit, run *history.Run) {
 	for _, s := range run.Steps {
@@ -190,7 +191,7 @@ func (c *checker) surelyWritten(k *key, t history.Time) int {
 }
 
 // statesBetween yields each value that may have been a key's committed one at some moment
-// of a span. An account's values leave out the outsiders' entries.
+// of a span. The values of a stub's account leave out the outsiders' entries.
 func (c *checker) statesBetween(k *key, since, until history.Time) iter.Seq[int64] {
 	return func(yield func(int64) bool) {
 		from := c.surelyWritten(k, since)
@@ -222,10 +223,10 @@ func explains(run *history.Run, i int, value int64) bool {
 }
 
 // checkReads sees that each record's value had been committed. It may be stale, since
-// only a commit validates it; and a balance may show entries that are pending.
+// only a commit validates it; and a stub's balance may show entries that are pending.
 func (c *checker) checkReads(run *history.Run) {
 	for i, s := range run.Steps {
-		if s.Verb != history.Get {
+		if !isExactRead(s.Verb) || s.Verb == history.Balance && !c.buffersEntries() {
 			continue
 		}
 		k := c.key(s.Key)

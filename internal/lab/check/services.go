@@ -34,60 +34,58 @@ func (c *checker) checkMailOrder() {
 	}
 }
 
-// checkInventory sees that each record was given the replay's values, one by one.
-func (c *checker) checkInventory() {
-	for e := range c.history.Effects(workload.Inventory) {
-		if k := c.key(e.Key); !k.diverged {
-			k.diverged = !c.checkWrite(k, e)
+// checkWritten sees that each record and row was given the replay's values: by a stub one by one, and by a database at each transaction's end.
+func (c *checker) checkWritten() {
+	if !c.workload.InPostgres(workload.Inventory) {
+		for e := range c.history.Effects(workload.Inventory) {
+			if k := c.key(e.Key); !k.diverged {
+				k.diverged = !c.checkWrites(k, 1, e)
+			}
 		}
 	}
+	for _, k := range c.rows {
+		k.diverged = !c.checkRow(k)
+	}
 	for name, k := range c.keys {
-		if k.isRecord && !k.diverged && int(k.applied) < len(k.writes) {
+		if (k.isRecord || k.row != nil) && !k.diverged && int(k.applied) < len(k.writes) {
 			c.checkUnwritten(name, k)
 		}
 	}
 }
 
-// checkWrite matches a write to the next that the replay made. Writes carry no memo, so
+// checkWrites matches a logged write to the next few that the replay made. Writes carry no memo, so
 // what went wrong with one that does not match can only be guessed from its value.
-func (c *checker) checkWrite(k *key, e history.Effect) bool {
-	n := int(k.applied)
-	if n == len(k.writes) || k.writes[n].value != e.Value || (k.writes[n].place == byOutsider) != (e.Memo != "") {
-		c.reportWrite(k, e)
+func (c *checker) checkWrites(k *key, count int, e history.Effect) bool {
+	first := int(k.applied)
+	last := first + max(count-1, 0)
+	if count == 0 || last >= len(k.writes) || k.writes[last].value != e.Value || (k.writes[last].place == byOutsider) != (e.Memo != "") {
+		c.reportWrite(k, min(last, len(k.writes)), e)
 		return false
 	}
-	k.applied++
-	if e.Memo != "" {
-		return true
-	}
-	this := &c.commits[k.writes[n].place]
-	c.Deliveries[this.number].Last = max(c.Deliveries[this.number].Last, e.Applied)
-	c.checkPrompt(this.id, &e, max(this.latest, k.written))
-	k.written = e.Applied
-	if earliest := k.writes[n].earliest; c.before(e.Reached, earliest) {
-		c.report(EarlyEffect, "%v: its write to %s reached the inventory at %s, but cannot have been decided before %s",
-			this, e.Key, c.since(e.Reached), c.since(earliest))
-	}
-	if c.inDatabase(k) {
-		c.checkAccepted(this, e)
+	k.applied += int32(count)
+	for _, w := range k.writes[first : last+1] {
+		if w.place != byOutsider {
+			c.checkTiming(k, w, e)
+		}
 	}
 	return true
 }
 
-// checkAccepted sees that nothing came of a commit before the database had accepted its write.
-func (c *checker) checkAccepted(this *commit, e history.Effect) {
-	const evidence = "%v %s at %s, but the database accepted its write to %s only at %s"
-	if c.before(this.acked, e.Applied) {
-		c.report(RealTime, evidence, this, "was acknowledged", c.since(this.acked), e.Key, c.since(e.Applied))
+func (c *checker) checkTiming(k *key, w write, e history.Effect) {
+	this := &c.commits[w.place]
+	c.Deliveries[this.number].Last = max(c.Deliveries[this.number].Last, e.Applied)
+	c.checkPrompt(this.id, &e, max(this.latest, k.written))
+	k.written = e.Applied
+	if c.before(e.Reached, w.earliest) {
+		c.report(EarlyEffect, "%v: its write to %s reached its service at %s, but cannot have been decided before %s",
+			this, e.Key, c.since(e.Reached), c.since(w.earliest))
 	}
-	if c.before(this.released, e.Applied) {
-		c.report(EarlyEffect, evidence, this, "had an irreversible effect reach its stub",
-			c.since(this.released), e.Key, c.since(e.Applied))
+	if k.row != nil {
+		c.checkAccepted(this, *this.transactionFor(k), e)
 	}
 }
 
-func (c *checker) reportWrite(k *key, e history.Effect) {
-	n := int(k.applied)
+func (c *checker) reportWrite(k *key, n int, e history.Effect) {
 	kind, expected := StrayEffect, "the replay has no more"
 	if n < len(k.writes) {
 		kind, expected = WrongContent, fmt.Sprintf("%v wrote %d", c.author(k.writes[n]), k.writes[n].value)

@@ -47,7 +47,7 @@ const (
 	DuplicateEffect Kind = "duplicate effect"
 	// WrongContent: an effect differs from what its workflow committed.
 	WrongContent Kind = "wrong content"
-	// StrayEffect: a write, booking or mail that no committed run made reached a stub.
+	// StrayEffect: a write, booking or mail that no committed run made reached a stub, or such an entry a database.
 	StrayEffect Kind = "stray effect"
 	// EarlyEffect: an effect reached its stub before its own commit was requested, or
 	// before that of a workflow with a lower epoch, or before the database had accepted
@@ -68,6 +68,10 @@ const (
 	NotCompensated Kind = "not compensated"
 	// WrongCompensation: an entry or hold was undone twice, or before it was made.
 	WrongCompensation Kind = "wrong compensation"
+	// Torn: a workflow's changes to one database were not in one transaction.
+	Torn Kind = "torn transaction"
+	// WrongAudit: the audit table does not have each committed change to a record, once and in order.
+	WrongAudit Kind = "wrong audit"
 	// FinalState: a service's final state is not the replay's.
 	FinalState Kind = "final state"
 

@@ -12,7 +12,6 @@ import (
 
 	"sluice/internal/lab/cluster"
 	"sluice/internal/lab/history"
-	"sluice/internal/lab/postgres"
 	"sluice/internal/lab/workload"
 )
 
@@ -31,8 +30,8 @@ type Injector struct {
 	Admin    *cluster.Admin
 	// Workers holds the process of each of Schedule.Exposed.
 	Workers map[int]*cluster.Process
-	// Database is the inventory, if that is PostgreSQL.
-	Database *postgres.Server
+	// Databases has the services that are in PostgreSQL.
+	Databases map[string]*Database
 	// Unfinished lists the ids of the workflows that the named worker process has not finished.
 	Unfinished func(process string) ([]string, error)
 	// Outage makes a service answer nothing for a while, and returns at once.
@@ -41,8 +40,6 @@ type Injector struct {
 	Upgrade Upgrade
 	// Say is told of each fault and its undoing as they happen.
 	Say func(string)
-
-	databaseDown sync.Mutex // held from a kill of the database until it is back
 
 	mu     sync.Mutex
 	hit    map[*cluster.Process]Event // the fault that has each process now
@@ -82,11 +79,11 @@ func (in *Injector) sleepUntil(ctx context.Context, at time.Duration) error {
 }
 
 func (in *Injector) play(ctx context.Context, index int, event Event) error {
+	if database := in.Databases[string(event.Target)]; database != nil {
+		return in.playOnDatabase(ctx, database, event)
+	}
 	if event.Do == workload.Outage {
 		return in.playOutage(ctx, event)
-	}
-	if event.Target == workload.Inventory {
-		return in.killDatabase(ctx, event)
 	}
 	aim := in.aim
 	if event.Do == workload.Rollback && onReplicas(event) {
@@ -159,7 +156,7 @@ func (in *Injector) land(ctx context.Context, b blow) error {
 	if b.Target == workload.Worker {
 		watching.Go(func() {
 			fault.LeaseExpired = in.watchLease(ctx, b)
-			if fault.LeaseExpired != 0 && in.Database != nil {
+			if fault.LeaseExpired != 0 && len(in.Databases) > 0 {
 				fault.Outlived, watchErr = in.watchAttempts(ctx, b, fault.At)
 			}
 		})

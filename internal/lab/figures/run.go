@@ -124,7 +124,7 @@ func (t *tally) addFault(f history.Fault) {
 func (t *tally) addOutlived(stall history.Fault) {
 	for _, ended := range stall.Outlived {
 		databaseDown := func(f history.Fault) bool {
-			return f.Target == workload.Inventory && f.At <= ended && f.Undone >= stall.At
+			return (f.Target == workload.Inventory || f.Target == workload.Ledger) && f.At <= ended && f.Undone >= stall.At
 		}
 		if slices.ContainsFunc(t.manifest.Faults, databaseDown) {
 			t.WaitedForDatabase++

@@ -193,7 +193,7 @@ func (h *History) indexStubRecord(s *stub, c *coder, at position) {
 	case tagEffect:
 		var e Effect
 		e.code(c)
-		if _, outside := ParseChangeID(e.Memo); e.Kind != Write && !outside && !h.attach(e.Memo, at) {
+		if _, outside := ParseChangeID(e.Memo); e.Kind != Write && e.Kind != Audit && !outside && !h.attach(e.Memo, at) {
 			h.Strays = append(h.Strays, e)
 		}
 	case tagRequest:

@@ -10,7 +10,7 @@ type Kind uint8
 
 // The kinds of effect, with the fields each sets besides Key, Reached and Applied.
 const (
-	Write        Kind = iota + 1 // inventory, one per write of a request: Value, Version; an outsider's has a Memo
+	Write        Kind = iota + 1 // of a record, or of an account in PostgreSQL: Value, Version; an outsider's has a Memo
 	Entry                        // ledger: Memo, Amount, Value, Version
 	Reversal                     // ledger: as Entry, with the entry's Memo and the opposite Amount
 	Hold                         // carrier: Memo
@@ -18,10 +18,11 @@ const (
 	Booking                      // carrier: Memo, Text, Padding, Held
 	Message                      // email: Memo, Text, Padding
 	Refusal                      // ledger or carrier said no: Memo, and Amount for the ledger
+	Audit                        // a row of the inventory's audit table, which has no times: Amount, Value
 )
 
 func (k Kind) String() string {
-	return nameOf([]string{"", "write", "entry", "reversal", "hold", "cancellation", "booking", "mail", "refusal"}, k)
+	return nameOf([]string{"", "write", "entry", "reversal", "hold", "cancellation", "booking", "mail", "refusal", "audit"}, k)
 }
 
 // Effect is something a stub applied or refused, by content. A request that the

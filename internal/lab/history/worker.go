@@ -68,6 +68,9 @@ func ParseVerb(name string) Verb {
 	return 0
 }
 
+// Service names the service that the verb calls.
+func (v Verb) Service() string { return workload.Verb(v.String()).Service() }
+
 // NeedsService reports whether a step's answer can depend on a service.
 // The strict added wait subtracts nothing for any other step.
 func (v Verb) NeedsService(w *workload.Workload) bool {
@@ -102,6 +105,14 @@ type Step struct {
 	Refused bool
 	// Sent and Answered bracket the call.
 	Sent, Answered Time
+}
+
+// Signed is the step's amount as the ledger has it, which is negative for a charge.
+func (s Step) Signed() int64 {
+	if s.Verb == Charge {
+		return -s.Amount
+	}
+	return s.Amount
 }
 
 // Ending is how a run of the workflow's function ended.

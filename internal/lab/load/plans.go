@@ -24,7 +24,6 @@ type setupLine struct {
 	Log      string               `json:"log"`     // the file to append its history to
 	End      history.Time         `json:"end"`     // of the load
 	Patience int64                `json:"patience"`
-	Postgres bool                 `json:"postgres"`
 	Shapes   map[string]shapeLine `json:"shapes"`
 }
 
@@ -39,7 +38,7 @@ type shapeLine struct {
 type stepLine struct {
 	Verb     workload.Verb `json:"verb"`
 	Optional bool          `json:"optional"`
-	Stub     bool          `json:"stub"` // its service is a stub, so its waits are subtracted
+	Stub     bool          `json:"stub"` // its service is a stub, so its waits are subtracted. Otherwise its key is a row
 }
 
 type planLine struct {
@@ -84,7 +83,7 @@ func (o Options) setupLine(log string) setupLine {
 	w := o.Workload
 	setup := setupLine{
 		Gateways: o.Gateways, Local: o.LocalGateway, CA: o.CA, Log: log, End: history.At(o.Start.Add(w.Duration())),
-		Patience: w.Patience.Microseconds(), Postgres: w.Store == workload.Postgres, Shapes: map[string]shapeLine{},
+		Patience: w.Patience.Microseconds(), Shapes: map[string]shapeLine{},
 	}
 	for _, worker := range o.Workers {
 		setup.Workers = append(setup.Workers, fault.LeaseName(worker, o.Born))
@@ -94,8 +93,7 @@ func (o Options) setupLine(log string) setupLine {
 			Rethink: shape.Rethink, Priced: shape.Priced, Payload: shape.Payload, HangLimit: hangLimit(w, shape).Microseconds(),
 		}
 		for _, step := range shape.Steps {
-			inDatabase := setup.Postgres && step.Verb.Service() == workload.Inventory
-			line.Steps = append(line.Steps, stepLine{step.Verb, step.Optional, !inDatabase})
+			line.Steps = append(line.Steps, stepLine{step.Verb, step.Optional, !w.InPostgres(step.Verb.Service())})
 		}
 		setup.Shapes[shape.Name] = line
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -46,8 +47,8 @@ type Script struct {
 	Account
 	// Waits are the parts of StubWait.
 	Waits []history.Wait
-	// Postgres says that a record is a row, {"n": value}, and that no wait for one is a stub's.
-	Postgres bool
+	// Databases names the services that are in PostgreSQL. Their keys are rows, such as {"n": value}, and no wait for one is a stub's.
+	Databases []string
 	// Paid, if set, is told of each pause before a step, once that is over.
 	Paid func(step int, took time.Duration)
 
@@ -146,6 +147,9 @@ func (s *Script) call(ctx context.Context, session Session, index int) (history.
 	tool, arguments := s.request(made, index)
 	made.Sent = history.Now()
 	answer, err := session.Call(ctx, tool, arguments)
+	if err == nil && !answer.Refused && (made.Verb == history.Charge || made.Verb == history.Credit) && s.inDatabase(made.Verb) {
+		err = s.enter(ctx, session, made, index)
+	}
 	made.Answered = history.Now()
 	if state := &s.steps[index]; !state.called {
 		state.called = true
@@ -163,8 +167,21 @@ func (s *Script) call(ctx context.Context, session Session, index int) (history.
 	return made, nil
 }
 
+func (s *Script) inDatabase(verb history.Verb) bool {
+	return slices.Contains(s.Databases, verb.Service())
+}
+
+// enter inserts the entry that goes with a change to a balance.
+func (s *Script) enter(ctx context.Context, session Session, made history.Step, index int) error {
+	answer, err := session.Call(ctx, "enter", s.entry(made, index))
+	if answer.Refused {
+		return fmt.Errorf("the entry %v was refused: %s", s.last.Memo(index), answer.Value)
+	}
+	return err
+}
+
 func (s *Script) noteWait(index int, made history.Step, waits []Wait) {
-	if len(waits) == 0 || s.Postgres && s.plan.Shape.Steps[index].Verb.Service() == workload.Inventory {
+	if len(waits) == 0 || s.inDatabase(made.Verb) {
 		return
 	}
 	wait := history.Wait{Verb: made.Verb, Key: made.Key, Sent: made.Sent, Answered: made.Answered}

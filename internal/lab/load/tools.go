@@ -58,7 +58,7 @@ func (s *Script) surcharge() int64 {
 
 func (s *Script) request(step history.Step, index int) (tool string, arguments []byte) {
 	tool, o := step.Verb.String(), append(make(object, 0, 96), '{')
-	memo := history.Memo{Workflow: s.workflow, Attempt: s.last.Attempt, Branch: s.last.Branch, Step: uint32(index)}
+	memo := s.last.Memo(index)
 	switch step.Verb {
 	case history.Get:
 		o = o.text("key", step.Key)
@@ -79,6 +79,11 @@ func (s *Script) request(step history.Step, index int) (tool string, arguments [
 	return tool, append(o, '}')
 }
 
+func (s *Script) entry(step history.Step, index int) []byte {
+	row := object("{").text("account", step.Key).number("amount", step.Signed())
+	return append(append(object("{").text("id", s.last.Memo(index).String()).field("entry"), row...), "}}"...)
+}
+
 // reference quotes the reference of the booking that a step has made.
 func (s *Script) reference(step int) string {
 	if whole := s.steps[step].placeholder; whole != "" {
@@ -89,7 +94,7 @@ func (s *Script) reference(step int) string {
 
 // record adds the value that a put stores.
 func (s *Script) record(o object, value int64) object {
-	if !s.Postgres {
+	if !s.inDatabase(history.Put) {
 		return o.number("value", value)
 	}
 	return append(strconv.AppendInt(append(o.field("value"), `{"n":`...), value, 10), '}')
@@ -134,8 +139,11 @@ var noise = sync.OnceValue(func() []byte {
 
 // valueOf reads the answer to a get, balance or quote. Other answers count as 0.
 func (s *Script) valueOf(verb history.Verb, value []byte) (int64, error) {
-	if verb == history.Get && s.Postgres {
+	switch {
+	case verb == history.Get && s.inDatabase(verb):
 		value = []byte(gjson.GetBytes(value, "n").Raw)
+	case verb == history.Balance && s.inDatabase(verb):
+		value = []byte(gjson.GetBytes(value, "balance").Raw)
 	}
 	switch verb {
 	case history.Get, history.Balance:
@@ -151,11 +159,7 @@ func scopeOf(plans []workload.Plan) (keys, resources []string) {
 	for _, plan := range plans {
 		keys = append(keys, plan.Keys...)
 		for i, slot := range plan.Shape.Slots {
-			service := workload.Inventory
-			if slot.Keyspace.Kind == workload.Account {
-				service = workload.Ledger
-			}
-			resources = append(resources, service+"/"+plan.Keys[i])
+			resources = append(resources, slot.Keyspace.Kind.Service()+"/"+plan.Keys[i])
 		}
 		for _, step := range plan.Shape.Steps {
 			switch step.Verb {

@@ -59,7 +59,7 @@ func (g *generator) newWorkflow(c *client.Client, arrival workload.Arrival) *wor
 	for i := range plans {
 		plans[i] = g.Workload.Plan(g.Seed, arrival.Index, i)
 		script := NewScript(w.id, plans[i])
-		script.Postgres = g.Workload.Store == workload.Postgres
+		script.Databases = g.Workload.Databases()
 		w.branches = append(w.branches, branch{script: script})
 	}
 	if shape.Declared {

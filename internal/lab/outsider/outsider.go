@@ -24,18 +24,19 @@ const databasePatience = 10 * time.Second
 
 // Options describes the outsiders of one run.
 type Options struct {
-	Workload *workload.Workload
-	Seed     uint64
-	Start    time.Time         // of the load
-	URLs     map[string]string // of each service, by its name
-	Dir      string            // the run directory
+	Workload  *workload.Workload
+	Seed      uint64
+	Start     time.Time         // of the load
+	Stubs     map[string]string // the URL of each, by its name
+	Databases map[string]postgres.Hosts
+	Dir       string // the run directory
 }
 
 type player struct {
 	Options
-	log      *history.OutsiderLog
-	database *pgxpool.Pool
-	web      *http.Client
+	log   *history.OutsiderLog
+	pools map[string]*pgxpool.Pool // by service
+	web   *http.Client
 }
 
 // Run makes each change at its scheduled time, however slow the earlier ones are. It
@@ -44,13 +45,14 @@ func Run(ctx context.Context, options Options) (err error) {
 	if len(options.Workload.Outsiders) == 0 {
 		return nil
 	}
-	p := player{Options: options, web: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1024}}}
+	p := player{Options: options, pools: map[string]*pgxpool.Pool{}, web: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1024}}}
 	defer p.web.CloseIdleConnections()
-	if p.Workload.Store == workload.Postgres {
-		if p.database, err = pgxpool.New(ctx, p.URLs[workload.Inventory]+"&application_name=outsider"); err != nil {
+	for service, hosts := range p.Databases {
+		// Connections to a frozen primary must leave room for those to its standby.
+		if p.pools[service], err = pgxpool.New(ctx, hosts.WritableURL()+"&application_name=outsider&pool_max_conns=100"); err != nil {
 			return err
 		}
-		defer p.database.Close()
+		defer p.pools[service].Close()
 	}
 	if p.log, err = history.CreateOutsiderLog(p.Dir); err != nil {
 		return err
@@ -78,9 +80,9 @@ func (p *player) play(ctx context.Context, outsider int, open *sync.WaitGroup) {
 }
 
 func (p *player) make(ctx context.Context, change history.Change) {
-	send := p.update
-	if change.Verb == history.Credit || change.Verb == history.Charge {
-		send = p.enter
+	send := p.enter
+	if p.Workload.InPostgres(change.Verb.Service()) {
+		send = p.update
 	}
 	var err error
 	change.Sent = history.Now()
@@ -92,18 +94,14 @@ func (p *player) make(ctx context.Context, change history.Change) {
 func (p *player) update(ctx context.Context, change history.Change) (left int64, refused bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, databasePatience)
 	defer cancel()
-	return postgres.Apply(ctx, p.database, change)
+	return postgres.Apply(ctx, p.pools[change.Verb.Service()], change)
 }
 
 func (p *player) enter(ctx context.Context, change history.Change) (left int64, refused bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, stub.Timeout(p.Workload.Services[workload.Ledger].Latency.High))
 	defer cancel()
-	amount := change.Amount
-	if change.Verb == history.Charge {
-		amount = -amount
-	}
-	body := strings.NewReader(fmt.Sprintf(`{"account":%q,"amount":%d,"memo":%q}`, change.Key, amount, change.ID))
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.URLs[workload.Ledger]+"/entries", body)
+	body := strings.NewReader(fmt.Sprintf(`{"account":%q,"amount":%d,"memo":%q}`, change.Key, change.Signed(), change.ID))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.Stubs[workload.Ledger]+"/entries", body)
 	if err != nil {
 		return 0, false, err
 	}

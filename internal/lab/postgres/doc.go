@@ -1,5 +1,5 @@
-// Package postgres is a workload's inventory as a real PostgreSQL server. It starts,
-// kills and pauses the server, and afterwards writes the inventory's log from the
+// Package postgres is a workload's inventory or ledger as a real PostgreSQL database. It starts,
+// kills, pauses and fails over its servers, and afterwards writes the service's log from the
 // database's own write-ahead log.
 //
 // So the checker sees what the database really did. Packages bench, fault and outsider call it.

@@ -15,61 +15,87 @@ import (
 	"sluice/internal/lab/workload"
 )
 
-// Finish writes the inventory's log in a run directory, as the stub would have: every
-// committed change to a row, in the database's order, and then the rows' final values.
+// WriteLog writes a service's log in a run directory, as its stub would have: every committed change
+// to a row, in the database's order, then the audit table if there is one, and then the rows' final values.
 // Call it once, when nothing writes any more.
-func (s *Server) Finish(ctx context.Context, w *workload.Workload, dir string) error {
-	conn, err := pgx.Connect(ctx, s.URL)
+func WriteLog(ctx context.Context, hosts Hosts, w *workload.Workload, service, dir string) error {
+	err := connected(ctx, hosts.WritableURL(), func(conn *pgx.Conn) error {
+		final, err := tables[service].finalState(ctx, conn, w)
+		if err != nil {
+			return err
+		}
+		log, err := history.CreateStubLog(dir, service)
+		if err != nil {
+			return err
+		}
+		err = decodeChanges(ctx, conn, log.Effect)
+		if err == nil && service == workload.Inventory && w.Schema == workload.Audited {
+			err = readAudit(ctx, conn, log.Effect)
+		}
+		return errors.Join(err, log.Finish(final))
+	})
 	if err != nil {
-		return err
+		return fmt.Errorf("read the %s back: %w", service, err)
 	}
-	defer conn.Close(ctx)
-	final, err := finalState(ctx, conn, w)
-	if err != nil {
-		return fmt.Errorf("read the inventory's rows: %w", err)
-	}
-	log, err := history.CreateStubLog(dir, workload.Inventory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(decodeChanges(ctx, conn, log.Effect), log.Finish(final))
+	return nil
 }
 
 // finalState lists the rows that do not hold their initial value.
-func finalState(ctx context.Context, conn *pgx.Conn, w *workload.Workload) (final []history.State, err error) {
-	const query = "SELECT key, n FROM inventory WHERE starts_with(key, $1) AND n <> $2 ORDER BY key"
-	for _, space := range recordSpaces(w) {
+func (t table) finalState(ctx context.Context, conn *pgx.Conn, w *workload.Workload) (final []history.State, err error) {
+	query := fmt.Sprintf("SELECT key, %s FROM %s WHERE starts_with(key, $1) AND %[1]s <> $2 ORDER BY key", t.column, t.name)
+	for _, space := range t.keyspaces(w) {
 		rows, _ := conn.Query(ctx, query, space.Name+"/", space.Initial) // AppendRows returns the error.
 		if final, err = pgx.AppendRows(final, rows, pgx.RowToStructByPos[history.State]); err != nil {
 			return nil, err
 		}
 	}
-	return final, nil
+	if t.hasSites(w) {
+		err = checkSites(ctx, conn)
+	}
+	return final, err
+}
+
+func checkSites(ctx context.Context, conn *pgx.Conn) error {
+	var moved int
+	err := conn.QueryRow(ctx, "SELECT count(*) FROM inventory WHERE site <> "+siteOfKey).Scan(&moved)
+	if moved > 0 {
+		return fmt.Errorf("the site of %d rows has changed, though no workflow changes it", moved)
+	}
+	return err
+}
+
+func readAudit(ctx context.Context, conn *pgx.Conn, emit func(history.Effect) error) error {
+	e := history.Effect{Kind: history.Audit}
+	rows, _ := conn.Query(ctx, "SELECT key, new_n - old_n, new_n FROM inventory_audit ORDER BY id") // ForEachRow returns the error.
+	_, err := pgx.ForEachRow(rows, []any{&e.Key, &e.Amount, &e.Value}, func() error { return emit(e) })
+	return err
 }
 
 // decodeChanges reads the write-ahead log through PostgreSQL's test_decoding, which leaves out
 // transactions and savepoints that were rolled back. Each transaction comes whole, in commit order.
+// A prepared transaction comes at its COMMIT PREPARED.
 func decodeChanges(ctx context.Context, conn *pgx.Conn, emit func(history.Effect) error) error {
 	const query = `SELECT data FROM pg_logical_slot_peek_changes('checker', NULL, NULL, 'include-timestamp', 'on')
-		WHERE data ~ '^(table public\.inventory:|message: transactional: 1 prefix: outsider,|COMMIT )'`
+		WHERE data ~ '^(table public\.(inventory|accounts|entries):|message: transactional: 1 prefix: outsider,|COMMIT )'`
 	d := decoder{emit: emit}
 	var line string
 	rows, _ := conn.Query(ctx, query) // ForEachRow returns the error.
-	if _, err := pgx.ForEachRow(rows, []any{&line}, func() error { return d.decode(line) }); err != nil {
-		return fmt.Errorf("read the inventory's write-ahead log: %w", err)
-	}
-	return nil
+	_, err := pgx.ForEachRow(rows, []any{&line}, func() error { return d.decode(line) })
+	return err
 }
 
-// decoder gathers the writes of one transaction.
+// decoder gathers the changes of one transaction.
 type decoder struct {
-	emit   func(history.Effect) error
-	writes []history.Effect
-	memo   string // set if the transaction is an outsider's
+	emit    func(history.Effect) error
+	changes []history.Effect
+	memo    string // set if the transaction is an outsider's
 }
 
-// A deleted row has no n. It counts as a write of 0, as it does in the stub's log.
-var rowChange = regexp.MustCompile(`key\[text\]:'(\S*)'(?: n\[bigint\]:(-?\d+))?$`)
+var (
+	// A deleted row has no value. It counts as a write of 0, as it does in the stub's log.
+	rowChange   = regexp.MustCompile(`^table public\.\w+: \w+: key\[text\]:'(\S*)'(?: \w+\[bigint\]:(-?\d+)(?: site\S+)?)?$`)
+	entryChange = regexp.MustCompile(`^table public\.entries: (\w+): id\[text\]:'(\S*)'(?: account\[text\]:'(\S*)' amount\[bigint\]:(-?\d+))?$`)
+)
 
 func (d *decoder) decode(line string) error {
 	switch {
@@ -79,29 +105,48 @@ func (d *decoder) decode(line string) error {
 	case strings.HasPrefix(line, "COMMIT "):
 		return d.commit(line)
 	}
-	match := rowChange.FindStringSubmatch(line)
-	if match == nil {
-		return fmt.Errorf("%q is not a change to one row", line)
-	}
-	value, _ := strconv.ParseInt(match[2], 10, 64) // The pattern matched a bigint or nothing.
-	key := strings.ReplaceAll(match[1], "''", "'")
-	d.writes = append(d.writes, history.Effect{Kind: history.Write, Key: key, Value: value})
-	return nil
+	change, err := parseChange(line)
+	d.changes = append(d.changes, change)
+	return err
 }
 
-// commit dates the writes by their transaction's commit record. No other session saw them before that moment.
+func parseChange(line string) (history.Effect, error) {
+	if match := entryChange.FindStringSubmatch(line); match != nil {
+		e := history.Effect{Kind: history.Entry, Memo: unquote(match[2]), Key: unquote(match[3]), Amount: bigint(match[4])}
+		if match[1] != "INSERT" {
+			e.Kind = history.Reversal
+		}
+		return e, nil
+	}
+	if match := rowChange.FindStringSubmatch(line); match != nil {
+		return history.Effect{Kind: history.Write, Key: unquote(match[1]), Value: bigint(match[2])}, nil
+	}
+	return history.Effect{}, fmt.Errorf("%q is not a change to one row", line)
+}
+
+func unquote(text string) string { return strings.ReplaceAll(text, "''", "'") }
+
+func bigint(digits string) int64 {
+	n, _ := strconv.ParseInt(digits, 10, 64) // A pattern matched a bigint or nothing.
+	return n
+}
+
+// commit dates the changes by their transaction's commit record. No other session saw them before that moment.
 func (d *decoder) commit(line string) error {
 	_, stamp, _ := strings.Cut(line, " (at ")
 	at, err := time.Parse("2006-01-02 15:04:05.999999-07)", stamp)
 	if err != nil {
 		return err
 	}
-	for _, write := range d.writes {
-		write.Memo, write.Reached, write.Applied = d.memo, history.At(at), history.At(at)
-		if err := d.emit(write); err != nil {
+	for _, change := range d.changes {
+		change.Reached, change.Applied = history.At(at), history.At(at)
+		if change.Kind == history.Write {
+			change.Memo = d.memo
+		}
+		if err := d.emit(change); err != nil {
 			return err
 		}
 	}
-	d.writes, d.memo = d.writes[:0], ""
+	d.changes, d.memo = d.changes[:0], ""
 	return nil
 }

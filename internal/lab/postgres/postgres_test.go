@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -19,9 +21,12 @@ const file = `
 workers = 1
 load = [{ for = "1s", rate = 1 }]
 inventory = "postgres"
+schema = "audited"
+ledger = "postgres"
 [keys]
 bin = { kind = "record", count = 3, initial = 10, max = 15 }
 bins = { kind = "record", count = 1, initial = 10 }
+customer = { kind = "account", count = 2, initial = 10 }
 [services]
 latency = ["1ms", "1ms"]
 [[shape]]
@@ -36,18 +41,24 @@ func must(t *testing.T, errs ...error) {
 	}
 }
 
-func TestTheLogHasEveryCommittedChangeAndNoOtherThroughAKill(t *testing.T) {
+func newServer(t *testing.T) *Server {
 	dir := t.TempDir()
-	w, err := workload.Parse("test.toml", []byte(file))
-	must(t, err)
-	group, ctx, err := cluster.NewGroup(t.Context(), "", dir)
+	group, _, err := cluster.NewGroup(t.Context(), "", dir)
 	must(t, err)
 	addr, err := group.FreeAddr()
 	must(t, err)
-	server, err := Create(addr, filepath.Join(dir, "postgres.log"))
+	server, err := NewServer(addr, filepath.Join(dir, "postgres.log"))
 	must(t, err)
-	defer func() { must(t, server.Close()) }()
-	must(t, server.Start(ctx), server.Fill(ctx, w))
+	t.Cleanup(func() { must(t, server.Close()) })
+	return server
+}
+
+func TestTheLogHasEveryCommittedChangeAndNoOtherThroughAKill(t *testing.T) {
+	t.Parallel()
+	ctx, server := t.Context(), newServer(t)
+	w, err := workload.Parse("test.toml", []byte(file))
+	must(t, err)
+	must(t, server.Lead(ctx, w, workload.Inventory))
 	pool, err := pgxpool.New(ctx, server.URL)
 	must(t, err)
 	defer pool.Close()
@@ -83,30 +94,64 @@ func TestTheLogHasEveryCommittedChangeAndNoOtherThroughAKill(t *testing.T) {
 		t.Errorf("the outsider was told %s, want %s", got, want)
 	}
 
-	must(t, server.Finish(ctx, w, dir))
-	const want = "[bin/1=15 o0.n0 bins/1=100 o0.n2 bin/2=1  bin/2=10  bin/1=7 o0.n4] [{bin/1 7} {bins/1 100}]"
-	if got := readInventory(t, dir); got != want {
+	const want = "[write bin/1=15 o0.n0, write bins/1=100 o0.n2, write bin/2=1, write bin/2=10, write bin/1=7 o0.n4, " +
+		"audit bin/1=15+5, audit bins/1=100+90, audit bin/2=1-9, audit bin/2=10+9, audit bin/1=7-8] [{bin/1 7} {bins/1 100}]"
+	if got := readBack(t, Hosts{server.Addr}, w, workload.Inventory); got != want {
 		t.Errorf("the log has %s, want %s", got, want)
 	}
 }
 
-// readInventory gives a run directory what else it needs, and returns its inventory's writes and final state.
-func readInventory(t *testing.T, dir string) string {
-	for _, service := range []string{workload.Ledger, workload.Carrier, workload.Email} {
-		log, err := history.CreateStubLog(dir, service)
-		must(t, err, log.Finish(nil))
+func TestTheLogSpansAFailoverAndHasPreparedTransactionsOnceTheyCommit(t *testing.T) {
+	t.Parallel()
+	ctx, primary, standby := t.Context(), newServer(t), newServer(t)
+	w, err := workload.Parse("test.toml", []byte(file))
+	must(t, err)
+	must(t, primary.Lead(ctx, w, workload.Ledger), standby.Follow(ctx, primary.Addr))
+	hosts := Hosts{primary.Addr, standby.Addr}
+	charge := func(index uint64, amount int64) (refused bool) {
+		pool, err := pgxpool.New(ctx, hosts.WritableURL())
+		must(t, err)
+		defer pool.Close()
+		step := history.Step{Verb: history.Charge, Key: "customer/1", Amount: amount}
+		_, refused, err = Apply(ctx, pool, history.Change{ID: history.ChangeID{Index: index}, Step: step})
+		must(t, err)
+		return refused
 	}
-	must(t, history.WriteManifest(dir, history.Manifest{}))
+	charge(0, 3)
+	must(t, execute(ctx, primary.URL,
+		"BEGIN; UPDATE accounts SET balance = 1 WHERE key = 'customer/2'; PREPARE TRANSACTION 'kept'",
+		"BEGIN; INSERT INTO entries VALUES ('x', 'customer/2', 1); PREPARE TRANSACTION 'dropped'"))
+	primary.Pause()
+	must(t, standby.Promote(ctx))
+	if charge(1, 2) || !charge(2, 6) {
+		t.Error("a balance of 7 must take a charge of 2, and then refuse one of 6")
+	}
+	must(t, execute(ctx, standby.URL, "COMMIT PREPARED 'kept'", "ROLLBACK PREPARED 'dropped'", "DELETE FROM entries WHERE id = 'o0.n0'"))
+
+	const want = "[write customer/1=7 o0.n0, entry customer/1=0-3 o0.n0, write customer/1=5 o0.n1, entry customer/1=0-2 o0.n1, " +
+		"write customer/2=1, reversal =0 o0.n0] [{customer/1 5} {customer/2 1}]"
+	if got := readBack(t, hosts, w, workload.Ledger); got != want {
+		t.Errorf("the log has %s, want %s", got, want)
+	}
+}
+
+// readBack returns a database's changes and final state, as the checker gets them.
+func readBack(t *testing.T, hosts Hosts, w *workload.Workload, service string) string {
+	dir := t.TempDir()
+	must(t, WriteLog(t.Context(), hosts, w, service, dir), history.WriteManifest(dir, history.Manifest{}))
+	for _, other := range workload.ServiceNames {
+		if other != service {
+			log, err := history.CreateStubLog(dir, other)
+			must(t, err, log.Finish(nil))
+		}
+	}
 	h, err := history.Load(dir)
 	must(t, err)
 	defer h.Close()
-	var writes []string
-	for e := range h.Effects(workload.Inventory) {
-		writes = append(writes, fmt.Sprintf("%s=%d %s", e.Key, e.Value, e.Memo))
+	var changes []string
+	for e := range h.Effects(service) {
+		change := strings.TrimSuffix(fmt.Sprintf("%v %s=%d%+d", e.Kind, e.Key, e.Value, e.Amount), "+0")
+		changes = append(changes, strings.TrimSpace(change+" "+e.Memo))
 	}
-	var final []history.State
-	for state := range h.Final(workload.Inventory) {
-		final = append(final, state)
-	}
-	return fmt.Sprint(writes, final)
+	return fmt.Sprintf("[%s] %v", strings.Join(changes, ", "), slices.Collect(h.Final(service)))
 }

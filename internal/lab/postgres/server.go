@@ -20,19 +20,21 @@ import (
 )
 
 // settings leave fsync and synchronous_commit on. The logical level of the write-ahead
-// log lets [Server.Finish] read every change back, with no trigger and no table of its own.
+// log lets [WriteLog] read every change back, with no trigger and no table of its own.
 var settings = []string{
-	"listen_addresses=127.0.0.1", "unix_socket_directories=", "max_connections=300",
+	"unix_socket_directories=", "max_connections=300", "max_prepared_transactions=16",
 	"shared_buffers=512MB", "max_wal_size=4GB", "wal_level=logical", "timezone=UTC",
 	"log_min_error_statement=panic", "log_error_verbosity=terse",
+	"wal_keep_size=256MB", "wal_retrieve_retry_interval=100ms", // for a standby that starts late, or loses its primary for a while
 }
 
 // Server is one PostgreSQL server. It is safe for concurrent use.
 type Server struct {
+	Addr string
 	// URL connects as the superuser.
 	URL string
 
-	binaries, data, port, logPath string
+	binaries, data, host, port, logPath string
 
 	mu         sync.Mutex
 	postmaster *exec.Cmd // nil while the server is down
@@ -40,21 +42,21 @@ type Server struct {
 	spent      time.Duration // the CPU time of the processes that were killed
 }
 
-// Create makes an empty cluster that will serve on addr and log to logPath. It does not start it.
-func Create(addr, logPath string) (*Server, error) {
-	s := &Server{URL: "postgres://postgres@" + addr + "/postgres?sslmode=disable", logPath: logPath}
+// NewServer makes the directory of a server that will serve on addr and log to logPath. Call Lead or Follow next.
+func NewServer(addr, logPath string) (*Server, error) {
+	s := &Server{Addr: addr, URL: Hosts{addr}.URL(), logPath: logPath}
 	var err error
-	if _, s.port, err = net.SplitHostPort(addr); err != nil {
+	if s.host, s.port, err = net.SplitHostPort(addr); err != nil {
 		return nil, err
 	}
 	if s.binaries, err = findBinaries(); err != nil {
 		return nil, err
 	}
 	// The server may run as another user, who cannot reach the run's directory. And /tmp may be memory.
-	if s.data, err = os.MkdirTemp("/var/tmp", "sluice-inventory-"); err != nil {
+	if s.data, err = os.MkdirTemp("/var/tmp", "sluice-database-"); err != nil {
 		return nil, err
 	}
-	if err := s.initialize(); err != nil {
+	if err := own(s.data); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
@@ -62,7 +64,8 @@ func Create(addr, logPath string) (*Server, error) {
 
 func findBinaries() (string, error) {
 	if initdb, err := exec.LookPath("initdb"); err == nil {
-		return filepath.Dir(initdb), nil
+		initdb, err = filepath.EvalSymlinks(initdb) // The PATH may have links to only some of the programs.
+		return filepath.Dir(initdb), err
 	}
 	installed, _ := filepath.Glob("/usr/lib/postgresql/*/bin") // The pattern is well formed.
 	if len(installed) == 0 {
@@ -71,15 +74,29 @@ func findBinaries() (string, error) {
 	return installed[len(installed)-1], nil
 }
 
-func (s *Server) initialize() error {
-	if user := owner(); user != nil {
-		if err := os.Chown(s.data, int(user.Uid), int(user.Gid)); err != nil {
-			return err
-		}
+// initialize starts a new server as an empty primary. It lets in whoever can reach its address.
+func (s *Server) initialize(ctx context.Context) error {
+	if err := s.run("initdb", "-U", "postgres", "-A", "trust", "-E", "UTF8", "--no-locale", "--no-sync"); err != nil {
+		return err
 	}
-	initdb := s.command("initdb", "-U", "postgres", "-A", "trust", "-E", "UTF8", "--no-locale", "--no-sync")
-	if out, err := initdb.CombinedOutput(); err != nil {
-		return fmt.Errorf("initdb: %w: %s", err, out)
+	const access = "host all postgres all trust\nhost replication postgres all trust\n"
+	if err := os.WriteFile(filepath.Join(s.data, "pg_hba.conf"), []byte(access), 0o600); err != nil {
+		return err
+	}
+	return s.Start(ctx)
+}
+
+func (s *Server) run(program string, args ...string) error {
+	if out, err := s.command(program, args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w: %s", program, err, out)
+	}
+	return nil
+}
+
+// own gives a file to the user as whom the server runs.
+func own(path string) error {
+	if user := owner(); user != nil {
+		return os.Chown(path, int(user.Uid), int(user.Gid))
 	}
 	return nil
 }
@@ -122,7 +139,7 @@ func (s *Server) Start(ctx context.Context) error {
 func (s *Server) launch() (exited <-chan struct{}, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	args := []string{"-p", s.port}
+	args := []string{"-h", s.host, "-p", s.port}
 	for _, setting := range settings {
 		args = append(args, "-c", setting)
 	}

@@ -23,14 +23,14 @@ func Config(w *workload.Workload, urls map[string]string, claims string) []byte 
 func URLVariable(service string) string { return strings.ToUpper(service) + "_URL" }
 
 // FrontendConfig is Config for gateways that reach the stubs through front ends, and so speak HTTP/1.1 at any rate.
-// Only the URL of PostgreSQL is taken from urls.
+// Only the URLs of databases are taken from urls.
 func FrontendConfig(w *workload.Workload, urls map[string]string, claims string) []byte {
 	through := map[string]string{}
 	for _, name := range workload.ServiceNames {
 		through[name] = "${" + URLVariable(name) + "}"
 	}
-	if w.Store == workload.Postgres {
-		through[workload.Inventory] = urls[workload.Inventory]
+	for _, name := range w.Databases() {
+		through[name] = urls[name]
 	}
 	return configure(w, through, claims, true)
 }
@@ -55,11 +55,14 @@ func configure(w *workload.Workload, urls map[string]string, claims string, fron
 			service["remembers_refusals"] = false
 		}
 	}
-	if w.Store == workload.Postgres {
-		usePostgres(config, urls[workload.Inventory])
-	}
 	movesMoney := func(o workload.Outsider) bool { return o.Verb == workload.Credit || o.Verb == workload.Charge }
 	section(config, "records", workload.Ledger)["sole_writer"] = !slices.ContainsFunc(w.Outsiders, movesMoney)
+	if w.InPostgres(workload.Inventory) {
+		useInventoryTable(config, urls[workload.Inventory])
+	}
+	if w.InPostgres(workload.Ledger) {
+		useLedgerTables(config, urls[workload.Ledger])
+	}
 	if book := section(config, "tools", "book"); w.Services[workload.Carrier].Reject == 0 {
 		delete(book, "hold")
 		book["never_refuses"] = true
@@ -69,24 +72,6 @@ func configure(w *workload.Workload, urls map[string]string, claims string, fron
 		panic(err)
 	}
 	return data
-}
-
-// usePostgres puts the inventory's tools on the table that package postgres creates. A record is
-// then the object {"n": value}. The configuration says nothing of the table's constraints.
-func usePostgres(config map[string]any, url string) {
-	type table = map[string]any
-	section(config, "services")[workload.Inventory] = table{"driver": "postgres", "url": url}
-	section(config, "records")[workload.Inventory] = table{
-		"service": workload.Inventory, "table": "inventory",
-		"key_columns": []string{"key"}, "columns": []string{"n"},
-	}
-	for _, tool := range []string{"check", "reserve", "restock"} {
-		section(config, "tools", tool)["field"] = "n"
-	}
-	section(config, "tools", "put", "schema", "properties")["value"] = table{
-		"type": "object", "required": []string{"n"}, "additionalProperties": false,
-		"properties": table{"n": table{"type": "integer"}},
-	}
 }
 
 // NeedsHTTP2 reports whether the workload has more requests in flight to a service than HTTP/1.1 has sockets for.

@@ -25,8 +25,8 @@ func TestEveryWorkloadHasAConfiguration(t *testing.T) {
 			t.Fatal(err)
 		}
 		urls := maps.Clone(urls)
-		if w.Store == workload.Postgres {
-			urls[workload.Inventory] = "postgres://inventory.test/shop"
+		for _, name := range w.Databases() {
+			urls[name] = "postgres://" + name + ".test/shop"
 		}
 		c, err := catalog.Parse(file, Config(w, urls, "lazy"))
 		if err != nil {
@@ -36,7 +36,7 @@ func TestEveryWorkloadHasAConfiguration(t *testing.T) {
 		expectText(t, fmt.Sprint(c.Tools["book"].Hold != nil), fmt.Sprint(w.Services[workload.Carrier].Reject > 0))
 		expectText(t, string(c.Tools["book"].Dedupe), string(w.Services[workload.Carrier].Dedupe))
 		for name, s := range c.Services {
-			if name == workload.Inventory && w.Store == workload.Postgres {
+			if w.InPostgres(name) {
 				continue
 			}
 			expectText(t, s.HTTP.URL.String(), urls[name])

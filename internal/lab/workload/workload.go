@@ -34,6 +34,21 @@ func (w *Workload) InPostgres(service string) bool {
 	return service == Inventory && w.Store == Postgres || service == Ledger && w.LedgerStore == Postgres
 }
 
+// Databases names the services that are in PostgreSQL.
+func (w *Workload) Databases() []string {
+	return slices.DeleteFunc(slices.Clone(ServiceNames), func(service string) bool { return !w.InPostgres(service) })
+}
+
+// Stubs names the other services.
+func (w *Workload) Stubs() []string {
+	return slices.DeleteFunc(slices.Clone(ServiceNames), w.InPostgres)
+}
+
+// HasStandby reports whether a database needs a standby, because a fault fails it over.
+func (w *Workload) HasStandby(service string) bool {
+	return slices.ContainsFunc(w.Faults, func(f Fault) bool { return f.Do == Failover && f.Target == Target(service) })
+}
+
 // Schema is the kind of table that PostgreSQL keeps the inventory in.
 type Schema string
 
@@ -118,6 +133,14 @@ const (
 	Record  Kind = "record"  // an integer in the inventory
 	Account Kind = "account" // a balance in the ledger
 )
+
+// Service names the service that keeps keys of this kind.
+func (k Kind) Service() string {
+	if k == Account {
+		return Ledger
+	}
+	return Inventory
+}
 
 // Keyspace is a family of keys, named "<Name>/1" to "<Name>/<Count>" from the
 // most popular down.

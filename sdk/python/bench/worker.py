@@ -18,7 +18,7 @@ from pathlib import Path
 import sluice
 
 MISTAKES = {"INVALID", "UNKNOWN_TOOL", "TOO_LARGE", "ID_REUSED", "REFUSED_AT_COMMIT"}
-VALUED = {"get", "balance", "quote"}
+VALUED = {"get": "n", "balance": "balance", "quote": "price"}  # where the number is, if the answer is an object
 NOISE = "".join(random.Random(1).choices(string.ascii_lowercase, k=256 << 10))
 
 
@@ -130,10 +130,13 @@ class Branch:
         finally:
             made["answered"] = now()
             self.note_wait(index, made, call.waits)
-        if verb == "book":
+        if verb in ("charge", "credit") and not self.shape["steps"][index]["stub"]:
+            entry = {"account": key, "amount": -made["amount"] if verb == "charge" else made["amount"]}
+            await tx.start("enter", {"id": arguments["memo"], "entry": entry}, repeat=True).result()
+        elif verb == "book":
             self.placeholders[index] = answer
         elif verb in VALUED:
-            made["value"] = answer["price" if verb == "quote" else "n"] if isinstance(answer, dict) else answer
+            made["value"] = answer[VALUED[verb]] if isinstance(answer, dict) else answer
         return made
 
     def note_wait(self, index, made, waits):
@@ -161,7 +164,7 @@ class Branch:
         if verb in ("check", "reserve", "restock"):
             return {"key": key, "qty": amount}
         if verb in ("put", "rewrite"):
-            return {"key": key, "value": {"n": amount} if self.workflow.setup["postgres"] else amount}
+            return {"key": key, "value": amount if self.shape["steps"][index]["stub"] else {"n": amount}}
         memo = f"w{self.workflow.number}.t{self.attempt}.b{self.number}.s{index}"
         if verb in ("charge", "credit"):
             return {"account": key, "amount": amount, "memo": memo}

@@ -28,7 +28,6 @@ interface Setup {
   log: string;
   end: number;
   patience: number;
-  postgres: boolean;
   shapes: Record<string, Shape>;
 }
 
@@ -54,7 +53,8 @@ interface Step {
 }
 
 const mistakes = ["INVALID", "UNKNOWN_TOOL", "TOO_LARGE", "ID_REUSED", "REFUSED_AT_COMMIT"];
-const valued = ["get", "balance", "quote"];
+/** The verbs that are told a number, and where that is if the answer is an object. */
+const valued: Record<string, string> = { get: "n", balance: "balance", quote: "price" };
 const declined = new Error("declined after a refusal");
 const withdrawn = new Error("aborted by its own choice");
 const noise = Buffer.from(Array.from({ length: 256 << 10 }, () => 97 + Math.floor(Math.random() * 26))).toString();
@@ -162,9 +162,13 @@ class Branch {
     if (first && this.workflow.shape.steps[index].stub) this.#noteWait(made, answer);
     if (made.refused) return made;
     if (answer.error) throw answer.error;
+    if ((verb === "charge" || verb === "credit") && !this.workflow.shape.steps[index].stub) {
+      const entry = { account: key, amount: verb === "charge" ? -amount : amount };
+      await tx.call("enter", { id: this.#memo(index), entry }, { repeat: true });
+    }
     const value = JSON.parse(answer.json);
     if (verb === "book") this.#placeholders[index] = new Placeholder(value);
-    if (valued.includes(verb)) made.value = typeof value === "object" ? value[verb === "quote" ? "price" : "n"] : value;
+    if (verb in valued) made.value = typeof value === "object" ? value[valued[verb]] : value;
     return made;
   }
 
@@ -187,22 +191,26 @@ class Branch {
   }
 
   #arguments(index: number, verb: string, key: string, amount: number): object {
-    const { plan, shape, setup } = this.workflow;
+    const { plan, shape } = this.workflow;
     if (verb === "quote") return {};
     if (verb === "get") return { key };
     if (verb === "balance") return { account: key };
     if (verb === "check" || verb === "reserve" || verb === "restock") return { key, qty: amount };
-    if (verb === "put" || verb === "rewrite") return { key, value: setup.postgres ? { n: amount } : amount };
-    const memo = `w${plan.workflow}.t${this.#attempt}.b${this.number}.s${index}`;
+    if (verb === "put" || verb === "rewrite") return { key, value: shape.steps[index].stub ? amount : { n: amount } };
+    const memo = this.#memo(index);
     if (verb === "charge" || verb === "credit") return { account: key, amount, memo };
     const effect = { subject: key, memo, padding: padding(plan.workflow, index, shape.payload) };
     return verb === "book" ? effect : { ...effect, body: this.#mailBody() };
   }
 
+  #memo(index: number): string {
+    return `w${this.workflow.plan.workflow}.t${this.#attempt}.b${this.number}.s${index}`;
+  }
+
   #mailBody(): string {
     const quoted = this.#steps.flatMap(({ verb, refused, value }, index) => {
       if (refused) return `${verb}${index}=refused`;
-      if (valued.includes(verb)) return `${verb}${index}=${value}`;
+      if (verb in valued) return `${verb}${index}=${value}`;
       return verb === "book" ? `book${index}=${this.#placeholders[index].ref("reference")}` : [];
     });
     return quoted.join(" ");
