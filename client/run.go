@@ -191,6 +191,8 @@ func (t *attempt) runOnce() (value any, result []byte, err error) {
 		tx.strand.path = fmt.Sprintf("branch %d/", t.info.Branch)
 	}
 	err = tx.enter(t.ctx, func(ctx context.Context, tx *Tx) (err error) {
+		ctx, leave := inside(ctx)
+		defer leave()
 		value, err = t.workflow.fn(ctx, tx)
 		return err
 	})

@@ -58,6 +58,9 @@ func unixMs(t time.Time) int64 {
 // Submit returns a workflow's id once its submission is on a majority. It then runs whatever becomes of this process.
 // If ctx ends first, it may have been submitted: submit the same id again.
 func (c *Client) Submit(ctx context.Context, s Submission) (id string, err error) {
+	if err := requireOutside(ctx, "Client.Submit", "use tx.Submit"); err != nil {
+		return "", err
+	}
 	s.ID = cmp.Or(s.ID, s.Name+"/"+rand.Text())
 	r, err := s.request()
 	if err == nil {

@@ -103,6 +103,9 @@ type Result[T any] struct {
 // [UnknownOutcomeError] or a [CommittedError]; when all of several branches fail, theirs are joined.
 // Run never returns while fn is running.
 func Run[T any](ctx context.Context, c *Client, w Workflow, fn func(context.Context, *Tx) (T, error)) (Result[T], error) {
+	if err := requireOutside(ctx, "client.Run", "pass that workflow's Tx on instead"); err != nil {
+		return Result[T]{}, err
+	}
 	prepared, err := prepare(c, w, func(ctx context.Context, tx *Tx) (any, error) { return fn(ctx, tx) })
 	if err != nil {
 		return Result[T]{}, err

@@ -165,3 +165,19 @@ That refuses some sound puts: a second address after a trigger has lowered the c
 
 A `get` in Python or TypeScript now asks the gateway if any write has gone since its copy was read, as Go's always did.
 That can cost a call which it did not, on the embedded store too, and was not measured.
+
+## A workflow inside a workflow
+
+Only Python refused a nested `app.run` or `start`, and only on the function's own stack. So `gather(child.start_async())` mailed for an aborted order, as any nested run did in TypeScript and Go.
+All three now refuse it wherever the language can tell.
+
+| | how it tells | what it cannot see |
+| --- | --- | --- |
+| Python | a context variable, which is emptied when the workflow's function ends | a plain thread or pool |
+| Go | a value in the `ctx`, likewise | `context.Background()` |
+| TypeScript | `Error.captureStackTrace` up to the function that awaits every workflow, which leaves no frame if that is not a caller | a callback, or a promise that the workflow does not await |
+
+`AsyncLocalStorage` would see callbacks too, but in Node 20 it puts a hook on every promise of the process.
+The context variable was [rejected at first](python-sdk.md), since a pool's task inherits it from the workflow that happened to start the pool. That task is now refused while this one workflow runs, which is an error and no wrong commit.
+`test_what_has_a_life_of_its_own_may` had pinned that such a task commits during the workflow. It now starts its child afterwards, and the old program is among those that are refused.
+Three of TypeScript's tests ran a workflow inside another on purpose, and now do so with `Client.run`.

@@ -28,6 +28,7 @@ type clause struct {
 
 const (
 	busy      = "busy|another task|another thread"
+	nested    = "would stand after an abort"
 	overwrite = "could undo a change"
 
 	chargeA = `["call","charge",{"order":"K","text":"a"}]`
@@ -53,6 +54,22 @@ var contract = []clause{
 		check: func(p *performance) {
 			p.want("the late write", p.commit(`[["try",["kept",["add","K/late",3]]]]`), `["caught"]`)
 		},
+	},
+	{
+		name:   "a workflow cannot run another",
+		script: `[["run",[["add","K",1]]]]`, refused: nested,
+	},
+	{
+		name:   "nor can its functions",
+		script: `[["function",[["all",[["run",[["add","K",1]]]],[]]]]]`, refused: nested,
+	},
+	{
+		name:   "nor can its tasks",
+		script: `[["beside",["run",[["add","K",1]]]]]`, refused: nested,
+	},
+	{
+		name:   "a workflow that is run apart commits alone",
+		script: `[["apart",["run",[["add","K",1]]]], ["raise"]]`, refused: "its own error", stored: records{"money/K": "11"},
 	},
 	{
 		name:   "the tx of a function that has raised changes nothing [nested-refusal-keeps-sibling-write]",

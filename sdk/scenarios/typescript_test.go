@@ -15,8 +15,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"sluice/internal/lab/knownbug"
 )
 
 func TestTypeScript(t *testing.T) { testRunner(t, "node", compiled(t, "runner.js")) }
@@ -71,16 +69,9 @@ func TestTypeScriptClient(t *testing.T) {
 // TestTypeScriptRules runs the SDK's own tests of each rule of the contract.
 func TestTypeScriptRules(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"handles", "records", "steps", "ai", "agent_ends", "bundle", "repeats", "values", "durable", "tries"} {
+	for _, name := range []string{"handles", "records", "sloppy", "steps", "ai", "agent_ends", "bundle", "repeats", "values", "durable", "tries"} {
 		t.Run(name, func(t *testing.T) { testInShop(t, name+".test.js", time.Minute) })
 	}
-}
-
-func TestTypeScriptSloppyCodeLosesNoMember(t *testing.T) {
-	if knownbug.Open(t, "sloppy-code-adds-a-member", "it committed without the note") {
-		return
-	}
-	testInShop(t, "sloppy.test.js", time.Minute)
 }
 
 func TestTypeScriptOutdatedWorker(t *testing.T) { testInShop(t, "outdated.test.js", 3*time.Second) }

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import contextvars
 import json
 import queue
 import sys
@@ -127,6 +128,12 @@ async def obey(tx, answers, verb, *arguments):
         case "wait", []:
             write(event="waiting")
             await done(asyncio.shield(asyncio.wrap_future(threads.submit(permits.get))) if ASYNC else permits.get())
+        case "run", [script]:
+            return (await done((app.run_async if ASYNC else app.run)(partial(play, script=script)))).value
+        case "beside" | "apart", [operation]:
+            context = contextvars.copy_context() if verb == "beside" else contextvars.Context()
+            job = obey(tx, answers, *operation)
+            return await context.run(start, job) if ASYNC else threads.submit(context.run, complete, job).result()
         case "keep", []:
             variables["tx"] = tx
         case "kept", [operation]:

@@ -20,6 +20,8 @@ import sluice
         "mail.start()",
         "mail.options(id=unique()).start()",
         "await app.run_async(bill)",
+        "await asyncio.gather(mail.start_async())",
+        "await asyncio.to_thread(app.run, bill)",
         "await tx.all(lambda _: mail.start_async())",
         "await app.transactional(lambda tx: app.run(bill))(tx)",
     ],
@@ -36,9 +38,20 @@ def test_it_is_refused(app, line):
 def test_what_has_a_life_of_its_own_may(app):
     mail, started = app.workflow(name=unique())(lambda tx: 1), []
 
+    sold, tasks = asyncio.Event(), []
+
+    async def serve():
+        await sold.wait()
+        started.append(await mail.start_async())
+
     async def sell(tx):
-        started.append(await asyncio.create_task(mail.start_async()))  # as a pool's task would, made at its first use
+        tasks.append(asyncio.create_task(serve()))  # as a pool's task is made at its first use
         tx.after_commit(lambda: started.append(mail.start()))
 
-    run(app, sell)
+    async def main():
+        await app.run_async(sell)
+        sold.set()
+        await asyncio.gather(*tasks)
+
+    asyncio.run(main())
     assert [handle.result(MAX_WAIT_SECONDS) for handle in started] == [1, 1]

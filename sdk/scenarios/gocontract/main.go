@@ -68,6 +68,7 @@ var (
 			return nil
 		})
 
+	worker  *client.Client
 	global  atomic.Int64
 	kept    atomic.Pointer[client.Tx]
 	permits = make(chan struct{}, 100)
@@ -80,6 +81,7 @@ func main() {
 	ctx := context.Background()
 	c, err := app.Start(ctx, client.Config{Gateways: strings.Split(os.Args[1], ",")})
 	must(err)
+	worker = c
 	play := client.Handle(func(ctx context.Context, tx *client.Tx, in input) ([]any, error) { return in.Script.run(ctx, tx) })
 	race := play
 	play.Tries, race.Branches = 2, 2
@@ -180,6 +182,15 @@ func (o operation) run(ctx context.Context, tx *client.Tx) (answer any, err erro
 	case "wait":
 		write(event{"event": "waiting"})
 		<-permits
+	case "run":
+		result, err := client.Run(ctx, worker, client.Workflow{ID: rand.Text()}, as[script](o[1]).run)
+		return result.Value, err
+	case "beside":
+		var group sync.WaitGroup
+		group.Go(func() { answer, err = as[operation](o[1]).run(ctx, tx) })
+		group.Wait()
+	case "apart":
+		return as[operation](o[1]).run(context.Background(), tx)
 	case "keep":
 		kept.Store(tx)
 	case "kept":

@@ -57,6 +57,9 @@ const verbs: Record<string, (tx: Tx, ...args: any[]) => unknown> = {
     write({ event: "waiting" });
     await once(permits, "go");
   },
+  run: async (_, script) => (await app.run((tx) => play(tx, script))).value,
+  beside: async (tx, operation) => (await Promise.all([later(tx, operation), sleep(1)]))[0],
+  apart: (tx, operation) => new Promise((resolve, reject) => setImmediate(() => void perform(tx, operation).then(resolve, reject))),
   keep: (tx) => void (kept = tx),
   kept: (_, operation) => perform(kept, operation),
   step: (tx, name: keyof typeof steps, text) => steps[name](tx, text),
@@ -81,6 +84,11 @@ const verbs: Record<string, (tx: Tx, ...args: any[]) => unknown> = {
 
 async function perform(tx: Tx, [verb, ...args]: Operation): Promise<unknown> {
   return (await verbs[verb](tx, ...args)) ?? null;
+}
+
+async function later(tx: Tx, operation: Operation): Promise<unknown> {
+  await sleep(1);
+  return perform(tx, operation);
 }
 
 async function play(tx: Tx, script: Operation[]): Promise<unknown[]> {

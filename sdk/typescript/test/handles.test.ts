@@ -79,7 +79,7 @@ test("inner-workflow-writes-into-outer-function: a workflow that a function runs
   const [allowed, denied] = [unique(), unique()];
   const deny = async (tx: Tx) => {
     await money.set(tx, allowed, 1);
-    await app.run((other) => money.set(other, denied, 1));
+    await (await app.client()).run({ id: unique() }, (other) => money.set(other, denied, 1));
     await soldOut();
   };
   await app.run((tx) => assert.rejects(inFunction(tx, deny), /sold out/));
@@ -233,7 +233,7 @@ const unheard: Record<string, [body: string, ending: RegExp]> = {
   "the program's own error is still fatal": [leftBehind('own.call("book", {}).catch(() => { throw new Error("its own"); })'), /^exited.*its own/s],
   "a refusal that nobody awaited aborts": ['void inner(tx, () => { throw new Refused("too few"); }); await turn();', /^aborted.*nothing handled/],
   "a change that nobody awaited aborts the attempt, and not the process": ['void tx.call("reserve", { key: "k", qty: 11 }); await tx.call("get", { key: "k" });', /^aborted.*Await that first/],
-  "an error that has left its workflow is fatal": ['void app.run((own) => inner(own, () => { throw new Refused("too few"); })); await new Promise(() => {});', /^exited.*Refused: too few/s],
+  "an error that has left its workflow is fatal": ['void (await app.client()).run({ id: String(Math.random()) }, (own) => inner(own, () => { throw new Refused("too few"); })); await new Promise(() => {});', /^exited.*Refused: too few/s],
 };
 for (const [name, [body, ending]] of Object.entries(unheard)) {
   test(name, async () => {

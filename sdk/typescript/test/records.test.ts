@@ -38,7 +38,6 @@ const assignments: Record<string, (order: any, tx: Tx) => unknown> = {
   "a nested member": (order) => (order.to.city = "Rome"),
   "left-behind-copy-goes-stale, shared-look-up-gives-a-copy: a list": (order) => order.stops.push({ city: "Son" }),
   "a date": (order) => order.at.setFullYear(2030),
-  "a removal": (order) => delete order.to,
   "nested-function-gets-a-copy: a part that a schema passes through": (order, tx) => app.transactional("ship", z.any(), (_, own) => (own.shipped = true))(tx, order),
 };
 for (const [name, assign] of Object.entries(assignments)) {
@@ -60,6 +59,23 @@ test("an assignment to a record throws in sloppy code too, and a record can be c
   assert.deepEqual(structuredClone(order), order);
   assert.equal(inspect(order), inspect(structuredClone(order)));
 });
+
+const reshapings = ['order.note = "fragile"', "order.to.zip = 1", "order.stops[1] = order.stops[0]", "delete order.to", "delete order.stops[0].city", "delete order.shipped; order.shipped = true", "order.stops.length = 0", "order.stops.length = 2"];
+for (const line of reshapings.flatMap((each) => [each, `"use strict"; ${each}`])) {
+  test(`sloppy-code-adds-a-member: nothing commits after ${line}`, async () => {
+    const [key, reshape] = [await given(), runInThisContext(`(order) => { ${line}; }`)];
+    const read = app.transactional("read", z.void(), (tx) => orders.get(tx, key));
+    const passThrough = app.transactional("pass", z.object({ order: z.any(), rush: z.boolean().default(false) }), (_, { order }) => reshape(order));
+    const programs: ((tx: Tx) => Promise<unknown>)[] = [
+      async (tx) => reshape(await orders.get(tx, key)),
+      async (tx) => reshape((await orders.find(tx, {}, { prefix: key })).get(key)),
+      async (tx) => reshape(await read(tx)),
+      async (tx) => passThrough(tx, { order: structuredClone(await orders.get(tx, key)) }),
+    ];
+    for (const program of programs) await assert.rejects(app.run((tx) => program(tx).then(() => orders.update(tx, key, { shipped: true }))), /a read-only copy of the (record|input)/);
+    assert.deepEqual(await raw(key), foreign);
+  });
+}
 
 test("nested-member-dropped: set does not replace a list that has been read without some of its items' members", async () => {
   const extend = (key: string) => app.run(async (tx) => routes.set(tx, key, [...(await routes.get(tx, key))!, { city: "Son" }]));

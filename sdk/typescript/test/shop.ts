@@ -59,7 +59,7 @@ export async function repaired<T>(app: App, fn: (tx: Tx) => Promise<T>): Promise
 /** Reads 10 in a workflow's first run, and 20 in the repair that this causes. */
 export async function staleRead(app: App, tx: Tx, key: string): Promise<number> {
   const value = await tx.call<number>("get", { key });
-  if (value === 10) await app.run((other) => other.call("put", { key, value: 20 }));
+  if (value === 10) await (await app.client()).run({ id: unique() }, (other) => other.call("put", { key, value: 20 }));
   await tx.call("put", { key, value: 0 });
   return value;
 }

@@ -1,4 +1,4 @@
-// The open bug sloppy-code-adds-a-member.
+// The program of sloppy-code-adds-a-member.
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { runInThisContext } from "node:vm";

@@ -1,6 +1,7 @@
 import { randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { ClosedError } from "../errors.js";
+import { refuseInsideAWorkflow } from "../handle/handle.js";
 import type { StepContext } from "../handle/steps.js";
 import type { Config } from "../link/link.js";
 import type { Status } from "../link/submissions.js";
@@ -189,6 +190,7 @@ export class App {
 
   /** Runs fn as one workflow, in this process: all that is given its tx commits together. It is Client.run, but makes up an id if there is none. */
   async run<T>(fn: (tx: Tx) => T | Promise<T>, workflow: Partial<Workflow> = {}): Promise<Result<T>> {
+    refuseInsideAWorkflow("app.run", "pass that workflow's tx on instead");
     return (await this.client()).run({ ...workflow, id: workflow.id ?? randomUUID() }, fn);
   }
 

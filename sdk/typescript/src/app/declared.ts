@@ -5,7 +5,6 @@ import type { StepContext } from "../handle/steps.js";
 import { Placeholder, valueIn } from "../run/answer.js";
 import type { Tx } from "../run/tx.js";
 import { withItsDefaults } from "../values/defaults.js";
-import { frozenCopy } from "../values/frozen.js";
 import { encode, throughJson } from "../values/json.js";
 import { outlineOf, parse, parseInput, type Schema } from "../values/schema.js";
 import { checkInput, finished, parseNow, refuseGenerator } from "../values/values.js";
@@ -60,7 +59,7 @@ export function defineTransactional(name: string, schema: Schema<any, any>, fn: 
     return caller.lend(name, async () => {
       // A part that the schema passes through may outlive the run, and a repair must find it as it was.
       if (typeof given?.next === "function") throw new TypeError(`the input of ${name} is an iterator, which a repair would find used up: pass an array`);
-      const input = frozenCopy(given);
+      const input = caller.state.copies.of(given, `the input of ${name}`);
       return caller.enter(name, async (own) => fn(own, await parseInput(schema, input)), repeat);
     });
   };

@@ -1,6 +1,6 @@
 // Workflows that can be submitted by name. docs/durable.md is the guide.
 import { SluiceError } from "../errors.js";
-import { handleOf } from "../handle/handle.js";
+import { handleOf, refuseInsideAWorkflow } from "../handle/handle.js";
 import { digest } from "../link/assignment.js";
 import type { Schedule, Status, SubmitOptions } from "../link/submissions.js";
 import type { Tx } from "../run/tx.js";
@@ -64,6 +64,7 @@ export function defineWorkflow<In, Out, R>(
   };
 
   const start = async (given: In, how?: SubmitOptions) => {
+    refuseInsideAWorkflow(`${name}.start`, `write await ${name}.submit(tx, input)`);
     const input = await checked(given);
     return handle(await (await client()).submit(name, input, how));
   };

@@ -3,7 +3,7 @@ import { BadKey, describe, SluiceError } from "../errors.js";
 import { handleOf, type TxHandle } from "../handle/handle.js";
 import type { Layer } from "../handle/layer.js";
 import type { Tx } from "../run/tx.js";
-import { type Frozen, frozenRecord } from "../values/frozen.js";
+import type { Frozen } from "../values/frozen.js";
 import { encode, isObject, sameJson, snapshot, throughJson } from "../values/json.js";
 import { mayKnow } from "../values/outline.js";
 import { jsonSchemaOf, parse, type Schema } from "../values/schema.js";
@@ -165,7 +165,8 @@ export class Records<T> {
     handle.layer.readings.set(resource, document);
     handle.layer.addSeen({ collection: this.name, key, document });
     handle.trail.hear(resource, document);
-    return document === null ? undefined : frozenRecord<T>(await this.#load(`the record ${resource}`, document));
+    const name = `the record ${resource}`;
+    return document === null ? undefined : handle.state.copies.ofRecord<T>(await this.#load(name, document), name);
   }
 
   #load(what: string, document: unknown): Promise<T> {

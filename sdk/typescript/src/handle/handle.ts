@@ -31,12 +31,24 @@ export function handleOf(tx: unknown, line: string): TxHandle {
   throw new MissingTx(`${name} was called outside a workflow, or without its tx: write ${line}. ${source}`);
 }
 
+/**
+ * Throws if a function with a tx has called the present code, or awaits it. V8 leaves out of a stack every frame up to the
+ * given function, and so all of them if that is no caller. AsyncLocalStorage would slow down every promise of the process.
+ */
+export function refuseInsideAWorkflow(what: string, advice: string): void {
+  const probe = { stack: "" };
+  Error.captureStackTrace(probe, onSluicesBehalf);
+  if (/\n\s+at /.test(probe.stack)) throw new SluiceError("INVALID", `${what} was called inside a workflow, but would stand after an abort, and be repeated by a repair: ${advice}`);
+}
+
 /** Runs a workflow's function once. */
 export async function enterWorkflow(run: Run, fn: (tx: Tx) => unknown): Promise<unknown> {
   const { branch } = run.owner.info;
   const tx = new TxHandle("the workflow", new Layer(run), new Trail(branch > 0 ? `branch ${branch}/` : ""));
   try {
     const value = await runWithOwnTx(tx, fn);
+    const change = run.copies.findChange();
+    if (change) run.refuse(`${change}: change a copy of your own, and write a record with update`);
     if (!run.declined) return value;
   } catch (error) {
     if (!run.declined || !isStop(error)) throw error;

@@ -5,6 +5,7 @@ import { AbortedError, describe, SluiceError } from "../errors.js";
 import * as pb from "../gen/sluice_pb.js";
 import type { Stream } from "../link/stream.js";
 import { type Signature, Transcript } from "../link/transcript.js";
+import { Copies } from "../values/frozen.js";
 import { sameValue } from "../values/json.js";
 import { type Answer, present } from "./answer.js";
 import type { NotedStep } from "./history.js";
@@ -47,6 +48,7 @@ export class Run {
   readonly notedSteps: NotedStep[] = []; // for the history
   readonly streams = new Map<(event: any) => void, { shown: boolean }>();
   readonly afterCommit: (() => unknown)[] = [];
+  readonly copies = new Copies();
   readonly unhandled = new Set<Promise<unknown>>();
   /** Keeps the calls of tx.all in their order while a schema is asked about one, or a parcel could be shipped before it is packed. */
   readonly preparations = new Turns((earlier) => this.waitFor(earlier));

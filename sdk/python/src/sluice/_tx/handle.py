@@ -4,6 +4,7 @@ import asyncio
 import inspect
 import threading
 from collections.abc import Awaitable, Callable, Mapping, Sequence
+from contextvars import ContextVar
 from functools import partial
 from typing import Any, ClassVar, NoReturn, ParamSpec, Self, TypeVar
 
@@ -32,7 +33,7 @@ T = TypeVar("T")
 Arguments = Mapping[str, Any] | None
 
 _ANY = Codec(Any, "the result of a step", ordered=True)
-_outermost: dict[object, Frame] = {}  # by task or thread, the first function with a tx that is on its stack
+_inside: ContextVar[list[str]] = ContextVar("sluice.inside")  # holds a workflow's id until its function ends
 
 
 class BaseTx:
@@ -129,7 +130,9 @@ class BaseTx:
     async def _call_with_own(cls, frame: Frame, function: Callable[[Self], Any]) -> Any:
         """Calls a function with a new tx, which ends when the function does."""
         tx = cls(frame)
-        outermost = _outermost.setdefault(tx._owner, frame)
+        running = [frame.state.workflow]
+        if not _inside.get(None):
+            _inside.set(running)
         try:
             value = function(tx)
             if cls._style is AWAITING and inspect.isawaitable(value):
@@ -139,8 +142,7 @@ class BaseTx:
             frame.ended = "raised"
             raise
         finally:
-            if outermost is frame:
-                del _outermost[tx._owner]
+            running.clear()  # in the contexts that have been copied from this one too
         with frame.lock:
             frame.ended = "returned"
             if work := tx._busy or next(iter(tx._reads), ""):
@@ -426,10 +428,10 @@ def missing_tx(name: str, advice: str) -> MissingTx:
 
 
 def refuse_inside_a_workflow(what: str, advice: str) -> None:
-    """Raises if a function with a tx is among the callers. Its other tasks and threads may have lives of their own."""
-    if frame := _outermost.get(_here()) or _outermost.get(threading.current_thread()):
-        message = f"{what} was called inside {frame.name}, but would stand after an abort, and be repeated by a repair"
-        raise SluiceError(f"{message}: {advice}", Code.INVALID)
+    """Raises in a workflow's context, which its tasks inherit. Those that outlive it have lives of their own."""
+    for workflow in _inside.get(()):
+        harm = "would stand after an abort, and be repeated by a repair"
+        raise SluiceError(f"{what} was called inside the workflow {workflow!r}, but {harm}: {advice}", Code.INVALID)
 
 
 def _here() -> object:
