@@ -15,9 +15,16 @@ import (
 // testBench runs every kind of step through an SDK's workers, on links with a delay, and has the run checked.
 func testBench(t *testing.T, sdk string) {
 	t.Parallel()
+	for _, file := range []string{"bench.toml", "bench-durable.toml"} {
+		t.Run(file, func(t *testing.T) { testBenchOn(t, sdk, file) })
+	}
+}
+
+func testBenchOn(t *testing.T, sdk, file string) {
+	t.Parallel()
 	const rttMs = 4
 	path := filepath.Join(t.TempDir(), "report.json")
-	cmd := exec.CommandContext(t.Context(), Build(t, "sluice/cmd/sluice"), "bench", "testdata/bench.toml",
+	cmd := exec.CommandContext(t.Context(), Build(t, "sluice/cmd/sluice"), "bench", "testdata/"+file,
 		"--sdk", sdk, "--rtt", "4ms", "--report", path)
 	if output, err := cmd.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)

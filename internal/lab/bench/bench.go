@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -104,8 +105,8 @@ func inDirectory(ctx context.Context, options Options, do func(*run) error) erro
 	if err := options.SDK.Check(); err != nil {
 		return err
 	}
-	if w.Durable && options.SDK.Interpreted() {
-		return errors.New("--durable runs only with --sdk go")
+	if w.Durable && options.SDK.Interpreted() && slices.ContainsFunc(w.Shapes, func(s *workload.Shape) bool { return s.Declared }) {
+		return errors.New("a declared shape can be durable only with --sdk go: in the others, all submissions of a name have one scope")
 	}
 	if options.UpgradeFrom != "" && len(w.Faults) > 0 {
 		return errors.New("--upgrade-from needs a workload without faults")

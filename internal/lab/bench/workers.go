@@ -52,15 +52,19 @@ func (r *run) startWorkers() error {
 	return nil
 }
 
-// startCaller starts the process that submits every workflow, if the run has one.
+// Caller names the process that submits every workflow of a durable run.
+const Caller = "caller"
+
+// CallerConnections numbers its connections, which take the place of its workers.
+func CallerConnections(w *workload.Workload) []int { return load.AllWorkers(w)[:min(32, w.Workers)] }
+
 func (r *run) startCaller() error {
-	const name, connections = "caller", 32
 	if !r.workload.Durable {
 		return nil
 	}
-	gateways, err := r.gatewayFlags(name, 0, false)
+	gateways, err := r.gatewayFlags(Caller, 0, false)
 	if err == nil {
-		_, err = r.startWorker(name, load.AllWorkers(r.workload)[:min(connections, r.workload.Workers)], append(gateways, "--caller"))
+		_, err = r.startWorker(Caller, CallerConnections(r.workload), append(gateways, "--caller"))
 	}
 	return err
 }
@@ -115,7 +119,7 @@ func (r *run) startWorker(name string, workers []int, gatewayFlags []string) (*c
 		"--start", fmt.Sprintf("%.3f", float64(r.start.UnixMilli())/1000), "--out", r.dir, "--ca", r.cluster.Authority,
 		"--debug-listen", debugAddr,
 	})...)
-	if !r.SDK.Interpreted() {
+	if !r.SDK.Interpreted() || name == Caller {
 		p.DebugAddr = debugAddr
 	}
 	return p, p.Start()

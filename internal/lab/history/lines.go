@@ -23,9 +23,9 @@ func CreateLinesLog(dir, name string) (path string, err error) {
 	return l.file.Name(), errors.Join(err, l.close())
 }
 
-// line has the fields of all four kinds of record. Times and durations are in microseconds.
+// line has the fields of all kinds of record. Times and durations are in microseconds.
 type line struct {
-	Kind     string // arrival, run, outcome or end
+	Kind     string // arrival, run, outcome, end, stint or pause
 	Workflow ID
 	At       Time
 
@@ -48,6 +48,9 @@ type line struct {
 	Think                       int64
 	Waits                       []stepLine
 	Repairs, Rethinks, Repeated uint32
+
+	Started Time   // of a stint, which is over At
+	Step    uint32 // of a pause, which took Think
 }
 
 type stepLine struct {
@@ -87,6 +90,12 @@ func (l *line) writeTo(log *WorkerLog) error {
 	case "end":
 		end, err := l.end()
 		return errors.Join(err, log.End(end))
+	case "stint":
+		stint := Stint{Workflow: l.Workflow, Attempt: l.Attempt, Started: l.Started, Over: l.At, Repairs: l.Repairs, Rethinks: l.Rethinks}
+		stint.Waits, stint.StubWait = l.waits()
+		return log.Stint(stint, false)
+	case "pause":
+		return log.Pause(Pause{Workflow: l.Workflow, Attempt: l.Attempt, Step: l.Step, Took: micros(l.Think)}, false)
 	}
 	return fmt.Errorf("unknown kind %q", l.Kind)
 }
@@ -123,6 +132,11 @@ func (l *line) end() (End, error) {
 	if status == Failed {
 		end.Code = l.Code
 	}
+	end.Waits, end.StubWait = l.waits()
+	return end, err
+}
+
+func (l *line) waits() (waits []Wait, total time.Duration) {
 	for _, s := range l.Waits {
 		var requests []StubRequest
 		for _, r := range s.Requests {
@@ -130,9 +144,9 @@ func (l *line) end() (End, error) {
 		}
 		wait := Wait{Verb: ParseVerb(s.Verb), Key: s.Key, Sent: s.Sent, Answered: s.Answered}
 		wait.Served, wait.Failed = StubTime(requests)
-		end.Waits, end.StubWait = append(end.Waits, wait), end.StubWait+wait.Total()
+		waits, total = append(waits, wait), total+wait.Total()
 	}
-	return end, err
+	return waits, total
 }
 
 func numberOf[T ~uint8](name string, names ...string) (T, error) {

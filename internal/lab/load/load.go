@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"os/exec"
+	"slices"
 	"sync"
 	"time"
 
@@ -38,6 +39,8 @@ type Options struct {
 	Durable, Caller bool
 	Workers         []int     // which of the workload's workers it runs, from 0
 	Start           time.Time // of the load
+	// Exposed says that the process may be killed, even if the schedule's faults do not hit its workers.
+	Exposed bool
 	// Born is 0, except for a process that replaces a killed one: see [fault.Schedule.Born].
 	Born time.Duration
 	// RunInterpreter, if set, runs the worker of an SDK other than Go's, which otherwise replaces this process.
@@ -81,7 +84,9 @@ func Run(ctx context.Context, options Options) (err error) {
 			return fmt.Errorf("there is no worker %d: the workload has 0 to %d", worker, options.Workload.Workers-1)
 		}
 	}
-	if options.SDK.Interpreted() {
+	exposed := fault.NewSchedule(options.Workload, options.Seed).Exposed()
+	options.Exposed = options.Exposed || slices.ContainsFunc(options.Workers, func(worker int) bool { return slices.Contains(exposed, worker) })
+	if options.SDK.Interpreted() && !options.Caller {
 		return runInterpreter(ctx, options)
 	}
 	ctx, stop := context.WithCancelCause(ctx)

@@ -17,14 +17,17 @@ import (
 // setupLine, and then a planLine for each of its arrivals. Times and durations are in microseconds.
 
 type setupLine struct {
-	Gateways []string             `json:"gateways"`
-	Local    string               `json:"local_gateway"`
-	CA       string               `json:"ca"`
-	Workers  []string             `json:"workers"` // the name of each one's lease
-	Log      string               `json:"log"`     // the file to append its history to
-	End      history.Time         `json:"end"`     // of the load
-	Patience int64                `json:"patience"`
-	Shapes   map[string]shapeLine `json:"shapes"`
+	Gateways []string     `json:"gateways"`
+	Local    string       `json:"local_gateway"`
+	CA       string       `json:"ca"`
+	Workers  []string     `json:"workers"` // the name of each one's lease
+	Log      string       `json:"log"`     // the file to append its history to
+	End      history.Time `json:"end"`     // of the load
+	Patience int64        `json:"patience"`
+	// With submitted workflows, each planLine is a submission's input, and the worker serves until the file Until exists.
+	Until   string               `json:"until,omitempty"`
+	Exposed bool                 `json:"exposed"` // it may be killed, so it must not buffer stints and pauses
+	Shapes  map[string]shapeLine `json:"shapes"`
 }
 
 type shapeLine struct {
@@ -73,8 +76,10 @@ func writePlans(o Options) (path string, err error) {
 	out := bufio.NewWriter(file) // It keeps its first error.
 	lines := json.NewEncoder(out)
 	_ = lines.Encode(o.setupLine(log))
-	for arrival := range o.share() {
-		_ = lines.Encode(o.planLine(arrival))
+	if !o.Durable {
+		for arrival := range o.share() {
+			_ = lines.Encode(o.planLine(arrival))
+		}
 	}
 	return file.Name(), errors.Join(out.Flush(), file.Close())
 }
@@ -83,7 +88,10 @@ func (o Options) setupLine(log string) setupLine {
 	w := o.Workload
 	setup := setupLine{
 		Gateways: o.Gateways, Local: o.LocalGateway, CA: o.CA, Log: log, End: history.At(o.Start.Add(w.Duration())),
-		Patience: w.Patience.Microseconds(), Shapes: map[string]shapeLine{},
+		Patience: w.Patience.Microseconds(), Exposed: o.Exposed, Shapes: map[string]shapeLine{},
+	}
+	if o.Durable {
+		setup.Until = filepath.Join(o.Dir, callerFinished)
 	}
 	for _, worker := range o.Workers {
 		setup.Workers = append(setup.Workers, fault.LeaseName(worker, o.Born))

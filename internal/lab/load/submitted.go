@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -17,7 +16,6 @@ import (
 
 	"sluice/api"
 	"sluice/client"
-	"sluice/internal/lab/fault"
 	"sluice/internal/lab/history"
 	"sluice/internal/lab/workload"
 )
@@ -44,8 +42,11 @@ func (g *generator) callAll(ctx context.Context) {
 	}
 	open.Wait()
 	_ = sleep(ctx, time.Until(g.Start.Add(g.Workload.Duration()))) // a fault may yet hit an idle worker
-	g.record(os.WriteFile(filepath.Join(g.Dir, callerFinished), nil, 0o644))
+	g.record(Dismiss(g.Dir))
 }
+
+// Dismiss tells the workers that have this run directory that their caller has finished.
+func Dismiss(dir string) error { return os.WriteFile(filepath.Join(dir, callerFinished), nil, 0o644) }
 
 func (g *generator) call(ctx context.Context, c *client.Client, arrival workload.Arrival) {
 	id, shape, scheduled := history.ID(arrival.Index+1), g.Workload.Shape(g.Seed, arrival.Index), g.Start.Add(arrival.At)
@@ -54,7 +55,7 @@ func (g *generator) call(ctx context.Context, c *client.Client, arrival workload
 	}
 	limited, cancel := context.WithDeadline(ctx, scheduled.Add(hangLimit(g.Workload, shape)))
 	defer cancel()
-	outcome, err := submitAndAwait(limited, c, client.Submission{Name: workflowName, ID: WorkflowID(g.Seed, id), Input: arrival.Index})
+	outcome, err := submitAndAwait(limited, c, client.Submission{Name: workflowName, ID: WorkflowID(g.Seed, id), Input: g.input(arrival)})
 	if ctx.Err() != nil {
 		return
 	}
@@ -70,6 +71,14 @@ func (g *generator) call(ctx context.Context, c *client.Client, arrival workload
 		_, _ = c.Cancel(giveUp, WorkflowID(g.Seed, id), "its caller has given up") // or it could commit after the check
 	}
 	g.record(g.log.End(end))
+}
+
+// input is the arrival's index, or its whole plan for a worker in another language, which makes no draws.
+func (g *generator) input(arrival workload.Arrival) any {
+	if g.SDK.Interpreted() {
+		return g.planLine(arrival)
+	}
+	return arrival.Index
 }
 
 func submitAndAwait(ctx context.Context, c *client.Client, s client.Submission) (*api.Outcome, error) {
@@ -98,7 +107,7 @@ func statusOfOutcome(outcome *api.Outcome) history.Status {
 	switch reason := outcome.GetError().GetMessage(); {
 	case outcome.GetState() == api.Outcome_COMMITTED:
 		return history.Committed
-	case strings.Contains(reason, errDeclined.Error()):
+	case strings.Contains(reason, errDeclined.Error()), strings.Contains(reason, "CommitRefusedError"):
 		return history.Declined
 	case strings.Contains(reason, errWithdrawn.Error()):
 		return history.Aborted
@@ -108,15 +117,11 @@ func statusOfOutcome(outcome *api.Outcome) history.Status {
 
 // serve has this process's workers run submitted workflows until the caller has finished.
 func (g *generator) serve(ctx context.Context) error {
-	exposed := fault.NewSchedule(g.Workload, g.Seed).Exposed()
 	servers := make([]*client.Server, len(g.Workers))
 	var offering errgroup.Group
 	for i, worker := range g.Workers {
-		run := func(ctx context.Context, c *client.Client, w client.Workflow) (bool, error) {
-			return g.runStint(ctx, c, w, slices.Contains(exposed, worker))
-		}
 		offering.Go(func() (err error) {
-			servers[i], err = g.clients[worker].Serve(ctx, map[string]client.Handler{workflowName: {Run: run}}, slots)
+			servers[i], err = g.clients[worker].Serve(ctx, map[string]client.Handler{workflowName: {Run: g.runStint}}, slots)
 			return err
 		})
 	}
@@ -140,7 +145,7 @@ func (g *generator) serve(ctx context.Context) error {
 }
 
 // runStint runs one attempt of a submitted workflow.
-func (g *generator) runStint(ctx context.Context, c *client.Client, submitted client.Workflow, mayBeKilled bool) (repeat bool, err error) {
+func (g *generator) runStint(ctx context.Context, c *client.Client, submitted client.Workflow) (repeat bool, err error) {
 	var arrival workload.Arrival
 	if err := json.Unmarshal(submitted.Input.(json.RawMessage), &arrival.Index); err != nil {
 		return false, err
@@ -148,12 +153,12 @@ func (g *generator) runStint(ctx context.Context, c *client.Client, submitted cl
 	w := g.newWorkflow(c, arrival)
 	b, stint := &w.branches[0], history.Stint{Workflow: w.id, Started: history.Now()}
 	b.script.Paid = func(step int, took time.Duration) {
-		w.record(w.log.Pause(history.Pause{Workflow: w.id, Attempt: w.attempt, Step: uint32(step), Took: took}, mayBeKilled))
+		w.record(w.log.Pause(history.Pause{Workflow: w.id, Attempt: w.attempt, Step: uint32(step), Took: took}, g.Exposed))
 	}
 	submitted.Scope, submitted.Observe = w.scope, client.Observer{
 		Beginning: func(t client.Attempt) {
 			w.attempt, stint.Attempt, b.beginSent = uint32(t.Number), uint32(t.Number), history.Now()
-			w.record(w.log.Stint(stint, mayBeKilled))
+			w.record(w.log.Stint(stint, g.Exposed))
 		},
 		Begun: func(client.Attempt) { b.beginAcked = history.Now() },
 		Ended: w.ended,
@@ -162,7 +167,7 @@ func (g *generator) runStint(ctx context.Context, c *client.Client, submitted cl
 	if ctx.Err() == nil || errors.Is(context.Cause(ctx), client.ErrStopping) {
 		s := b.script
 		stint.Over, stint.StubWait, stint.Repairs, stint.Rethinks, stint.Waits = history.Now(), s.StubWait, s.Repairs, s.Rethinks, s.Waits
-		w.record(w.log.Stint(stint, mayBeKilled))
+		w.record(w.log.Stint(stint, g.Exposed))
 	}
 	if refusedAtCommit(err) {
 		err = fmt.Errorf("%w: %w", errDeclined, err)

@@ -1,8 +1,8 @@
 """The workers of `sluice bench --sdk python`.
 
-The bench draws every arrival into a file of plans. This program runs them through the SDK, and logs what it sent and
-was told. internal/lab/load/plans.go describes the plans, and internal/lab/history/lines.go the log. The steps mean
-what they mean in internal/lab/load/script.go.
+The bench draws every arrival into a file of plans, or submits each plan. This program runs them through the SDK, and
+logs what it sent and was told. internal/lab/load/plans.go describes the plans, and internal/lab/history/lines.go the
+log. The steps mean what they mean in internal/lab/load/script.go.
 """
 
 import asyncio
@@ -22,11 +22,11 @@ VALUED = {"get": "n", "balance": "balance", "quote": "price"}  # where the numbe
 NOISE = "".join(random.Random(1).choices(string.ascii_lowercase, k=256 << 10))
 
 
-class Declined(Exception):
+class Declined(sluice.Fail):
     """The workflow gives up after a refusal."""
 
 
-class Withdrawn(Exception):
+class Withdrawn(sluice.Fail):
     """The workflow aborts by its own choice."""
 
 
@@ -59,7 +59,8 @@ class Branch:
 
     def __init__(self, workflow, number, plan):
         self.workflow, self.number, self.plan, self.shape = workflow, number, plan, workflow.shape
-        self.begin_sent = self.begin_acked = self.ended = 0
+        self.begin = {}  # when that of its attempt was sent and acknowledged
+        self.ended = 0
         self.error = None
         self.think = self.repairs = self.rethinks = self.repeated = 0
         self.waits = []
@@ -81,13 +82,14 @@ class Branch:
             ending=ending,
             qty=self.plan["qty"],
             at=now(),
-            begin_sent=self.begin_sent,
-            begin_acked=self.begin_acked,
             declared=self.workflow.plan.get("declared"),
             steps=self.steps,
+            **self.begin,
         )
-        if ending != "sealed":
-            raise Declined() if ending == "refused" else Withdrawn()
+        if ending == "refused":  # the caller of a submitted workflow goes by these words
+            raise Declined("declined after a refusal")
+        if ending == "withdrawn":
+            raise Withdrawn("aborted by its own choice")
         return name
 
     async def make_steps(self, tx, seen):
@@ -106,6 +108,8 @@ class Branch:
 
     async def pause(self, index):
         await asyncio.sleep(self.plan["think"][index] / 1e6)
+        if "until" in self.workflow.setup:
+            self.workflow.log("pause", attempt=self.attempt, step=index, think=self.plan["think"][index])
         if index not in self.thought_in:
             self.think += self.plan["think"][index]
         elif self.thought_in[index] == self.attempt:
@@ -193,6 +197,8 @@ class Workflow(sluice.Observer):
         """Ends the process if it fails: a history with a hole cannot be checked, and the run must not commit."""
         try:
             self.log_file.write(json.dumps({"kind": kind, "workflow": self.number, **fields}) + "\n")
+            if self.setup["exposed"] or kind == "run":
+                self.log_file.flush()
         except OSError as error:
             print(f"write the history: {error}", file=sys.stderr)
             os._exit(1)
@@ -245,10 +251,10 @@ class Workflow(sluice.Observer):
             return deciding
 
     def beginning(self, info):
-        self.branches[info.branch].begin_sent = now()
+        self.branches[info.branch].begin["begin_sent"] = now()
 
     def begun(self, info):
-        self.branches[info.branch].begin_acked = now()
+        self.branches[info.branch].begin["begin_acked"] = now()
 
     def ended(self, info, outcome, error):
         branch = self.branches[info.branch]
@@ -266,6 +272,51 @@ class Workflow(sluice.Observer):
             )
 
 
+class Stints(sluice.Observer):
+    """Runs the attempts of submitted workflows. Only its first run says which workflow an attempt belongs to."""
+
+    def __init__(self, setup, log_file):
+        self.setup, self.log_file = setup, log_file
+        self.begins, self.workflows = {}, {}  # by attempt
+
+    async def run(self, tx, plan):
+        if tx.attempt not in self.workflows:
+            self.workflows[tx.attempt] = workflow = Workflow(self.setup, self.log_file, plan)
+            workflow.attempt, workflow.branches[0].begin = tx.attempt.number, self.begins[tx.attempt]
+            workflow.log("stint", attempt=workflow.attempt, started=self.begins[tx.attempt]["begin_sent"])
+        return await self.workflows[tx.attempt].branches[0].run(tx)
+
+    def beginning(self, info):
+        self.begins[info] = {"begin_sent": now()}
+
+    def begun(self, info):
+        self.begins[info]["begin_acked"] = now()
+
+    def ended(self, info, outcome, error):
+        started = self.begins.pop(info)["begin_sent"]
+        if workflow := self.workflows.pop(info, None):
+            workflow.ended(info, outcome, error)
+            paid = {name: getattr(workflow.branches[0], name) for name in ("waits", "repairs", "rethinks")}
+            workflow.log("stint", attempt=workflow.attempt, started=started, at=now(), **paid)
+
+
+async def serve(setup, log_file, clients):
+    stints = Stints(setup, log_file)
+    options = {"slots": 100_000, "loop": asyncio.get_running_loop(), "observer": stints}
+    servers = await asyncio.gather(*(asyncio.to_thread(c.serve, {"bench": stints.run}, **options) for c in clients))
+    while not os.path.exists(setup["until"]):
+        await asyncio.sleep(0.1)
+    await asyncio.gather(*(asyncio.to_thread(server.stop) for server in servers))
+
+
+async def run_own(setup, log_file, clients, plans):
+    async with asyncio.TaskGroup() as workflows:
+        for plan in map(json.loads, plans):
+            await asyncio.sleep((plan["at"] - now()) / 1e6)
+            workflows.create_task(Workflow(setup, log_file, plan).run(clients[plan["worker"]]))
+        await asyncio.sleep((setup["end"] - now()) / 1e6)  # a fault may yet hit an idle worker
+
+
 async def main(plans):
     setup = json.loads(next(plans))
     tls = sluice.TLS(ca=Path(setup["ca"]).read_bytes()) if setup["ca"] else None
@@ -275,12 +326,8 @@ async def main(plans):
         return sluice.AsyncClient(setup["gateways"], local_gateway=local, name=name, tls=tls, connect_timeout=120)
 
     clients = await asyncio.gather(*(asyncio.to_thread(connect, name) for name in setup["workers"]))
-    with open(setup["log"], "a", buffering=1) as log_file:
-        async with asyncio.TaskGroup() as workflows:
-            for plan in map(json.loads, plans):
-                await asyncio.sleep((plan["at"] - now()) / 1e6)
-                workflows.create_task(Workflow(setup, log_file, plan).run(clients[plan["worker"]]))
-            await asyncio.sleep((setup["end"] - now()) / 1e6)  # a fault may yet hit an idle worker
+    with open(setup["log"], "a") as log_file:
+        await (serve(setup, log_file, clients) if "until" in setup else run_own(setup, log_file, clients, plans))
     for client in clients:
         client.close()
 

@@ -1,16 +1,16 @@
 /**
  * The workers of `sluice bench --sdk typescript`.
  *
- * The bench draws every arrival into a file of plans. This program runs them through the SDK, and logs what it sent
+ * The bench draws every arrival into a file of plans, or submits each plan. This program runs them through the SDK, and logs what it sent
  * and was told. internal/lab/load/plans.go describes the plans, and internal/lab/history/lines.go the log. The steps
  * mean what they mean in internal/lab/load/script.go.
  *
  * @module
  */
-import { createReadStream, openSync, readFileSync, writeFileSync } from "node:fs";
+import { createReadStream, existsSync, openSync, readFileSync, writeFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { setTimeout as timer } from "node:timers/promises";
-import { type Answer, causeOf, type Client, connect, type Observer, Placeholder, type Tx } from "../src/index.js";
+import { type Answer, type Attempt, causeOf, type Client, connect, Fail, type Observer, Placeholder, type Tx } from "../src/index.js";
 
 interface Shape {
   steps: { verb: string; optional: boolean; stub: boolean }[];
@@ -28,6 +28,8 @@ interface Setup {
   log: string;
   end: number;
   patience: number;
+  until?: string;
+  exposed: boolean;
   shapes: Record<string, Shape>;
 }
 
@@ -55,8 +57,9 @@ interface Step {
 const mistakes = ["INVALID", "UNKNOWN_TOOL", "TOO_LARGE", "ID_REUSED", "REFUSED_AT_COMMIT"];
 /** The verbs that are told a number, and where that is if the answer is an object. */
 const valued: Record<string, string> = { get: "n", balance: "balance", quote: "price" };
-const declined = new Error("declined after a refusal");
-const withdrawn = new Error("aborted by its own choice");
+// The caller of a submitted workflow goes by these words.
+const declined = new Fail("declined after a refusal");
+const withdrawn = new Fail("aborted by its own choice");
 const noise = Buffer.from(Array.from({ length: 256 << 10 }, () => 97 + Math.floor(Math.random() * 26))).toString();
 
 /** Date.now() rounds down to a millisecond, so the largest difference that is seen is the true one. */
@@ -84,10 +87,27 @@ function padding(workflow: number, index: number, size: number): string {
   return noise.slice(start, start + size).padEnd(size, noise);
 }
 
+/** The process's log. */
+class History {
+  pending = "";
+
+  constructor(readonly file: number) {}
+
+  /** Ends the process if it fails: a history with a hole cannot be checked, and the run must not commit. */
+  flush(): void {
+    try {
+      writeFileSync(this.file, this.pending);
+      this.pending = "";
+    } catch (error) {
+      console.error("write the history:", error);
+      process.exit(1);
+    }
+  }
+}
+
 /** One speculative copy of a workflow, and what it has paid over all its attempts. */
 class Branch {
-  beginSent = 0;
-  beginAcked = 0;
+  begin = { begin_sent: 0, begin_acked: 0 };
   ended = 0;
   error: unknown;
   think = 0;
@@ -114,7 +134,7 @@ class Branch {
     [this.#attempt, this.#steps] = [this.workflow.attempt, []];
     const ending = await this.#makeSteps(tx, seen);
     const name = `t${this.#attempt}.b${this.number}.r${tx.run}`;
-    const begin = { begin_sent: this.beginSent, begin_acked: this.beginAcked, declared: this.workflow.plan.declared };
+    const begin = { ...this.begin, declared: this.workflow.plan.declared };
     this.workflow.log("run", { name, ending, qty: this.plan.qty, at: now(), steps: this.#steps, ...begin });
     if (ending !== "sealed") throw ending === "refused" ? declined : withdrawn;
     return name;
@@ -138,6 +158,7 @@ class Branch {
   async #pause(index: number, signal: AbortSignal): Promise<boolean> {
     const pause = this.plan.think![index];
     await sleepUntil(now() + pause, signal);
+    if (this.workflow.setup.until) this.workflow.log("pause", { attempt: this.#attempt, step: index, think: pause });
     if (!this.#thoughtIn[index]) this.think += pause;
     if (this.#thoughtIn[index] === this.#attempt) this.repeated++;
     this.#thoughtIn[index] = this.#attempt;
@@ -221,25 +242,20 @@ class Branch {
 class Workflow {
   attempt = 0;
   readonly shape: Shape;
-  readonly #branches: Branch[];
+  readonly branches: Branch[];
 
   constructor(
     readonly setup: Setup,
-    readonly logFile: number,
+    readonly history: History,
     readonly plan: Plan,
   ) {
     this.shape = setup.shapes[plan.shape];
-    this.#branches = plan.branches.map((branch, number) => new Branch(this, number, branch));
+    this.branches = plan.branches.map((branch, number) => new Branch(this, number, branch));
   }
 
-  /** Ends the process if it fails: a history with a hole cannot be checked, and the run must not commit. */
   log(kind: string, fields: object): void {
-    try {
-      writeFileSync(this.logFile, `${JSON.stringify({ kind, workflow: this.plan.workflow, ...fields })}\n`);
-    } catch (error) {
-      console.error("write the history:", error);
-      process.exit(1);
-    }
+    this.history.pending += `${JSON.stringify({ kind, workflow: this.plan.workflow, ...fields })}\n`;
+    if (this.setup.exposed || kind === "run") this.history.flush();
   }
 
   async run(client: Client): Promise<void> {
@@ -247,7 +263,7 @@ class Workflow {
     const { error, ended, think, waits } = await this.#attemptUntilOutOfPatience(client);
     const status = statusOf(error);
     if (status === "failed") console.error(`workflow ${this.plan.workflow} failed:`, error);
-    const total = (count: "repairs" | "rethinks" | "repeated") => this.#branches.reduce((sum, b) => sum + b[count], 0);
+    const total = (count: "repairs" | "rethinks" | "repeated") => this.branches.reduce((sum, b) => sum + b[count], 0);
     const counts = { repairs: total("repairs"), rethinks: total("rethinks"), repeated: total("repeated") };
     this.log("end", { status, code: causeOf(error)?.code, at: ended, attempt: this.attempt, think, waits, ...counts });
   }
@@ -268,28 +284,68 @@ class Workflow {
     this.attempt++;
     const { id, shape: input, scope, at } = this.plan;
     const signal = AbortSignal.timeout(Math.max(Math.ceil((at + this.shape.hang_limit - now()) / 1000), 0));
-    const options = { id, input, scope, signal, branches: this.#branches.length, maxAttempts: 1, observe: this.#observer };
+    const options = { id, input, scope, signal, branches: this.branches.length, maxAttempts: 1, observe: this.observer };
     try {
-      return this.#branches[(await client.run(options, (tx) => this.#branches[tx.branch].run(tx))).branch];
+      return this.branches[(await client.run(options, (tx) => this.branches[tx.branch].run(tx))).branch];
     } catch (error) {
-      const failed = this.#branches.find((branch) => statusOf(branch.error) === "failed");
-      const deciding = failed ?? this.#branches.reduce((a, b) => (b.ended > a.ended ? b : a));
+      const failed = this.branches.find((branch) => statusOf(branch.error) === "failed");
+      const deciding = failed ?? this.branches.reduce((a, b) => (b.ended > a.ended ? b : a));
       if (deciding.error === undefined) [deciding.error, deciding.ended] = [error, now()];
       return deciding;
     }
   }
 
-  readonly #observer: Observer = {
-    beginning: ({ branch }) => void (this.#branches[branch].beginSent = now()),
-    begun: ({ branch }) => void (this.#branches[branch].beginAcked = now()),
+  readonly observer: Observer = {
+    beginning: ({ branch }) => void (this.branches[branch].begin.begin_sent = now()),
+    begun: ({ branch }) => void (this.branches[branch].begin.begin_acked = now()),
     ended: ({ branch }, outcome, error) => {
       const at = now();
-      Object.assign(this.#branches[branch], { ended: at, error });
+      Object.assign(this.branches[branch], { ended: at, error });
       if (!outcome) return;
       const told = { state: outcome.state, epoch: String(outcome.epoch), name: outcome.result, code: outcome.error?.code };
       this.log("outcome", { attempt: this.attempt, branch, at, ...told });
     },
   };
+}
+
+/** Runs submitted workflows until their caller has finished. Only its first run says which workflow an attempt belongs to. */
+async function serve(setup: Setup, history: History, clients: Client[]): Promise<void> {
+  const stints = new Map<Attempt, { begin: Branch["begin"]; workflow?: Workflow }>();
+  const bench = (tx: Tx, plan: Plan) => {
+    const stint = stints.get(tx.attempt)!;
+    if (!stint.workflow) {
+      stint.workflow = new Workflow(setup, history, plan);
+      [stint.workflow.attempt, stint.workflow.branches[0].begin] = [tx.attempt.number, stint.begin];
+      stint.workflow.log("stint", { attempt: tx.attempt.number, started: stint.begin.begin_sent });
+    }
+    return stint.workflow.branches[0].run(tx);
+  };
+  const observe: Observer = {
+    beginning: (attempt) => void stints.set(attempt, { begin: { begin_sent: now(), begin_acked: 0 } }),
+    begun: (attempt) => void (stints.get(attempt)!.begin.begin_acked = now()),
+    ended: (attempt, outcome, error) => {
+      const { begin, workflow } = stints.get(attempt)!;
+      stints.delete(attempt);
+      if (!workflow) return;
+      workflow.observer.ended!(attempt, outcome, error);
+      const [{ waits, repairs, rethinks }] = workflow.branches;
+      workflow.log("stint", { attempt: attempt.number, started: begin.begin_sent, at: now(), waits, repairs, rethinks });
+    },
+  };
+  const servers = await Promise.all(clients.map((client) => client.serve({ bench }, { slots: 100_000, observe })));
+  while (!existsSync(setup.until!)) await timer(100);
+  await Promise.all(servers.map((server) => server.stop()));
+}
+
+async function runOwn(setup: Setup, history: History, clients: Client[], plans: AsyncIterable<string>): Promise<void> {
+  const open = new Set<Promise<unknown>>();
+  for await (const line of plans) {
+    const plan: Plan = JSON.parse(line);
+    await sleepUntil(plan.at);
+    const running: Promise<unknown> = new Workflow(setup, history, plan).run(clients[plan.worker]).then(() => open.delete(running));
+    open.add(running);
+  }
+  await Promise.all([...open, sleepUntil(setup.end)]); // a fault may yet hit an idle worker
 }
 
 const lines = createInterface({ input: createReadStream(process.argv[2]) })[Symbol.asyncIterator]();
@@ -298,13 +354,7 @@ const tls = setup.ca ? { ca: readFileSync(setup.ca) } : undefined;
 const clients = await Promise.all(
   setup.workers.map((name) => connect({ gateways: setup.gateways, localGateway: setup.local_gateway, name, tls, signal: AbortSignal.timeout(120_000) })),
 );
-const logFile = openSync(setup.log, "a");
-const open = new Set<Promise<unknown>>();
-for await (const line of lines) {
-  const plan: Plan = JSON.parse(line);
-  await sleepUntil(plan.at);
-  const running: Promise<unknown> = new Workflow(setup, logFile, plan).run(clients[plan.worker]).then(() => open.delete(running));
-  open.add(running);
-}
-await Promise.all([...open, sleepUntil(setup.end)]); // a fault may yet hit an idle worker
+const history = new History(openSync(setup.log, "a"));
+await (setup.until ? serve(setup, history, clients) : runOwn(setup, history, clients, lines));
+history.flush();
 for (const client of clients) client.close();

@@ -124,10 +124,10 @@ export class Client {
 
   /** Offers workflows by name, and runs those that are submitted. It resolves once the names are known to the cluster. */
   async serve(workflows: Record<string, (tx: Tx, input: any, id: string) => unknown>, options: ServeOptions = {}): Promise<Server> {
-    const { tries, branches } = options;
+    const { tries, branches, observe } = options;
     checkPersistence(options);
     const server = new Server(this.#link, this.#tools, options.slots);
-    await server.offer(Object.entries(workflows).map(([name, fn]) => ({ name, fn, tries, branches })), options.signal ?? AbortSignal.timeout(defaultConnectMs));
+    await server.offer(Object.entries(workflows).map(([name, fn]) => ({ name, fn, tries, branches, observe })), options.signal ?? AbortSignal.timeout(defaultConnectMs));
     return server;
   }
 

@@ -27,7 +27,7 @@ export interface Persistence {
 }
 
 /** How to run submitted workflows. */
-export interface ServeOptions extends Persistence {
+export interface ServeOptions extends Persistence, Pick<Options, "observe"> {
   /** How many may run at once, 100 by default. */
   slots?: number;
   /** Gives up offering them. The default fires after 15 seconds. */

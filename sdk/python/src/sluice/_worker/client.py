@@ -16,7 +16,7 @@ from .._runs.assignment import Assignment
 from .._runs.submissions import Delay, Moment, Status, Submissions
 from .._runs.workflow import Workflow
 from .._tx.handle import AsyncTx, BaseTx, Tx
-from .._types import TLS, Options, Outcome, Result, Tool, outcome_from_wire
+from .._types import TLS, Observer, Options, Outcome, Result, Tool, outcome_from_wire
 from .._values.json import decode
 from .._wire.event import Event
 from .._wire.link import Link
@@ -123,14 +123,16 @@ class BaseClient:
         loop: asyncio.AbstractEventLoop | None = None,
         tries: int = DEFAULT_TRIES,
         branches: int = 1,
+        observer: Observer | None = None,
     ) -> Server:
         """Offers workflows by name, and runs up to `slots` of those that are submitted at once, in the background.
 
         Each function is given a `tx` and the input. A plain one runs on a thread, and a coroutine function on `loop`,
         or else on a loop of the server's own. This blocks until the names are known to the cluster.
-        `tries` and `branches` are as for `App.workflow`.
+        `tries` and `branches` are as for `App.workflow`, and `observer` as for `Client.run`.
         """
-        offers = {name: Offer.of(function, tries, branches) for name, function in workflows.items()}
+        observer = observer or Observer()
+        offers = {name: Offer.of(function, tries, branches, observer) for name, function in workflows.items()}
         server = Server(self._link, self._run, slots, loop)
         server.offer(offers, self._connect_timeout)
         return server

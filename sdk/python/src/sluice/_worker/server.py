@@ -13,7 +13,7 @@ from .. import sluice_pb2 as pb
 from .._errors import ClosedError, Code, CommittedError, SluiceError, from_wire
 from .._runs.assignment import PAUSE_BEFORE_LEVEL_4_MS, Assignment, Unfit
 from .._tx.handle import AsyncTx, BaseTx, Tx
-from .._types import Options, Result
+from .._types import Observer, Options, Result
 from .._values.json import decode
 from .._wire.link import Link, log
 from .._wire.request import InsistentRequest, Request
@@ -41,11 +41,12 @@ class Offer:
     parse: Callable[[pb.Assignment], object] = lambda given: None  # raises a `ValueError` at an unfit input
 
     @classmethod
-    def of(cls, function: Callable[[Any, Any], Any], tries: int, branches: int) -> Self:
+    def of(cls, function: Callable[[Any, Any], Any], tries: int, branches: int, observer: Observer) -> Self:
         def call(tx: BaseTx, given: pb.Assignment) -> Any:
             return function(tx, decode(given.input_json))
 
-        return cls(call, inspect.iscoroutinefunction(function), Options(branches=branches), terms_of(tries, branches))
+        options = Options(branches=branches, observer=observer)
+        return cls(call, inspect.iscoroutinefunction(function), options, terms_of(tries, branches))
 
     def require_fit(self, given: pb.Assignment) -> None:
         try:
