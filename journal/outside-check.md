@@ -21,11 +21,11 @@ The run had 405,353 workflows, of which 340,973 committed, and 533 faults. All 3
 | not checked | B4, which needs the full load. D17b, D32a, D32b, D35a, D38a, D38b, D40a and D44b, which are new, and have no rule yet |
 | held | the other 64 |
 
-No change after bf3b078d is covered. The limits in [the next section's table](#the-whole-run-at-82b8ebdf) still apply.
+Later changes had only [a partial repeat](#the-repeat-after-three-late-fixes), which failed too. The limits in [the next section's table](#the-whole-run-at-82b8ebdf) still apply.
 
 ### Three trials failed because the check was out of date
 
-Each was run once more with the same seed, after the change below, and had no violation. The figures above have only that second run. No limit, rate or seed was changed. Nobody else has read these changes yet.
+Each was run once more with the same seed, after the change below, and had no violation. The figures above have only that second run. No limit, rate or seed was changed. A second reader found [one excuse too wide](changed-tests.md#the-last-changes-at-level-4).
 
 | trial | violations | cause | change |
 | --- | --- | --- | --- |
@@ -39,6 +39,22 @@ One rule had become weaker unnoticed, and was mended before the run. Most ending
 
 The list gained eight promises, and lost conditions that the documents no longer attach. It marked five withdrawals, and lacked two: a delay no longer runs on while the cluster is down (D39),
 and an SDK no longer aborts for an answer that was not taken (D32). The changelog lacked the second too. The conditions gave the open bug `changed-back-by-another-program` as a limit, and now call it a bug.
+
+### The repeat after three late fixes
+
+Four load trials and twelve probes ran once more, on the code of 91aadff0, with the same seed and `--minutes 1`. Seven at a time shared 11 cores, so each had less than before. **Three trials and one probe failed, and none was run again.**
+
+| trial | result |
+| --- | --- |
+| `waits` | Did not drain: 35 workflows had waited for 90 to 184 s. 157 violations. It had passed before |
+| `wild_waits` | Did not drain: 7 had waited for 108 to 151 s. 20 violations. It had passed before |
+| `database` | Did not drain: one had waited for 17 s, after 27 starts. 5 violations |
+| `operations` | `a_list_has_at_most_1000`, which opens 1,020 attempts, did not end in its 25 s. It had passed before. The cause was not traced |
+| `backups`, `races`, `races_begin`, `trigger`, `columns`, `persons`, `consent`, `consent_again`, `answers`, `recovered`, `failing`, `declines` | no violation |
+
+All 43 open workflows waited on `(approval)` with no request shown, as in [request-waits-on-an-idle-record](bugs/request-waits-on-an-idle-record.md). Whether the fixes or the fewer cores made that more frequent is not known.
+In `waits`, commits went on while the final state was read. The seven that break "a confirmed commit stays" were confirmed 2.7 to 4.8 s after the drain's limit.
+The other violations that were printed fit open workflows and that moving state, but not all were traced. So these three trials do not vouch for their final states. No call's answer differed from its replay.
 
 ## The whole run at 82b8ebdf
 
