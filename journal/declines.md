@@ -51,7 +51,7 @@ This was first thought to matter only while a ledger answers. It mattered for th
 | The same, but accept a balance whose version is the same twice | A busy account and a hot record together still need a claim on that record for a whole request to the ledger |
 | **Have the log watch the run's answers from the time that it asks for a balance** | Chosen. Before each commit on such a record, the log checks a bound or a search, and takes any other answer to have changed. A run whose answers held pays no request |
 
-What another program changes and changes back is [still not seen](bugs/changed-back-by-another-program.md).
+Balances that another program changes and changes back needed [versions](bugs/changed-back-by-another-program.md).
 
 Tidewater pays for neither rule. Its ledger has `sole_writer`, and its workflows only make entries, which `TestARunThatOnlyMakesEntriesLoadsNoBalance` shows to need no load even without that. The cost of a watch was not timed.
 

@@ -22,6 +22,7 @@ func (t *Attempt) loadBalance(ctx context.Context, c *Call) error {
 // readBalance has the service asked if the log demands that, and in any case with anew.
 func (t *Attempt) readBalance(ctx context.Context, c *Call, anew bool) (*wire.Base, error) {
 	var loaded *wire.Base
+	var asked uint64
 	before, watch := t.beforeBalance(c, anew)
 	for range maxRounds {
 		read := &wire.Read{Base: &wire.Base{Resource: c.Resources[0]}, Account: true, Loaded: loaded, Watch: watch}
@@ -30,10 +31,13 @@ func (t *Attempt) readBalance(ctx context.Context, c *Call, anew bool) (*wire.Ba
 			return nil, err
 		}
 		b := reply.Bases[0]
+		if b.State == wire.Base_KNOWN && loaded != nil {
+			t.balances.readings.add(asked, loaded, b)
+		}
 		if b.State == wire.Base_KNOWN && (loaded != nil || !anew) {
 			return b, nil
 		}
-		watch = nil
+		watch, asked = nil, t.balances.readings.now()
 		if loaded, err = t.askForBalance(ctx, c, b.Position, before); err != nil {
 			return nil, err
 		}

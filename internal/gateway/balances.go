@@ -34,6 +34,8 @@ type balances struct {
 	run    uint32                     // in which a service was last asked
 	moves  int                        // how often a balance that was asked for again had changed
 	first  bool                       // another program's entry has spoilt a decline whose decider went first
+
+	readings readings
 }
 
 // learnt identifies a call's answer, or else a record's value, from one run to the next.
@@ -68,7 +70,7 @@ func (t *Attempt) beforeBalance(c *Call, anew bool) (before map[learnt]bool, wat
 		return nil, nil
 	}
 	before, watch = map[learnt]bool{}, &wire.Watch{Anew: anew}
-	records := map[string]bool{}
+	records, compares := map[string]bool{}, t.comparedAccounts() != nil
 	for _, other := range t.calls {
 		all := t.learntBy(other)
 		for _, l := range all {
@@ -76,6 +78,9 @@ func (t *Attempt) beforeBalance(c *Call, anew bool) (before map[learnt]bool, wat
 		}
 		if all == nil || other.Op != nil && records[other.Resources[0]] {
 			continue
+		}
+		if other.onSharedAccount() && !(compares && other.restsOnBalance()) {
+			continue // An entry that stands stays true, and a lone balance is the last thing that is asked for.
 		}
 		if other.Op != nil {
 			records[other.Resources[0]] = true
@@ -88,7 +93,7 @@ func (t *Attempt) beforeBalance(c *Call, anew bool) (before map[learnt]bool, wat
 	return before, watch
 }
 
-// watchedFor describes a call's answer to the log, which cannot watch an account that has other writers.
+// watchedFor describes a call's answer to the log, which sees only what workflows commit.
 func (t *Attempt) watchedFor(c *Call) (all []*wire.Watched) {
 	resources := c.touches()
 	switch {
@@ -101,8 +106,6 @@ func (t *Attempt) watchedFor(c *Call) (all []*wire.Watched) {
 			resources = append(resources, v.reads()...)
 		}
 	case c.Op == nil:
-	case c.Tool.Records.Account && !c.Tool.Records.SoleWriter:
-		return nil
 	default:
 		if ops := t.opsOn(c.Resources[0]); record.Commutes(ops) {
 			bounds := &wire.Access{Base: &wire.Base{Resource: c.Resources[0]}, Ops: ops, Decided: c.Tool.Decider() != ""}
@@ -168,12 +171,19 @@ func (t *Attempt) balancesToConfirm(seal *wire.Seal) []*Call {
 	return t.sharedAccounts(seal)
 }
 
+func (c *Call) onSharedAccount() bool {
+	return c.Op != nil && c.Tool.Records.Account && !c.Tool.Records.SoleWriter
+}
+
+// restsOnBalance reports whether a call has read a balance, or was refused for it.
+func (c *Call) restsOnBalance() bool {
+	return c != nil && c.counts() && c.Op != nil && c.Tool.Records.Account && (c.Tool.Tier == catalog.Read || !c.stands() && !c.refusedByService)
+}
+
 // learntSinceBalance reports whether the run has read a balance, or was refused for it, and has learnt something else since.
 func (t *Attempt) learntSinceBalance(account string) bool {
 	onAccount := func(c *Call) bool { return c.counts() && c.Op != nil && c.Resources[0] == account }
-	restsOnIt := func(c *Call) bool {
-		return onAccount(c) && (c.Tool.Tier == catalog.Read || !c.stands() && !c.refusedByService)
-	}
+	restsOnIt := func(c *Call) bool { return onAccount(c) && c.restsOnBalance() }
 	isLater := func(c *Call) bool {
 		all := t.learntBy(c)
 		return all != nil && !onAccount(c) && !slices.ContainsFunc(all, func(l learnt) bool { return t.balances.learnt[account][l] })
@@ -197,6 +207,10 @@ func (t *Attempt) askDecider(ctx context.Context, e *ending) (_ event, err error
 // confirmBalances tells the log what the services now say. It is the log that finds a run stale, since it gives the repair its
 // claims. But the log would accept a decline on the values of its last repair, so that goes back to its review here.
 func (t *Attempt) confirmBalances(ctx context.Context, e *ending) (event, error) {
+	compared, moves := t.comparedAccounts(), t.balances.moves
+	if e.decline != nil && e.accounts == nil {
+		compared = nil // They are unchecked.
+	}
 	for _, c := range e.accounts {
 		b, err := t.readBalance(ctx, c, true)
 		if err != nil {
@@ -206,14 +220,29 @@ func (t *Attempt) confirmBalances(ctx context.Context, e *ending) (event, error)
 			continue
 		}
 		t.balances.moves++
-		switch {
-		case e.decline != nil && e.seal.Decider == nil:
+		if e.decline != nil && (e.seal.Decider == nil || compared != nil) {
 			t.bases[b.Resource] = &base{Base: b, confirmed: true}
 			return factsChanged, nil
-		case e.decline == nil && t.balances.moves > maxCommitMoves:
-			return passed, recurring{api.Errorf(api.Error_OVERLOADED, "workflow %q read %s before something else, and balances had moved each of the "+
-				"%d times that they were asked for again. Read a busy balance last, or only check that it is enough", t.id.Workflow, b.Resource, maxCommitMoves)}
 		}
+	}
+	if compared != nil && t.balances.moves == moves {
+		if together, err := t.readTogether(ctx, compared); together || err != nil {
+			return passed, err
+		}
+		t.balances.moves++
+	}
+	switch {
+	case t.balances.moves == moves:
+		return passed, nil
+	case e.decline != nil && compared != nil:
+		return factsChanged, nil
+	case e.decline == nil && t.balances.moves > maxCommitMoves:
+		return passed, recurring{api.Errorf(api.Error_OVERLOADED, "workflow %q read %s before something else, and balances had moved each of the "+
+			"%d times that they were asked for again. Read a busy balance last, or only check that it is enough",
+			t.id.Workflow, slices.Concat(e.accounts, compared)[0].Resources[0], maxCommitMoves)}
+	}
+	for _, c := range compared {
+		e.seal.Unsteady = append(e.seal.Unsteady, c.Resources[0])
 	}
 	return passed, nil
 }

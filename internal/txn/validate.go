@@ -20,7 +20,7 @@ func (m *Machine) validate(t *attempts.Attempt, seal *wire.Seal) (repair *wire.R
 	*stale = wire.Stale{Undone: approvals.Undone(t, seal), Aged: t.AgedHolds(seal, m.log)}
 	repair.Stale, repair.ConfigurationVersion = stale, m.configurationVersion()
 	// A gateway that has not heard of a new configuration would leave out an approval or an order that it adds.
-	valid = seal.ConfigurationVersion == repair.ConfigurationVersion && len(stale.Aged) == 0
+	valid = seal.ConfigurationVersion == repair.ConfigurationVersion && len(stale.Aged) == 0 && len(seal.Unsteady) == 0
 	if m.approvals.Stale(t, seal, stale) {
 		valid = false
 	}
@@ -101,6 +101,7 @@ func (m *Machine) claimReads(t *attempts.Attempt, seal *wire.Seal) {
 	for _, opaqueRead := range seal.OpaqueReads {
 		m.claims.ClaimQuiet(t, opaqueRead.Resources)
 	}
+	m.claims.ClaimQuiet(t, seal.Unsteady) // or other workflows' entries could raise their versions for ever
 	for _, s := range seal.Searches {
 		m.claims.Claim(t, search.Resource(s), frontier.Read)
 	}

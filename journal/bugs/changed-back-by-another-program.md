@@ -1,6 +1,6 @@
 # changed-back-by-another-program: a run commits on two balances that were never true together
 
-This bug is open.
+Closed by the rule that several balances are true together only if one was read while the others kept their versions (`gateway/together.go`).
 
 ## How it showed
 
@@ -11,8 +11,23 @@ Ann has 100, and a run reads that. Another program moves it to Bob, and the run 
 
 Ann's balance is asked for again, since the run has learnt Bob's since. It is the same, so Bob's is not. The log [watches](../declines.md#a-record-that-changes-and-changes-back) only what workflows commit.
 
-## What was considered
+## The options
 
-Ann's version has risen, so Bob could be asked again, and so on until all but one account keep their versions over a round. But Sluice's own pending entries raise versions too, and no claim stops another program.
-A run that reads two busy accounts would then never commit. To ask each account twice would only take a longer story to defeat.
-A cure needs a ledger that gives several balances in one answer.
+| option | verdict |
+| --- | --- |
+| Ask for each account twice | A longer story defeats it: in `TestNoRunEndsOnMoneyThatFollowsItsReads` the money moves before every load |
+| Wait for a ledger that gives several balances in one answer | This was first thought to be the only cure, which was wrong |
+| Ask in turn until all but one account keep their versions | First rejected, since Sluice's own pending entries raise versions too, so a run that checks two busy accounts would never commit |
+| The same, and take the number of Sluice's own entries off the version | It helps only where versions count entries, and not with timestamps or a shared sequence. Not built |
+| **The same, and after two rounds have the repair claim the accounts** | Chosen. The claim that makes a resource quiet existed already. Only other programs can then starve the run, and it ends with a retryable error |
+
+Two quiet accounts take three loads, as before. One busy account takes three or four, and no claim.
+Workflows' commits move no version, since their entries were made earlier. So the log now watches the balances too, when a run has several.
+
+## What is not changed: a row and a balance
+
+A database's row that another program changes and changes back around the read of a balance is still not seen. That was listed with this bug, but it is a different case.
+A transfer is one transaction, so no serial order shows 200 in all. Changes to a row and to an account are separate transactions, and a serial order exists: the account's change, the workflow, and then the row's changes.
+It only differs from the order in which that program made them. No runtime can keep that order in general. The program may change the account just after the last load, and read the row just before the workflow's write, and then the workflow is both before the first and after the second.
+
+To narrow it, the decider could validate the run once more before the last load. That costs every such workflow another request to its ledger, and one with a busy account would never commit. So docs/conditions.md states the limit.

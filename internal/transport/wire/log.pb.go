@@ -3740,10 +3740,12 @@ type Seal struct {
 	Standing       *Standing     `protobuf:"bytes,2911,opt,name=standing,proto3" json:"standing,omitempty"`                                    // with only_checks, for the log to keep if the seal is valid
 	ValidAt        uint64        `protobuf:"varint,2901,opt,name=valid_at,json=validAt,proto3" json:"valid_at,omitempty"`                      // when the log found the first of those two seals valid
 	// With lists_dropped, the pending calls that its gateway knows of and that are in neither pending_calls nor refusals.
-	Dropped       []uint64 `protobuf:"varint,2810,rep,packed,name=dropped,proto3" json:"dropped,omitempty"`
-	ListsDropped  bool     `protobuf:"varint,2811,opt,name=lists_dropped,json=listsDropped,proto3" json:"lists_dropped,omitempty"`
-	Unchecked     []string `protobuf:"bytes,1000,rep,name=unchecked,proto3" json:"unchecked,omitempty"` // of a decline: see Outcome.unchecked
-	Told          []*Told  `protobuf:"bytes,1001,rep,name=told,proto3" json:"told,omitempty"`           // the answers of its opaque reads and its refusals
+	Dropped      []uint64 `protobuf:"varint,2810,rep,packed,name=dropped,proto3" json:"dropped,omitempty"`
+	ListsDropped bool     `protobuf:"varint,2811,opt,name=lists_dropped,json=listsDropped,proto3" json:"lists_dropped,omitempty"`
+	Unchecked    []string `protobuf:"bytes,1000,rep,name=unchecked,proto3" json:"unchecked,omitempty"` // of a decline: see Outcome.unchecked
+	Told         []*Told  `protobuf:"bytes,1001,rep,name=told,proto3" json:"told,omitempty"`           // the answers of its opaque reads and its refusals
+	// Accounts whose balances are not known to have been true together, so the seal is stale: see gateway/together.go.
+	Unsteady      []string `protobuf:"bytes,1220,rep,name=unsteady,proto3" json:"unsteady,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3977,6 +3979,13 @@ func (x *Seal) GetUnchecked() []string {
 func (x *Seal) GetTold() []*Told {
 	if x != nil {
 		return x.Told
+	}
+	return nil
+}
+
+func (x *Seal) GetUnsteady() []string {
+	if x != nil {
+		return x.Unsteady
 	}
 	return nil
 }
@@ -10086,7 +10095,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"\b_ceiling\" \n" +
 	"\x04Undo\x12\x18\n" +
-	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xfd\b\n" +
+	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\x9a\t\n" +
 	"\x04Seal\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x123\n" +
 	"\x15configuration_version\x18d \x01(\x04R\x14configurationVersion\x12-\n" +
@@ -10118,7 +10127,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\adropped\x18\xfa\x15 \x03(\x04R\adropped\x12$\n" +
 	"\rlists_dropped\x18\xfb\x15 \x01(\bR\flistsDropped\x12\x1d\n" +
 	"\tunchecked\x18\xe8\a \x03(\tR\tunchecked\x12&\n" +
-	"\x04told\x18\xe9\a \x03(\v2\x11.sluice.wire.ToldR\x04toldB\x0f\n" +
+	"\x04told\x18\xe9\a \x03(\v2\x11.sluice.wire.ToldR\x04told\x12\x1b\n" +
+	"\bunsteady\x18\xc4\t \x03(\tR\bunsteadyB\x0f\n" +
 	"\r_reread_after\"h\n" +
 	"\x04Told\x12\x14\n" +
 	"\x05route\x18\x01 \x01(\tR\x05route\x12\x1c\n" +

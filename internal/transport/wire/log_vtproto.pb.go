@@ -4083,6 +4083,17 @@ func (m *Seal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if len(m.Unsteady) > 0 {
+		for iNdEx := len(m.Unsteady) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Unsteady[iNdEx])
+			copy(dAtA[i:], m.Unsteady[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Unsteady[iNdEx])))
+			i--
+			dAtA[i] = 0x4c
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if len(m.Told) > 0 {
 		for iNdEx := len(m.Told) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Told[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -12231,6 +12242,12 @@ func (m *Seal) SizeVT() (n int) {
 	if len(m.Told) > 0 {
 		for _, e := range m.Told {
 			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Unsteady) > 0 {
+		for _, s := range m.Unsteady {
+			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -24067,6 +24084,38 @@ func (m *Seal) UnmarshalVT(dAtA []byte) error {
 			if err := m.Told[len(m.Told)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 1220:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unsteady", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Unsteady = append(m.Unsteady, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 2810:
 			if wireType == 0 {
