@@ -8,7 +8,6 @@ import (
 
 	"sluice/api"
 	"sluice/internal/catalog/placeholder"
-	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 )
 
@@ -240,9 +239,6 @@ func TestAnAttendedSubmissionDoesNotHoldUpTheRivalThatHasTheOnlySlot(t *testing.
 }
 
 func TestARepeatedRequestIsShownSoonIfNobodyElseWantsItsRecord(t *testing.T) {
-	if knownbug.Open(t, "request-waits-on-an-idle-record", "the request is not shown") {
-		return
-	}
 	onRig(t, "", func(r *rig) {
 		a := r.begin("a")
 		end := a.quoteStock()
@@ -265,6 +261,63 @@ func TestARepeatedRequestIsShownSoonIfNobodyElseWantsItsRecord(t *testing.T) {
 			r.Fatalf("the record has rested for %v", idle)
 		} else if idle > r.config.Runtime.Idle {
 			r.Errorf("the request is not shown until its record has been idle for %v", idle)
+		}
+	})
+}
+
+// Sales come just seldom enough for the record to count as unwanted between them. A person takes 20 s, and answers what they were shown.
+func TestEarlyTurnsKeepTheTenthAndCostNoYes(t *testing.T) {
+	const workflows, ponder, gap = 3, 20, 13
+	onRig(t, "", func(r *rig) {
+		agents, ends := map[string]*agent{}, map[string]pending[string]{}
+		for i := range workflows {
+			a := &agent{rig: r, run: 1, request: &api.BeginRequest{Workflow: fmt.Sprint("w", i), Attempt: 1, TimeoutMs: 60_000}}
+			a.open()
+			agents[a.request.Workflow], ends[a.request.Workflow] = a, a.quoteStock()
+		}
+		sale, soldAt := r.startSale(0), -gap
+		for _, request := range r.approvalRequests() {
+			r.judge(request, api.ApprovalDecision_APPROVE)
+		}
+		var reading *api.Approval
+		blocked, withdrawn, readUntil := 0, 0, 0
+		for second := 1; len(ends) > 0; second++ {
+			for id, end := range ends {
+				if end.waits() {
+					continue
+				}
+				if how := end.result(); how == "REPAIR" {
+					ends[id] = agents[id].quoteStock()
+				} else {
+					r.want("the end of "+id, how, "COMMITTED")
+					delete(ends, id)
+				}
+			}
+			if !sale.waits() && second >= soldAt+gap {
+				r.want("a sale", sale.result(), "COMMITTED")
+				sale, soldAt = r.startSale(second), second
+			}
+			r.pass(time.Second)
+			if sale.waits() {
+				blocked, soldAt = blocked+1, second
+			}
+			shown := r.approvalRequests()
+			if len(shown) > 1 || blocked > second/10+ponder+1 || second > 12*ponder*workflows {
+				r.Fatalf("after %d s, sales have waited for %d s, and %d requests are shown", second, blocked, len(shown))
+			}
+			switch {
+			case reading == nil && len(shown) == 1:
+				reading, readUntil = shown[0], second+ponder
+			case reading != nil && len(shown) == 0: // They have just made up their mind.
+				withdrawn++
+				fallthrough
+			case reading != nil && second == readUntil:
+				r.judge(reading, api.ApprovalDecision_APPROVE)
+				reading = nil
+			}
+		}
+		if withdrawn <= 4 {
+			r.Errorf("only %d early turns were lost, which would not have used up an attempt's yeses", withdrawn)
 		}
 	})
 }

@@ -76,7 +76,7 @@ func (m *Machine) awaitsPerson(t *attempts.Attempt) bool {
 // tendTurns is part of each sweep.
 func (m *Machine) tendTurns(elapsedUs int64) {
 	m.endTurnsWithoutSlots()
-	for _, t := range m.approvals.TendTurns(elapsedUs, m.claims.Awaited) {
+	for _, t := range m.approvals.TendTurns(elapsedUs, m.claims.AwaitedOn) {
 		m.resumeSeal(t)
 	}
 }
@@ -115,6 +115,9 @@ const maxYields = 1024
 // makeWay has a blocker's holder yield, and reports whether that waits for a person. The holders that the command would
 // meet next yield with it. To find each by trying the command again would take a look at all the others.
 func (m *Machine) makeWay(o *claims.Blocker) bool {
+	if m.approvals.AnyTurns() && m.approvals.SendBack(o.Holder) {
+		m.dropClaims(o.Holder)
+	}
 	switch {
 	case !m.awaitsPerson(o.Holder):
 		return false

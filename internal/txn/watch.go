@@ -9,9 +9,10 @@ import (
 	"sluice/internal/txn/resources"
 )
 
-// tellWatchers takes a seal whose changes are about to be made. Packages traces and accounts both watch answers that it may change.
+// tellWatchers takes a seal whose changes are about to be made. Packages traces and accounts watch answers that it may change,
+// and package approvals watches resources that rest.
 func (m *Machine) tellWatchers(t *attempts.Attempt, seal *wire.Seal) {
-	if !m.traces.KnowsAnswers() && !m.accounts.Watches() {
+	if !m.traces.KnowsAnswers() && !m.accounts.Watches() && !m.approvals.AnyResting() {
 		return
 	}
 	var changed []string
@@ -32,6 +33,7 @@ func (m *Machine) tellWatchers(t *attempts.Attempt, seal *wire.Seal) {
 	}
 	for _, resource := range changed {
 		m.traces.Changed(resource)
+		m.approvals.NoteChange(t, resource)
 		m.accounts.BeforeChange(resource, m.holdsNow)
 	}
 }

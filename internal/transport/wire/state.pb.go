@@ -32,6 +32,7 @@ const (
 	Turn_QUEUED   Turn_Phase = 1 // its request is hidden
 	Turn_CALLED   Turn_Phase = 2 // it is being validated or repaired, and its next request will be attended
 	Turn_ATTENDED Turn_Phase = 3
+	Turn_EARLY    Turn_Phase = 4 // it is attended while its resources still rest, and only until somebody waits for it
 )
 
 // Enum value maps for Turn_Phase.
@@ -41,12 +42,14 @@ var (
 		1: "QUEUED",
 		2: "CALLED",
 		3: "ATTENDED",
+		4: "EARLY",
 	}
 	Turn_Phase_value = map[string]int32{
 		"NONE":     0,
 		"QUEUED":   1,
 		"CALLED":   2,
 		"ATTENDED": 3,
+		"EARLY":    4,
 	}
 )
 
@@ -1873,6 +1876,7 @@ type RestRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Resource      string                 `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
 	UntilUs       int64                  `protobuf:"varint,2,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
+	WantedUs      int64                  `protobuf:"varint,3,opt,name=wanted_us,json=wantedUs,proto3" json:"wanted_us,omitempty"` // when somebody last waited for it, or changed it without a turn
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1917,6 +1921,13 @@ func (x *RestRow) GetResource() string {
 func (x *RestRow) GetUntilUs() int64 {
 	if x != nil {
 		return x.UntilUs
+	}
+	return 0
+}
+
+func (x *RestRow) GetWantedUs() int64 {
+	if x != nil {
+		return x.WantedUs
 	}
 	return 0
 }
@@ -4785,22 +4796,24 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x14yeses_before_repeats\x18\a \x01(\rR\x12yesesBeforeRepeats\x124\n" +
 	"\tunchanged\x18\b \x03(\v2\x16.sluice.wire.UnchangedR\tunchanged\x12!\n" +
 	"\funchanged_us\x18\t \x01(\x03R\vunchangedUs\x12&\n" +
-	"\x04turn\x18\xe8\a \x01(\v2\x11.sluice.wire.TurnR\x04turn\"\xbd\x01\n" +
+	"\x04turn\x18\xe8\a \x01(\v2\x11.sluice.wire.TurnR\x04turn\"\xc8\x01\n" +
 	"\x04Turn\x12-\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x17.sluice.wire.Turn.PhaseR\x05phase\x12\x1c\n" +
 	"\tresources\x18\x02 \x03(\tR\tresources\x12\x19\n" +
 	"\buntil_us\x18\x03 \x01(\x03R\auntilUs\x12\x14\n" +
-	"\x05after\x18\x04 \x01(\x04R\x05after\"7\n" +
+	"\x05after\x18\x04 \x01(\x04R\x05after\"B\n" +
 	"\x05Phase\x12\b\n" +
 	"\x04NONE\x10\x00\x12\n" +
 	"\n" +
 	"\x06QUEUED\x10\x01\x12\n" +
 	"\n" +
 	"\x06CALLED\x10\x02\x12\f\n" +
-	"\bATTENDED\x10\x03\"@\n" +
+	"\bATTENDED\x10\x03\x12\t\n" +
+	"\x05EARLY\x10\x04\"]\n" +
 	"\aRestRow\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x19\n" +
-	"\buntil_us\x18\x02 \x01(\x03R\auntilUs\"a\n" +
+	"\buntil_us\x18\x02 \x01(\x03R\auntilUs\x12\x1b\n" +
+	"\twanted_us\x18\x03 \x01(\x03R\bwantedUs\"a\n" +
 	"\n" +
 	"ExpiredRow\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x127\n" +

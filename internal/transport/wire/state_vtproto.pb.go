@@ -1792,6 +1792,11 @@ func (m *RestRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WantedUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WantedUs))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.UntilUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntilUs))
 		i--
@@ -5039,6 +5044,9 @@ func (m *RestRow) SizeVT() (n int) {
 	}
 	if m.UntilUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UntilUs))
+	}
+	if m.WantedUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WantedUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10632,6 +10640,25 @@ func (m *RestRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UntilUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WantedUs", wireType)
+			}
+			m.WantedUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WantedUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

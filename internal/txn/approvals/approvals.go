@@ -110,14 +110,14 @@ func (ap *Table) Outrun(t *attempts.Attempt) *api.Error {
 // Open records the request of a seal that has just been validated. It keeps parts of the seal.
 func (ap *Table) Open(t *attempts.Attempt, seal *wire.Seal) {
 	row, ask := ap.edit(t), seal.Ask
-	if row.Yes != nil && !ap.neverAttends() {
+	if row.Yes != nil && !ap.neverAttends() || ap.queued(t) || ap.Called(t) {
 		ap.askAgain(t, seal)
 	}
 	ap.startUnchanged(row, seal)
 	row.Request = &wire.ApprovalRequest{Ask: ask, Position: ap.log.Next(), SinceUs: ap.log.ClockUs, DeadlineUs: t.Id.DeadlineUs}
 	ap.count(row.Request, +1)
 	if ap.queued(t) { // it keeps its yes, in case its effects change back
-		ap.attempts.SetDeadline(t, ap.log.ClockUs+maxQueuedUs)
+		ap.stopClock(t)
 		return
 	}
 	row.ReadDigests, row.Yes = seal.ReadDigests, nil

@@ -66,7 +66,9 @@ func (ap *Table) replyAgain(command uint64) *wire.Reply {
 func (ap *Table) approve(t *attempts.Attempt, yes *api.ApprovalDecision) {
 	row := ap.edit(t)
 	row.Yes, row.UnansweredUs, row.ApprovedAt = yes, 0, ap.log.Position
-	row.YesesBeforeRepeats++
+	if !ap.queued(t) { // or it was sent back while the person read, and nothing has been kept still for this yes
+		row.YesesBeforeRepeats++
+	}
 }
 
 // unasked answers a decision that fits no approval request, which is fine if its sender repeats it. But

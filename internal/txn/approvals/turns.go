@@ -21,14 +21,19 @@ import (
 // So a request that follows a spoiled yes is **attended** for `idle` (P15). Meanwhile its attempt is like one whose model is
 // thinking: it keeps its claims, yields nothing, and keeps a refusal that lies beneath a standing call.
 //
-// Attended requests take **turns** on their resources. One that has kept others waiting leaves those resources to rest for
+// Attended requests take **turns** on their resources. A resource on which one has kept others waiting rests for
 // nine times as long. A request that waits for its turn keeps nothing, is shown to nobody, and its clock stands still.
+//
+// A rest is for the others' sake. If none has wanted the resource for a while, a request has its turn **early**, and goes back
+// to the queue as soon as somebody waits for it. Otherwise a record that has fallen quiet would hide its requests for minutes.
 
 const (
 	// restFactor is the inverse of the share of time for which attended requests may block others on a resource.
 	restFactor = 10
 	// calledIdles is for how many times `idle` a turn is kept for an attempt that must be repaired before it asks.
 	calledIdles = 10
+	// quietShare is the inverse of the share of `idle` after which a resource counts as unwanted.
+	quietShare = 3
 	// maxQueuedUs stands for no deadline.
 	maxQueuedUs = 365 * 24 * 3600 * 1_000_000
 )
@@ -55,7 +60,8 @@ type turnEvent int
 
 const (
 	askedInTurn turnEvent = iota
-	askedOutOfTurn
+	askedEarly
+	askedOutOfTurn // or somebody waits for an early turn
 	turnCame
 	turnEnded // its time is up, or its attempt has been decided
 )
@@ -68,6 +74,8 @@ func (ap *Table) move(t *attempts.Attempt, e turnEvent, resources []string) {
 	switch e {
 	case askedInTurn:
 		row.Turn = &wire.Turn{Phase: wire.Turn_ATTENDED, Resources: resources, UntilUs: ap.log.ClockUs + idleUs, After: t.ResumedAt}
+	case askedEarly:
+		row.Turn = &wire.Turn{Phase: wire.Turn_EARLY, Resources: resources, UntilUs: ap.log.ClockUs + idleUs, After: t.ResumedAt}
 	case askedOutOfTurn:
 		row.Turn = &wire.Turn{Phase: wire.Turn_QUEUED, Resources: resources}
 	case turnCame:
@@ -105,10 +113,14 @@ func (ap *Table) Called(t *attempts.Attempt) bool { return ap.turn(t).GetPhase()
 
 // AttendedUntil returns when an attempt ceases to be attended, or 0 if it is not.
 func (ap *Table) AttendedUntil(t *attempts.Attempt) (us int64) {
-	if turn := ap.turn(t); turn.GetPhase() == wire.Turn_ATTENDED && ap.log.ClockUs < turn.UntilUs {
+	if turn := ap.turn(t); attends(turn) && ap.log.ClockUs < turn.UntilUs {
 		return turn.UntilUs
 	}
 	return 0
+}
+
+func attends(turn *wire.Turn) bool {
+	return turn.GetPhase() == wire.Turn_ATTENDED || turn.GetPhase() == wire.Turn_EARLY
 }
 
 // Attended reports whether an attempt is attended.
@@ -131,16 +143,19 @@ func (ap *Table) KeepsRefusal(t *attempts.Attempt, refused *attempts.Call) bool 
 
 // askAgain takes a request that follows a spoiled yes.
 func (ap *Table) askAgain(t *attempts.Attempt, seal *wire.Seal) {
-	if resources := keptBy(t, seal); ap.mayHaveTurn(t, resources) {
-		ap.move(t, askedInTurn, resources)
-	} else {
+	switch resources := keptBy(t, seal); {
+	case !ap.mayHaveTurn(t, resources):
 		ap.move(t, askedOutOfTurn, resources)
+	case ap.anyRests(resources):
+		ap.move(t, askedEarly, resources)
+	default:
+		ap.move(t, askedInTurn, resources)
 	}
 }
 
 // AskQuestionAgain takes a question that follows a wasted answer. Out of turn, that is an ordinary wait.
 func (ap *Table) AskQuestionAgain(t *attempts.Attempt) {
-	if resources := keptBy(t, nil); !ap.neverAttends() && ap.mayHaveTurn(t, resources) {
+	if resources := keptBy(t, nil); !ap.neverAttends() && ap.mayHaveTurn(t, resources) && !ap.anyRests(resources) {
 		ap.move(t, askedInTurn, resources)
 	}
 }
@@ -168,10 +183,19 @@ func keptBy(t *attempts.Attempt, seal *wire.Seal) (names []string) {
 	return slices.Compact(names)
 }
 
-// mayHaveTurn reports whether some resources are rested, are in no other attempt's turn, and are awaited by no older one.
-func (ap *Table) mayHaveTurn(t *attempts.Attempt, resources []string) bool {
+func (ap *Table) anyRests(resources []string) bool {
 	for range ap.resting.Find(resources...) {
-		return false
+		return true
+	}
+	return false
+}
+
+// mayHaveTurn reports whether some resources are rested or unwanted, are in no other attempt's turn, and are awaited by no older one.
+func (ap *Table) mayHaveTurn(t *attempts.Attempt, resources []string) bool {
+	for name := range ap.resting.Find(resources...) {
+		if ap.log.ClockUs < ap.rests.Get(name).WantedUs+ap.log.Settings.IdleUs/quietShare {
+			return false
+		}
 	}
 	for born := range ap.byResource.Find(resources...) {
 		if born != t.Born && (ap.rows.Get(born).Turn.Phase != wire.Turn_QUEUED || born < t.Born && !ap.Called(t)) {
@@ -183,13 +207,13 @@ func (ap *Table) mayHaveTurn(t *attempts.Attempt, resources []string) bool {
 
 // TendTurns is part of each sweep, and is told the time since the last. It returns, oldest first, the attempts whose turn has
 // come. Their requests are closed, and their seals must be decided again.
-func (ap *Table) TendTurns(elapsedUs int64, isAwaited func(*attempts.Attempt) bool) (called []*attempts.Attempt) {
+func (ap *Table) TendTurns(elapsedUs int64, awaitedOn func(*attempts.Attempt) []string) (called []*attempts.Attempt) {
 	holders := slices.Sorted(maps.Keys(ap.holders))
 	for _, born := range holders {
 		t := ap.attempts.BornAt(born)
 		turn := ap.turn(t)
-		if turn.Phase == wire.Turn_ATTENDED && isAwaited(t) {
-			ap.oweRest(turn.Resources, min(elapsedUs, ap.log.Settings.IdleUs))
+		if awaited := awaitedOn(t); attends(turn) && len(awaited) > 0 {
+			ap.oweRest(toBlame(turn.Resources, awaited), min(elapsedUs, ap.log.Settings.IdleUs))
 		}
 		if turn.Phase != wire.Turn_QUEUED && turn.UntilUs <= ap.log.ClockUs {
 			ap.move(t, turnEnded, nil)
@@ -208,6 +232,46 @@ func (ap *Table) TendTurns(elapsedUs int64, isAwaited func(*attempts.Attempt) bo
 	return called
 }
 
+// SendBack takes an attempt for which somebody has begun to wait, and reports whether its request has lost an early turn.
+func (ap *Table) SendBack(t *attempts.Attempt) bool {
+	turn := ap.turn(t)
+	if turn.GetPhase() != wire.Turn_EARLY || ap.Request(t) == nil {
+		return false
+	}
+	ap.noteWanted(turn.Resources...)
+	ap.move(t, askedOutOfTurn, turn.Resources)
+	ap.stopClock(t)
+	return true
+}
+
+// toBlame returns those of a turn's resources on which others wait. If the waits name none of them, that is all.
+func toBlame(resources, awaited []string) []string {
+	if !overlap.Any(resources, awaited) {
+		return resources
+	}
+	return slices.DeleteFunc(slices.Clone(resources), func(name string) bool { return !overlap.Any([]string{name}, awaited) })
+}
+
+func (ap *Table) stopClock(t *attempts.Attempt) {
+	ap.attempts.SetDeadline(t, ap.log.ClockUs+maxQueuedUs)
+}
+
+// AnyResting reports whether NoteChange has anything to do.
+func (ap *Table) AnyResting() bool { return !ap.resting.Empty() }
+
+// NoteChange takes a resource that an attempt's commit is about to change.
+func (ap *Table) NoteChange(t *attempts.Attempt, resource string) {
+	if ap.turn(t) == nil {
+		ap.noteWanted(resource)
+	}
+}
+
+func (ap *Table) noteWanted(resources ...string) {
+	for name := range ap.resting.Find(resources...) {
+		ap.rests.Edit(name).WantedUs = ap.log.ClockUs
+	}
+}
+
 // oweRest takes a time, up to now, for which a turn on some resources has kept others waiting.
 func (ap *Table) oweRest(resources []string, blockedUs int64) {
 	for _, name := range resources {
@@ -218,6 +282,7 @@ func (ap *Table) oweRest(resources []string, blockedUs int64) {
 			ap.resting.Add(name, name)
 		}
 		rest.UntilUs += restFactor * blockedUs
+		rest.WantedUs = ap.log.ClockUs
 	}
 }
 

@@ -167,6 +167,15 @@ func (c *Table) Queued(gateway uint64) int { return c.queued[gateway] }
 // Awaited reports whether some wait names t as its holder.
 func (c *Table) Awaited(t *attempts.Attempt) bool { return len(c.byHolder[t.Born]) > 0 }
 
+// AwaitedOn returns the resources of those waits.
+func (c *Table) AwaitedOn(t *attempts.Attempt) (resources []string) {
+	for w := range c.byHolder[t.Born] {
+		resources = append(resources, w.Resource)
+	}
+	slices.Sort(resources)
+	return slices.Compact(resources)
+}
+
 // WakeWaitersFor wakes the waits that name an attempt as their holder.
 func (c *Table) WakeWaitersFor(t *attempts.Attempt) { c.wakeAll(c.byHolder[t.Born]) }
 
