@@ -25,6 +25,25 @@ All commit at their second yes. At no moment have sales waited for more than a t
 A request that waits for its turn is an open request that is not listed. So it yields, leaves its worker and survives its gateway by the rules that existed. Its turn comes as a yes does, but with no yes.
 It is usually stale by then, so the turn is kept for it while it is repaired. The three phases are in `txn/approvals/turns.go`.
 
+## Early turns
+
+The rest went on after the load had gone, and [five trials of the outside check did not drain](bugs/request-waits-on-an-idle-record.md). Two things were wrong.
+A turn rested all its resources, though others had waited on one. So a wait on a private order also rested a shared account, and with it every other request. Now only the awaited resources rest.
+And a rest bound a request even when there was nobody to protect.
+
+| option | verdict |
+| --- | --- |
+| End the rest when the record is quiet | A rival that came every 11 s would be blocked for three quarters of the time |
+| Show the request as an ordinary one, which keeps nothing | Queued requests spoil each other's yeses, and one that quotes a booking after a refusal never commits |
+| Attend it early, and end that at the next sweep if somebody waits, with the usual charge | Built first. With a sweep and a sale 1 and 13 s apart, each lost turn added 10 s of rest, and three workflows had not ended after 721 s |
+| **Attend it early, and send it back in the very step in which somebody waits** | Chosen. Nobody waits, so nothing is charged |
+
+A person may be reading a request when it is sent back. Their yes is still taken, and holds if the effects stay the same. It does not count towards the four that end an attempt.
+A record must have been unwanted for a third of `idle`, so that requests on a busy record do not flicker. Commits of other turns do not count, so a queue drains with no pauses.
+
+In the bug's test the request is now shown after at most 10 s, in place of 260. The simulator's limit for settling is a flat two minutes again.
+Seed 4200000000514, for which it had been loosened, settles within it, and so did 495 fresh seeds that were chosen for a person who ignores some requests. So "no system that keeps the tenth can meet that limit", below, was wrong.
+
 ## What the prototype lacked
 
 - A submitted workflow that needs a worker after its yes dropped its claims while it waited for one, and so spoiled that yes. It now keeps them until the turn ends.

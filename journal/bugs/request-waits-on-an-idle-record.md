@@ -1,6 +1,6 @@
 # request-waits-on-an-idle-record: a repeated request is not shown for minutes, though nobody wants its record
 
-This bug is open.
+Closed by [early turns](../attended-approvals.md#early-turns).
 
 ## How it showed
 
