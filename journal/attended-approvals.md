@@ -41,6 +41,8 @@ And a rest bound a request even when there was nobody to protect.
 A person may be reading a request when it is sent back. Their yes is still taken, and holds if the effects stay the same. It does not count towards the four that end an attempt.
 A record must have been unwanted for a third of `idle`, so that requests on a busy record do not flicker. Commits of other turns do not count, so a queue drains with no pauses.
 
+The script `approval_is_attended_after_a_spoiled_yes` has one more sale, which keeps its record wanted, so that it still pins the rest of 18 s.
+
 In the bug's test the request is now shown after at most 10 s, in place of 260. The simulator's limit for settling is a flat two minutes again.
 Seed 4200000000514, for which it had been loosened, settles within it, and so did 495 fresh seeds that were chosen for a person who ignores some requests. So "no system that keeps the tenth can meet that limit", below, was wrong.
 

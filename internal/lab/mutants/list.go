@@ -510,7 +510,7 @@ var mutants = []mutant{
 
 	// A repeated request is attended, but not for long. A late yes counts once. An outage costs few charges.
 	{name: "request-is-never-attended", file: "internal/txn/approvals/approvals.go", edits: []edit{
-		{"if row.Yes != nil && !ap.neverAttends() {", "if false {"},
+		{"if row.Yes != nil && !ap.neverAttends() ||", "if false ||"},
 	}},
 	{name: "attended-requests-leave-no-rest", file: "internal/txn/approvals/turns.go", edits: []edit{
 		{"restFactor = 10", "restFactor = 1"},
@@ -548,13 +548,19 @@ var mutants = []mutant{
 		{"if !m.changedSince(t, told.Resources, told.Since) {", "if true {"},
 	}},
 	{name: "undone-call-is-kept", file: "internal/txn/traces/traces.go", edits: []edit{
-		{"slices.Contains(row.GetUndos(), undo) {", "false {"},
+		{"case slices.Contains(row.GetUndos(), undo):", "case false:"},
 	}},
 	{name: "failed-read-is-caught", file: "internal/gateway/facts.go", edits: []edit{
 		{"return readFailure{failure}", "return failure"},
 	}},
 	{name: "decline-hides-what-is-unchecked", file: "internal/gateway/ending.go", edits: []edit{
 		{"e.seal.Unchecked = t.unchecked()", "_ = t.unchecked()"},
+	}},
+	{name: "balances-need-not-be-true-together", file: "internal/txn/validate.go", edits: []edit{
+		{" && len(seal.Unsteady) == 0", ""},
+	}},
+	{name: "early-turn-blocks-others", file: "internal/txn/approval.go", edits: []edit{
+		{"if m.approvals.AnyTurns() && m.approvals.SendBack(o.Holder) {", "if false {"},
 	}},
 	{name: "commit-keeps-an-old-balance", file: "internal/gateway/balances.go", edits: []edit{
 		{"return !t.learntSinceBalance(c.Resources[0])", "return true"},
