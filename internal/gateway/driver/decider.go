@@ -25,6 +25,7 @@ type Decider interface {
 	// history of the lane is not the log's, and Refused that a later grant has taken the lane over.
 	Decide(ctx context.Context, deadline time.Time, batch *Batch) ([]*wire.Verdict, Answer)
 	// AwaitUnlocked answers Done once no other program holds a lock on a record, and Retry at the deadline.
+	// A record may never be free. So now and then one caller gets a Particular Retry, and should go back to the lane all the same.
 	AwaitUnlocked(ctx context.Context, deadline time.Time, records *catalog.Records, key string) Answer
 }
 

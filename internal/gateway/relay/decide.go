@@ -165,10 +165,12 @@ func (c *Relay) AwaitUnlocked(ctx context.Context, service *catalog.Service, res
 		return nil
 	}
 	// This goes past the breaker, since a locked row says nothing of its database.
-	for decider.AwaitUnlocked(ctx, e.deadline(), records, key).Kind != driver.Done {
+	for {
+		if answer := decider.AwaitUnlocked(ctx, e.deadline(), records, key); answer.Kind == driver.Done || answer.Particular {
+			return nil
+		}
 		if e.sleep(ctx, firstBackoff) != nil {
 			return e.failed(true, "another program has kept %s locked for longer than retry_timeout", resource)
 		}
 	}
-	return nil
 }

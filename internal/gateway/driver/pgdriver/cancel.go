@@ -88,6 +88,7 @@ func (e lockError) Unwrap() error {
 // lockWait is what the canceller has done about one request.
 type lockWait struct {
 	pid   string
+	turn  *turn // or nil
 	ended chan struct{}
 	inWay []string // at the last look. The wait may end by itself during the look that cancels it, which then finds nobody
 
@@ -99,9 +100,10 @@ type lockWait struct {
 	inDoubt  bool // a cancellation may still be on its way
 }
 
-// limitLockWaits makes a request on a session that has no lock_timeout, and cancels it once it has waited about limit for a lock.
-func (d *Driver) limitLockWaits(ctx context.Context, conn *pgconn.PgConn, limit time.Duration, request func() error) error {
-	w := &lockWait{pid: preparedOn(conn).pid, ended: make(chan struct{})}
+// limitLockWaits makes a request on a session that has no lock_timeout, and cancels it once it has waited about limit for a lock,
+// and its turn is over, if it has one.
+func (d *Driver) limitLockWaits(ctx context.Context, conn *pgconn.PgConn, limit time.Duration, turn *turn, request func() error) error {
+	w := &lockWait{pid: preparedOn(conn).pid, turn: turn, ended: make(chan struct{})}
 	go d.followLockWaits(w, limit)
 	err := request()
 	close(w.ended)
@@ -124,7 +126,7 @@ func (d *Driver) withoutLockTimeout(ctx context.Context, conn *pgconn.PgConn, re
 	if _, err := exchange(ctx, conn, query{sql: "SET lock_timeout = 0"}); err != nil {
 		return err
 	}
-	return d.limitLockWaits(ctx, conn, poolLockTimeout, request)
+	return d.limitLockWaits(ctx, conn, poolLockTimeout, nil, request)
 }
 
 // followLockWaits looks at a request until it ends, and cancels it whenever two looks in a row find it waiting for the same lock.
@@ -139,8 +141,8 @@ func (d *Driver) followLockWaits(w *lockWait, limit time.Duration) {
 		switch lock, err = d.look(w, lock); {
 		case err != nil:
 			pause = min(2*pause, quickLimit)
-		case lock == "":
-			pause = max(limit, laneLockTimeout) / 2
+		case lock == "" || w.turn.goesOn():
+			lock, pause = "", max(limit, laneLockTimeout)/2
 		default:
 			pause = limit / 2
 		}
@@ -175,6 +177,9 @@ func (d *Driver) look(w *lockWait, last string) (lock string, err error) {
 	defer func() { w.inWay = strings.Fields(blockers) }()
 	if last == "" {
 		_, err = exchange(ctx, conn, look)
+		if err == nil && lock != "" && w.turn != nil {
+			_, err = exchange(ctx, conn, w.turn.findHolders(w.pid))
+		}
 		return lock, err
 	}
 

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"sluice/internal/gateway/driver"
+	"sluice/internal/gateway/driver/pgdriver"
 	"sluice/internal/gateway/driver/pgdriver/pgtest"
-	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 )
 
@@ -116,11 +116,11 @@ func withoutCanceller(privilege, object string) func(*lab) {
 }
 
 func TestABusyRowStarvesNobody(t *testing.T) {
-	if knownbug.Sometimes(t, "busy-row-starves", "it never had its turn") {
-		return
-	}
 	runAll(t, map[string]func(*lab){
-		"a write":     onBusyRow(func(l *lab) bool { return kinds(l.finish(l.batch(steps{l.add("stock/a", 1)}))) == "accepted" }),
+		"a write": onBusyRow(func(l *lab) bool { return kinds(l.finish(l.batch(steps{l.add("stock/a", 1)}))) == "accepted" }),
+		"a write with a trigger": func(l *lab) {
+			onBusyRow(func(l *lab) bool { return kinds(l.finish(l.batch(steps{l.put("lines/1", `{"n":1}`)}))) == "accepted" })(l)
+		},
 		"a statement": onBusyRow(func(l *lab) bool { return kinds(l.finish(l.batch(steps{l.call("take", "{}")}))) == "accepted" }),
 		"a rehearsal": onBusyRow(func(l *lab) bool {
 			return l.driver.Rehearse(l.Context(), soon(), steps{l.add("stock/a", 1), l.step("stock/a", &wire.Op{Kind: wire.Op_GET})}).Kind == driver.Done
@@ -129,15 +129,12 @@ func TestABusyRowStarvesNobody(t *testing.T) {
 }
 
 func TestOneSessionsTransactionsStarveNobody(t *testing.T) {
-	if knownbug.Sometimes(t, "busy-row-starves", `LIKE 'DO %': got "0"`) {
-		return
-	}
 	l := newLab(t, pgtest.Start(t))
 	l.start("", statement("lock", "bufferable", "SELECT pg_advisory_xact_lock(1)", ""))
 	var other sync.WaitGroup
 	defer other.Wait()
 	other.Go(func() {
-		_, _ = l.db.Exec(l.Context(), "DO $$ BEGIN FOR i IN 1..3 LOOP PERFORM pg_advisory_xact_lock(1), pg_sleep(2); COMMIT; END LOOP; END $$") // only the load matters
+		_, _ = l.db.Exec(l.Context(), "DO $$ BEGIN FOR i IN 1..10 LOOP PERFORM pg_advisory_xact_lock(1), pg_sleep(0.6); COMMIT; END LOOP; END $$") // only the load matters
 	})
 	l.awaitGate()
 	l.eventually(l.call("lock", "{}"))
@@ -147,7 +144,8 @@ func TestOneSessionsTransactionsStarveNobody(t *testing.T) {
 // onBusyRow has three other programs take turns with a row. They queue for the table's lock, which is granted strictly in order.
 func onBusyRow(try func(*lab) bool) func(*lab) {
 	return func(l *lab) {
-		l.start(stockSchema, stockConfig, statement("take", "bufferable", "UPDATE stock SET n = n - 1", ""))
+		l.start(stockSchema+"CREATE TABLE lines (LIKE stock INCLUDING ALL);"+trigger("sell", "AFTER INSERT ON lines", "UPDATE stock SET n = n - 1"),
+			stockConfig, collection("lines", "n"), statement("take", "bufferable", "UPDATE stock SET n = n - 1", ""))
 		var others sync.WaitGroup
 		defer others.Wait()
 		var stop atomic.Bool
@@ -168,6 +166,37 @@ func onBusyRow(try func(*lab) bool) func(*lab) {
 			}
 		}
 	}
+}
+
+func TestTurns(t *testing.T) {
+	runAll(t, map[string]func(*lab){
+		"none is spent behind one long transaction": func(l *lab) {
+			l.startRollup("", "division_by_zero "+reraise)
+			l.outsider("UPDATE total SET n = n")
+			quickest, waits := time.Hour, 0
+			l.await(func() bool {
+				began := time.Now()
+				hadTurn := l.driver.Turns()
+				l.wantIn(l.one("busy", l.add("stock/a", 1)).Reason, "a lock that stock/a needs")
+				if hadTurn != l.driver.Turns() {
+					if waits++; waits > 1 { // the first is short in any case
+						quickest = min(quickest, time.Since(began))
+					}
+				}
+				return quickest < pgdriver.LongestTurn || waits > 4
+			})
+			if quickest >= pgdriver.LongestTurn {
+				l.Fatalf("each turn took at least %v", quickest)
+			}
+		},
+		"a waiter is sent back for one, though its row is never free": func(l *lab) {
+			l.start(stockSchema, stockConfig)
+			l.outsider("UPDATE stock SET n = n")
+			if !l.driver.AwaitUnlocked(l.Context(), soon(), l.catalog.Records["stock"], "a").Particular {
+				l.Fatal("it was not")
+			}
+		},
+	})
 }
 
 func TestALockThatChangesHandsHoldsUpNobodyElse(t *testing.T) {

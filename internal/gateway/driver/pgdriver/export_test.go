@@ -2,7 +2,12 @@
 
 package pgdriver
 
-const QuickLimit = quickLimit
+import "time"
+
+const QuickLimit, LongestTurn = quickLimit, longestTurn
+
+// Turns returns something that changes with each turn of the lane's.
+func (d *Driver) Turns() time.Time { return d.starved.due }
 
 // LaneTraffic counts what the lane's idle session has sent.
 func (d *Driver) LaneTraffic() (roundTrips, statements int) {

@@ -274,7 +274,11 @@ func timeouts(verdicts []*wire.Verdict) (n int) {
 
 func (l *lab) awaitUnlocked(resource string, deadline time.Time) driver.Kind {
 	step := l.step(resource, nil)
-	return l.driver.AwaitUnlocked(l.Context(), deadline, step.Records, step.Key).Kind
+	for {
+		if answer := l.driver.AwaitUnlocked(l.Context(), deadline, step.Records, step.Key); !answer.Particular {
+			return answer.Kind
+		}
+	}
 }
 
 // eventually decides an intent again for as long as it is busy.

@@ -10,7 +10,6 @@ import (
 
 	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
-	"sluice/internal/transport/wire"
 	"sluice/internal/txn/record"
 )
 
@@ -49,6 +48,18 @@ func nameOf(step *driver.Step) lockName {
 	return lockName{collection: step.Records.Name, key: step.Key}
 }
 
+func (n lockName) String() string {
+	switch {
+	case n.tool != "":
+		return "a lock that " + n.tool + " needs"
+	case n.wholeTable:
+		return "a lock on the table of " + n.collection
+	case n.collection != "":
+		return "a lock that " + n.collection + "/" + n.key + " needs"
+	}
+	return "a lock"
+}
+
 func tableName(records *catalog.Records) lockName {
 	return lockName{collection: records.Name, wholeTable: true}
 }
@@ -56,6 +67,7 @@ func tableName(records *catalog.Records) lockName {
 type watch struct {
 	unlocked chan struct{} // closed when the watch ends
 	ended    bool
+	turns    chan struct{} // sends one waiter back to the lane in each starvedAfter, where it may get a turn (starved.go)
 	// blocking says that a lock has been met. A probe that a waiter asked for has met none at first.
 	blocking bool
 	backoff  time.Duration
@@ -77,13 +89,23 @@ func (l *locks) laneLimit() time.Duration {
 	return laneLockTimeout
 }
 
-func (l *locks) isLocked(step *driver.Step) bool {
+// blocker returns the first step that is known to be blocked and its lock, or else -1. It passes over the lock that the caller holds.
+func (l *locks) blocker(steps []driver.Step, held lockName) (step int, name lockName) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.watches) == 0 {
-		return false
+	for i := 0; i < len(steps) && len(l.watches) > 0; i++ {
+		if steps[i].Call == nil && record.Writes(steps[i].Op) {
+			if name = tableName(steps[i].Records); name == held { // which has kept the probes from its rows too
+				continue
+			} else if l.blocks(name) {
+				return i, name
+			}
+		}
+		if name = nameOf(&steps[i]); name != held && l.blocks(name) {
+			return i, name
+		}
 	}
-	return l.blocks(nameOf(step)) || step.Call == nil && record.Writes(step.Op) && l.blocks(tableName(step.Records))
+	return -1, lockName{}
 }
 
 func (l *locks) blocks(name lockName) bool {
@@ -101,18 +123,8 @@ func (w *watch) wantUntil(t time.Time) {
 	}
 }
 
-// verdict returns BUSY if one of the steps is known to be blocked, and otherwise nil.
-func (l *locks) verdict(steps []driver.Step) *wire.Verdict {
-	for i := range steps {
-		if l.isLocked(&steps[i]) {
-			return &wire.Verdict{Kind: wire.Verdict_BUSY, Step: uint32(i + 1), Reason: "another program still holds a lock that it needs"}
-		}
-	}
-	return nil
-}
-
 // noteBlocked records that a step timed out on a lock. If step is -1, a deferred constraint did, and the last write is blamed.
-func (d *Driver) noteBlocked(steps []driver.Step, step int) {
+func (d *Driver) noteBlocked(steps []driver.Step, step int) (blamed lockName) {
 	d.locks.mu.Lock()
 	defer d.locks.mu.Unlock()
 	d.locks.stalled = time.Now()
@@ -122,9 +134,10 @@ func (d *Driver) noteBlocked(steps []driver.Step, step int) {
 			if s.Call == nil {
 				d.watch(tableName(s.Records), s.Records, false)
 			}
-			return
+			return nameOf(&s)
 		}
 	}
+	return lockName{}
 }
 
 // watch returns the running watch of a lock, and starts one if need be. The caller holds locks.mu.
@@ -134,7 +147,7 @@ func (d *Driver) watch(name lockName, records *catalog.Records, blocking bool) *
 		last.blocking = last.blocking || blocking
 		return last
 	}
-	w := &watch{unlocked: make(chan struct{}), blocking: blocking, wanted: time.Now()}
+	w := &watch{unlocked: make(chan struct{}), turns: make(chan struct{}), blocking: blocking, wanted: time.Now()}
 	if last != nil {
 		w.backoff = last.backoff
 	}
@@ -149,7 +162,7 @@ func (d *Driver) watch(name lockName, records *catalog.Records, blocking bool) *
 func (d *Driver) runWatch(name lockName, records *catalog.Records, w *watch) {
 	l := &d.locks
 	seen := false
-	for {
+	for sent := time.Now(); ; {
 		if began := time.Now(); records == nil || d.background.Err() != nil || !d.probe(name, records) {
 			w.probed = began
 			break
@@ -161,6 +174,13 @@ func (d *Driver) runWatch(name lockName, records *catalog.Records, w *watch) {
 		l.mu.Unlock()
 		if abandoned {
 			break
+		}
+		if time.Since(sent) >= starvedAfter {
+			select {
+			case w.turns <- struct{}{}:
+				sent = time.Now()
+			default:
+			}
 		}
 	}
 	l.mu.Lock()
@@ -244,6 +264,8 @@ func (d *Driver) AwaitUnlocked(ctx context.Context, deadline time.Time, records 
 			select {
 			case <-w.unlocked:
 				probed = w.probed
+			case <-w.turns:
+				return driver.Answer{Kind: driver.Retry, Particular: true}
 			case <-ctx.Done():
 				return driver.Answer{Kind: driver.Retry, Reason: "another program still holds a lock on " + records.Name + "/" + key}
 			}

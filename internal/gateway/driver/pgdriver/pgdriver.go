@@ -53,12 +53,14 @@ type Driver struct {
 
 	settingReaders settingReaders
 
-	idleSession atomic.Pointer[laneSession]
-	putOff      atomic.Pointer[putOff]
-	suspects    suspects
-	locks       locks
-	long        longAttempts
-	explanation atomic.Pointer[explanation]
+	idleSession       atomic.Pointer[laneSession]
+	putOff            atomic.Pointer[putOff]
+	suspects          suspects
+	locks             locks
+	starved           starvation // in the lane
+	starvedRehearsals starvation
+	long              longAttempts
+	explanation       atomic.Pointer[explanation]
 
 	background context.Context // ends at Close
 	stop       context.CancelFunc

@@ -31,6 +31,9 @@ func (d *Driver) rehearseOnce(ctx context.Context, deadline time.Time, steps []d
 	var value []byte
 	if err == nil {
 		value, err = d.rehearseApart(ctx, a)
+		if err != nil && causeOf(err) == causeLock {
+			value, err = d.rehearseInTurn(ctx, a, err)
+		}
 	}
 	if err == nil {
 		return driver.Answer{Kind: driver.Done, Value: value}
@@ -41,6 +44,19 @@ func (d *Driver) rehearseOnce(ctx context.Context, deadline time.Time, steps []d
 	answer := d.failed(driver.Retry, err)
 	answer.Particular = causeOf(err) == causeLock
 	return answer
+}
+
+// rehearseInTurn follows a rehearsal that has met a lock, and returns that error unless it is time for a turn (starved.go).
+func (d *Driver) rehearseInTurn(ctx context.Context, a *attempt, blocked error) ([]byte, error) {
+	a.turn = d.starvedRehearsals.request(nameOf(&a.Steps[len(a.Steps)-1]), d.turnLength())
+	if a.turn == nil {
+		return nil, blocked
+	}
+	began := time.Now()
+	a.turn.begin(began)
+	value, err := d.rehearseApart(ctx, a)
+	d.starvedRehearsals.spent(a.turn, time.Since(began), err == nil)
+	return value, err
 }
 
 var _ driver.Repeater = (*Driver)(nil)
@@ -85,7 +101,7 @@ func (d *Driver) rehearseApart(ctx context.Context, a *attempt, mode ...query) (
 	}
 	defer release()
 	err = d.readApart(ctx, d.longLimit(), func(t *transaction) (err error) {
-		t.pending = slices.Insert(t.pending, 1, mode...)
+		t.pending, t.waiting = slices.Insert(t.pending, 1, mode...), a.turn
 		began := time.Now()
 		value, err = t.rehearse(ctx, a)
 		if time.Since(began) >= d.longLimit() && t.mayCatchCancels(a) {

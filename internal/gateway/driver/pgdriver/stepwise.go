@@ -114,10 +114,10 @@ func (s *stepper) applyAll(ctx context.Context) error {
 // timed runs part of an attempt within the time that the attempt has left. A part that is
 // not counted must fit in that time too, but takes none of it from the parts that follow.
 func (s *stepper) timed(counted bool, part func() error) error {
-	if s.spent > s.driver.limitFor(s.long) {
+	if s.spent > s.limit() {
 		return errTooSlow
 	}
-	if s.long {
+	if s.long || s.turn != nil {
 		// An earlier step may have taken a role that may not call set_config.
 		s.pending = append(s.pending, query{sql: "SET LOCAL statement_timeout = " + milliseconds(s.timeLeft()), parseAgain: true})
 	}
@@ -133,9 +133,11 @@ func (s *stepper) timed(counted bool, part func() error) error {
 	return err
 }
 
+func (s *stepper) limit() time.Duration { return s.driver.limitFor(s.long) + s.turn.allowance() }
+
 // timeLeft is never so short that one of the driver's own statements would run out of it.
 func (s *stepper) timeLeft() time.Duration {
-	return max(s.driver.limitFor(s.long)-s.spent, s.driver.limitFor(false))
+	return max(s.limit()-s.spent, s.driver.limitFor(false))
 }
 
 // readCommitted makes the intent's SQL reads once more, in another session, now that its writes hold their locks.

@@ -43,6 +43,8 @@ type transaction struct {
 	plain        bool       // all its intents are, so none needs a reset (plain.go)
 	// lockLimit is set while the user's code may run, and says how long that may wait for a lock (cancel.go).
 	lockLimit func() time.Duration
+	waiting   *turn    // of the attempt that is being applied, or nil
+	won       lockName // that a turn has got
 
 	verdicts []*wire.Verdict
 	reported int
@@ -68,6 +70,7 @@ type tries struct {
 	long         bool     // it has been given a long attempt (budget.go)
 	keepsTurn    bool     // the driver has interrupted it, so it does not wait for the slow intents' share again
 	missed       int      // how often a search has found something else in its place (search.go)
+	turn         *turn    // see starved.go
 	lockedFirst  []*table // see stepper.readFirst
 }
 
@@ -121,7 +124,7 @@ func (t *transaction) exchange(ctx context.Context, queries []query) (succeeded 
 	if t.lockLimit == nil {
 		return exchange(ctx, t.conn, queries...)
 	}
-	err = t.driver.limitLockWaits(ctx, t.conn, t.lockLimit(), func() (err error) {
+	err = t.driver.limitLockWaits(ctx, t.conn, t.lockLimit(), t.waiting, func() (err error) {
 		succeeded, err = exchange(ctx, t.conn, queries...)
 		return err
 	})
@@ -245,8 +248,8 @@ func (a *attempt) subtransactions() int {
 func (t *transaction) decide(ctx context.Context, attempts []*attempt) error {
 	if slices.ContainsFunc(attempts, (*attempt).mayRunUserCode) {
 		t.lockLimit = t.driver.locks.laneLimit
-		defer func() { t.lockLimit = nil }() // a cancellation would end the COMMIT's wait for a standby
 	}
+	defer func() { t.lockLimit = nil }() // a cancellation would end the COMMIT's wait for a standby
 	t.plain = !slices.ContainsFunc(attempts, func(a *attempt) bool { return !a.isPlain() })
 	t.pending = slices.Concat(t.pending, t.typeChecks, []query{{sql: "SAVEPOINT intent"}}, t.limits())
 	if err := t.guess(ctx, attempts); err != nil {
@@ -273,7 +276,8 @@ func (t *transaction) decide(ctx context.Context, attempts []*attempt) error {
 		}
 		err := t.advance(ctx, attempts[len(t.verdicts):])
 		if errors.Is(err, errNotFirst) {
-			t.driver.putOff.Store(&putOff{attempts[len(t.verdicts)].ID, tries{keepsTurn: true}})
+			next = attempts[len(t.verdicts)]
+			t.driver.putOff.Store(&putOff{next.ID, tries{keepsTurn: true, turn: next.turn}})
 			return nil
 		} else if err != nil {
 			return err
@@ -293,7 +297,7 @@ func (t *transaction) guess(ctx context.Context, attempts []*attempt) error {
 		for _, u := range a.distinct {
 			first := &a.Steps[u.firstStep]
 			overwrites := first.Op.Kind == wire.Op_PUT || first.Op.Kind == wire.Op_DELETE
-			if overwrites && !first.Exact && !t.driver.locks.isLocked(first) {
+			if overwrites && !first.Exact && !t.isBlocked(a) {
 				t.guesses[u] = &stored{}
 				queries, read = append(queries, u.read(noLock, t.guesses[u])), append(read, u)
 			}
@@ -324,13 +328,13 @@ func (t *transaction) advance(ctx context.Context, attempts []*attempt) error {
 	watch := t.newStopwatch()
 	for _, a := range attempts {
 		if a.foregone == nil {
-			a.foregone = t.driver.locks.verdict(a.Steps)
+			a.foregone = t.turnAwayIfBlocked(a)
 		}
 		slow, due := t.driver.long.isSlow(a.Steps)
 		if a.foregone == nil && !a.keepsTurn && slow && !due && !a.long {
 			a.foregone = busyWithSlowIntents()
 		}
-		if a.foregone == nil && a.plan == nil {
+		if a.foregone == nil && (a.plan == nil || a.turn != nil) {
 			break
 		}
 		if a.foregone == nil {
@@ -387,13 +391,10 @@ func (t *transaction) advanceStepwise(ctx context.Context, a *attempt, later []*
 		t.conclude(a, busyWithSlowIntents())
 		return nil
 	}
-	began := time.Now()
-	a.tried = true
-	verdict, step, err := t.stepwise(ctx, a)
-	t.driver.long.charge(a.Steps, time.Since(began))
-	if a.long {
-		t.driver.long.spent(a.Steps, time.Since(began))
+	if a.turn != nil && len(t.verdicts) > 0 { // those should not wait, nor keep their locks meanwhile
+		return errNotFirst
 	}
+	verdict, step, err := t.applyStepwise(ctx, a)
 	if err != nil {
 		return t.fail(a, step, err)
 	}
@@ -407,6 +408,58 @@ func (t *transaction) advanceStepwise(ctx context.Context, a *attempt, later []*
 	}
 	t.conclude(a, verdict)
 	return nil
+}
+
+// applyStepwise is stepper.decide, and charges its time.
+func (t *transaction) applyStepwise(ctx context.Context, a *attempt) (*wire.Verdict, int, error) {
+	began := time.Now()
+	if a.turn != nil {
+		a.turn.begin(t.began)
+		t.lockLimit = t.driver.locks.laneLimit
+		t.pending = append(t.pending, query{sql: waitForLocksSQL})
+	}
+	a.tried, t.waiting = true, a.turn
+	verdict, step, err := t.stepwise(ctx, a)
+	t.waiting = nil
+	if a.turn == nil {
+		t.driver.long.charge(a.Steps, time.Since(began))
+	} else {
+		t.driver.starved.spent(a.turn, min(time.Since(began), longestTurn), err == nil)
+	}
+	if a.long {
+		t.driver.long.spent(a.Steps, time.Since(began)-a.turn.allowance())
+	}
+	return verdict, step, err
+}
+
+func (t *transaction) isBlocked(a *attempt) bool {
+	step, _ := t.driver.locks.blocker(a.Steps, t.won)
+	return step >= 0
+}
+
+// turnAwayIfBlocked returns BUSY if one of an attempt's steps is known to be blocked, and it gets no turn.
+func (t *transaction) turnAwayIfBlocked(a *attempt) *wire.Verdict {
+	step, lock := t.driver.locks.blocker(a.Steps, t.won)
+	if step < 0 || a.turn != nil || t.giveTurn(a, lock) {
+		return nil
+	}
+	return &wire.Verdict{Kind: wire.Verdict_BUSY, Step: uint32(step + 1), Reason: "another program still holds " + lock.String()}
+}
+
+func (t *transaction) giveTurn(a *attempt, lock lockName) bool {
+	a.turn = t.driver.starved.request(lock, t.driver.turnLength())
+	return a.turn != nil
+}
+
+// failOnLock answers BUSY, unless the attempt is to be applied again in a turn.
+func (t *transaction) failOnLock(a *attempt, step int, err error) {
+	lock := t.driver.noteBlocked(a.Steps, step)
+	if a.turn == nil && t.giveTurn(a, lock) {
+		return
+	}
+	verdict := t.driver.verdictFor(wire.Verdict_BUSY, step, err)
+	verdict.Reason += "; another program holds " + lock.String()
+	t.conclude(a, verdict)
 }
 
 // fail rolls an intent back after an error in one of its steps, or in its deferred constraints if step is -1.
@@ -431,8 +484,7 @@ func (t *transaction) fail(a *attempt, step int, err error) error {
 	case cause == causeSession:
 		return err
 	case cause == causeLock:
-		t.driver.noteBlocked(a.Steps, step)
-		t.conclude(a, t.driver.verdictFor(wire.Verdict_BUSY, step, err))
+		t.failOnLock(a, step, err)
 	case !a.replanned && t.driver.doubtsPlans(err):
 		a.replanned = true
 		t.rollBack()
@@ -461,6 +513,13 @@ func (t *transaction) hasAccepted() bool {
 func (t *transaction) conclude(a *attempt, verdict *wire.Verdict) {
 	verdict.Number = a.Number
 	t.verdicts = append(t.verdicts, verdict)
+	switch {
+	case verdict.Kind != wire.Verdict_ACCEPTED:
+	case a.turn != nil:
+		t.won = a.turn.lock
+	default:
+		t.driver.starved.forget(a.Steps, t.won)
+	}
 }
 
 func (t *transaction) accepted(a *attempt) *wire.Verdict {
