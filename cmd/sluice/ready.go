@@ -40,11 +40,12 @@ func readyCommand() *cobra.Command {
 				return fmt.Errorf("gateway %s: %w", args[0], err)
 			}
 			defer response.Body.Close()
+			said, _ := io.ReadAll(io.LimitReader(response.Body, 1<<16))
 			if response.StatusCode != http.StatusOK {
-				reason, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10))
-				return fmt.Errorf("gateway %s: %s", args[0], strings.TrimSpace(string(reason)))
+				return fmt.Errorf("gateway %s: %s", args[0], strings.TrimSpace(string(said)))
 			}
-			return nil
+			_, err = cmd.OutOrStdout().Write(said)
+			return err
 		},
 	}
 	authorityFlag(cmd, &ca)

@@ -100,6 +100,7 @@ func RunGateway(stop context.Context, config GatewayConfig) error {
 	config.Workers = workers
 	services := drivers.Set{Workers: workers}
 	defer services.Close()
+	config.Drivers = &services
 	groups := dialGroups(ctx, config)
 	defer groups.close()
 

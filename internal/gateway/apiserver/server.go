@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"sync"
@@ -18,6 +19,7 @@ import (
 	"sluice/internal/catalog"
 	"sluice/internal/gateway"
 	"sluice/internal/gateway/apiserver/console"
+	"sluice/internal/gateway/driver/drivers"
 	"sluice/internal/gateway/driver/workerdriver"
 	"sluice/internal/gateway/scheduler"
 	"sluice/internal/transport/auth"
@@ -38,6 +40,8 @@ type Config struct {
 	IdleTimeout time.Duration
 	// CheckCatalog refuses an operator's new configuration, though it parses.
 	CheckCatalog func(*catalog.Catalog) error
+	// Drivers has those of the gateway's services. It may be nil.
+	Drivers *drivers.Set
 	// Workers is the gateway's driver for hosted functions.
 	Workers *workerdriver.Workers
 	// Identity is the value of api.Lease.Cluster.
@@ -140,6 +144,11 @@ func (s *server) ready(w http.ResponseWriter, _ *http.Request) {
 	}
 	if since := s.probingSince.Load(); since != nil && time.Since(*since) > readyTimeout {
 		http.Error(w, "no leader with a majority can be reached", http.StatusServiceUnavailable)
+		return
+	}
+	// These fail no probe. Every gateway would fail it, and none would be left for other services' workflows, or to take a new configuration.
+	for _, obstacle := range s.Drivers.Obstacles() {
+		fmt.Fprintln(w, "warning:", obstacle)
 	}
 }
 

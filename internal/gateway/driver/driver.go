@@ -25,6 +25,12 @@ type Driver interface {
 	Lookup(ctx context.Context, deadline time.Time, call *Call) Answer
 }
 
+// Obstructed is a Driver that can find its service set up in a way that it cannot use.
+type Obstructed interface {
+	// Obstacle says what an operator must change, or returns "". It does not wait.
+	Obstacle() string
+}
+
 // Unsupported refuses what a kind of service cannot do, and what the catalog
 // therefore lets nobody configure. A driver embeds it.
 type Unsupported struct{}

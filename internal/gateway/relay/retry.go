@@ -86,6 +86,9 @@ func (e *retryLoop) awaitRetry(ctx context.Context) error {
 		return cmp.Or(e.awaitTimeOfDay(ctx), ctx.Err())
 	}
 	for {
+		if err := e.followConfiguration(); err != nil { // or it would wait for a probe of the old address
+			return err
+		}
 		pause := e.breaker().admit(e.now())
 		switch {
 		case pause == 0:
@@ -137,7 +140,7 @@ func (e *retryLoop) sleep(ctx context.Context, pause time.Duration) error {
 	if pause <= 0 {
 		return ctx.Err()
 	}
-	return e.config.Clock.Sleep(ctx, pause)
+	return e.sleepUnlessMoved(ctx, pause)
 }
 
 // jitter draws between half of a pause and all of it.

@@ -1,6 +1,8 @@
 package drivers
 
 import (
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -38,6 +40,9 @@ func (s *Set) Open(c *catalog.Catalog) (map[string]driver.Driver, error) {
 	for name, old := range s.current {
 		if now := c.Services[name]; now == nil || now.Definition != old.service.Definition {
 			delete(s.current, name)
+			if d, ok := old.Driver.(interface{ Replaced() }); ok {
+				d.Replaced()
+			}
 			s.replaced[old.Driver] = time.AfterFunc(old.service.Timeout+closeSlack, func() { s.closeReplaced(old.Driver) })
 		}
 	}
@@ -57,6 +62,21 @@ func (s *Set) Open(c *catalog.Catalog) (map[string]driver.Driver, error) {
 		drivers[name] = s.current[name].Driver
 	}
 	return drivers, nil
+}
+
+// Obstacles says what keeps the drivers from their services, as far as only an operator can change that.
+func (s *Set) Obstacles() (obstacles []string) {
+	if s == nil {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, name := range slices.Sorted(maps.Keys(s.current)) {
+		if d, ok := s.current[name].Driver.(driver.Obstructed); ok {
+			obstacles = append(obstacles, d.Obstacle())
+		}
+	}
+	return slices.DeleteFunc(obstacles, func(obstacle string) bool { return obstacle == "" })
 }
 
 func (s *Set) closeReplaced(d Driver) {

@@ -5,7 +5,8 @@
 // a batch of intents in one SQL transaction (transaction.go), and stores the verdicts in that same transaction.
 // stepwise.go defines what an intent's steps mean, and pipelined.go does the usual cases without waiting for each
 // result. locks.go and cancel.go keep other programs' locks from stalling the lane, budget.go a slow intent, and
-// suspects.go a poisonous one. primary.go keeps all sessions on one server, and durable.go says when a commit counts.
+// suspects.go a poisonous one. primary.go keeps all sessions on one server, watch.go finds its successor,
+// and durable.go says when a commit counts.
 //
 // The driver alters none of the user's tables, and keeps three of its own beside them (schema.sql).
 //

@@ -184,7 +184,12 @@ func (l *lab) wantIn(text, part string) {
 
 func (l *lab) await(condition func() bool) {
 	l.Helper()
-	for deadline := time.Now().Add(maxWait); !condition(); time.Sleep(2 * time.Millisecond) {
+	l.awaitWithin(maxWait, condition)
+}
+
+func (l *lab) awaitWithin(limit time.Duration, condition func() bool) {
+	l.Helper()
+	for deadline := time.Now().Add(limit); !condition(); time.Sleep(2 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			l.Fatal("the condition never held")
 		}

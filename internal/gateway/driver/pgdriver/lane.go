@@ -189,7 +189,7 @@ func (d *Driver) decideOnce(ctx context.Context, s *laneSession, batch *driver.B
 			return nil, driver.Answer{}, errRedo
 		}
 		replaces := errors.Is(err, errAgedSession) || errors.Is(err, errSettingDefined)
-		if causeOf(err) == causeSession && !replaces && !errors.Is(ctx.Err(), context.Canceled) {
+		if causeOf(err) == causeSession && !replaces && !errors.Is(ctx.Err(), context.Canceled) && d.primary.has(s.conn) {
 			d.suspects.sessionLost(batch, len(attempts), d.reason(withoutControl(err)))
 		}
 		return nil, driver.Answer{}, err

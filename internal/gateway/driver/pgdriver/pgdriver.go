@@ -1,6 +1,7 @@
 package pgdriver
 
 import (
+	"cmp"
 	"context"
 	_ "embed"
 	"errors"
@@ -34,7 +35,8 @@ type Driver struct {
 	driver.Unsupported
 	service   *catalog.Service
 	pool      *pgxpool.Pool
-	primary   primary
+	primary   *primary
+	trying    sync.Mutex // to connect, for Obstacle
 	timeZone  string
 	prepared  atomic.Bool // its own tables exist
 	indexing  sync.Once   // of documents
@@ -75,7 +77,8 @@ func New(service *catalog.Service) (*Driver, error) {
 		return nil, fmt.Errorf("services.%s.url: is not a valid PostgreSQL URL", service.Name)
 	}
 	config.MaxConns = int32(service.Postgres.Connections)
-	config.ConnConfig.ConnectTimeout = service.Timeout
+	config.ConnConfig.ConnectTimeout = min(cmp.Or(config.ConnConfig.ConnectTimeout, service.Timeout), service.Timeout)
+	applyLibpqParameters(&config.ConnConfig.Config)
 	config.ConnConfig.DefaultQueryExecMode = pgx.QueryExecModeCacheStatement // parameters never enter the SQL text
 	config.ConnConfig.RuntimeParams["application_name"] = "sluice"
 	config.ConnConfig.RuntimeParams["client_encoding"] = "UTF8"
@@ -91,7 +94,9 @@ func New(service *catalog.Service) (*Driver, error) {
 			d.timeZone = value
 		}
 	}
+	d.background, d.stop = context.WithCancel(context.Background())
 	d.configure(&config.ConnConfig.Config, poolLockTimeout, service.Timeout, nil)
+	d.primary = newPrimary(d.background, service.Name, &config.ConnConfig.Config)
 	config.AfterConnect, config.PrepareConn = d.notePooledTypes, d.mayLend
 	d.pool, err = pgxpool.NewWithConfig(context.Background(), config)
 	if err != nil {
@@ -101,7 +106,6 @@ func New(service *catalog.Service) (*Driver, error) {
 	d.settingReaders.statements = map[string]bool{}
 	d.canceller = make(chan *pgconn.PgConn, 1)
 	d.canceller <- nil
-	d.background, d.stop = context.WithCancel(context.Background())
 	return d, nil
 }
 
@@ -248,7 +252,7 @@ func (d *Driver) failed(kind driver.Kind, err error) driver.Answer {
 	if errors.Is(err, errMisfit) || errors.Is(err, errCancelUnseen) {
 		return driver.Answer{Kind: kind, Reason: err.Error()}
 	}
-	for _, own := range []error{errNotPrimary, errOldServer, errUnreplicated} {
+	for _, own := range []error{errSharedSession, errSucceeded, errNotPrimary, errOldServer, errUnreplicated} {
 		if errors.Is(err, own) { // whose wrapping may quote the url
 			return driver.Answer{Kind: kind, Reason: fmt.Sprintf("service %s: %v", d.service.Name, own)}
 		}

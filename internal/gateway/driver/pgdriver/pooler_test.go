@@ -24,6 +24,43 @@ func TestSettingsHoldBehindAPooler(t *testing.T) {
 	runAll(t, map[string]func(*lab){"that refuses other parameters": behindPooler(true), "that ignores them": behindPooler(false)})
 }
 
+func TestPgBouncerIsUsedInSessionModeAndNamedInAnyOther(t *testing.T) {
+	const want = "pooler in transaction or statement mode"
+	refused := func(settings ...string) func(*lab) {
+		return func(l *lab) {
+			l.url = l.db.PgBouncer(l, settings...)
+			l.start(stockSchema, stockConfig)
+			var clients sync.WaitGroup
+			for range 3 { // which leave as many processes in its pool
+				clients.Go(func() {
+					if conn, err := pgconn.Connect(l.Context(), l.url); err == nil {
+						_ = conn.Exec(l.Context(), "SELECT pg_sleep(0.1)").Close()
+						conn.Close(l.Context())
+					}
+				})
+			}
+			clients.Wait()
+			l.await(func() bool { return strings.Contains(l.driver.Obstacle(), want) })
+			_, answer := l.request(l.driver, soon(), l.batch(steps{l.add("stock/a", 1)}))
+			l.wantIn(answer.Reason, want)
+			l.wantIn(l.mistakes(), want)
+		}
+	}
+	runAll(t, map[string]func(*lab){
+		"transaction":          refused("pool_mode = transaction"),
+		"transaction, in turn": refused("pool_mode = transaction", "server_round_robin = 1"),
+		"statement":            refused("pool_mode = statement"),
+		"session": func(l *lab) {
+			l.url = l.db.PgBouncer(l, "pool_mode = session")
+			l.start(stockSchema, stockConfig)
+			l.one("accepted", l.get("stock/a"), l.add("stock/a", 1))
+			if said := l.driver.Obstacle() + l.mistakes(); said != "" {
+				l.Fatal(said)
+			}
+		},
+	})
+}
+
 // A pooler in transaction mode gives a server session to one client after another, with the statements that they have prepared.
 func TestNoTwoSessionsGiveAStatementTheSameName(t *testing.T) {
 	runAll(t, map[string]func(*lab){"in the lane or the pool": func(l *lab) {

@@ -3,6 +3,7 @@ package pgdriver
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"sync"
 
 	"github.com/jackc/pgx/v5"
@@ -15,47 +16,142 @@ import (
 //	the pool opens a session on a standby, which falls behind     the address leads to the primary again
 //	a workflow reads 0, and another program adds 100              the lane repeats that read in the pool's session, finds 0, and stores 1
 //
-// So a session that reaches another server than the last one did starts a new term, and no session of an earlier term is used again.
+// So a session that reaches another server than the last one did starts a new term, which ends every session of an earlier one.
+// watch.go sees to it that some session does reach a new primary, even while all the others wait for a frozen one.
 
 var (
 	errNotPrimary = errors.New("the server is a standby, or is read-only; the url must reach the primary")
 	errOldServer  = errors.New("the url has begun to reach another server")
+	errSucceeded  = errors.New("the server is an old primary, whose standby has been promoted; to go back to it, apply a url that names it alone, or restart the gateways")
 )
 
-// serverSQL tells servers apart by their start, since a standby shares its primary's system identifier, and a proxy hides its address.
-const serverSQL = `SELECT pg_catalog.current_setting('transaction_read_only'), extract(epoch FROM pg_catalog.pg_postmaster_start_time())`
+const (
+	// serverSQL tells servers apart by their start, since a standby shares its primary's system identifier, and a proxy hides its address.
+	serverSQL = `SELECT pg_catalog.current_setting('transaction_read_only'), extract(epoch FROM pg_catalog.pg_postmaster_start_time()),
+		pg_catalog.pg_backend_pid()`
+	// lineageSQL returns the system identifier, and the timeline, which rises with each promotion.
+	lineageSQL = `SELECT system_identifier, pg_catalog.left(pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_lsn()), 8)
+		FROM pg_catalog.pg_control_system()`
+)
 
-// primary is the server that the newest session has reached.
+// server is one run of a primary.
+type server struct {
+	started          string
+	system, timeline string // "" if the server does not tell, as Aurora does not
+}
+
+func (s server) precedes(other server) bool {
+	return s.system == other.system && s.timeline < other.timeline
+}
+
+// primary is the server that a driver uses, and the driver's sockets.
 type primary struct {
-	mu      sync.Mutex
-	started string
-	term    uint64
+	service    string
+	config     *pgconn.Config // of a plain connection, which is of no term
+	pooler     poolerCheck
+	startWatch func()
+
+	mu        sync.Mutex
+	server    server
+	term      uint64
+	sockets   map[*socket]struct{}
+	addresses map[string]*address // while they are watched
+	replaced  bool                // the configuration has another url or other settings now
+	stalled   bool                // some socket is
+}
+
+// newPrimary has every session that is opened with config go to the primary. That is watched from its first use until life ends.
+func newPrimary(life context.Context, service string, config *pgconn.Config) *primary {
+	p := &primary{service: service, config: config.Copy(), pooler: poolerCheck{service: service}, sockets: map[*socket]struct{}{}}
+	p.config.AfterConnect = nil
+	config.DialFunc, config.ValidateConnect = p.dial, p.admit
+	p.startWatch = sync.OnceFunc(func() { go p.watch(life) })
+	return p
 }
 
 // admit is the first thing that a session does. If it fails, the url's next host is tried.
 func (p *primary) admit(ctx context.Context, conn *pgconn.PgConn) error {
-	var readOnly, started string
-	if _, err := exchange(ctx, conn, query{sql: serverSQL, parseAgain: true, onRow: scan(&readOnly, &started)}); err != nil {
+	found, pid, err := p.identify(ctx, conn)
+	if err != nil {
 		return err
 	}
-	if readOnly == "on" {
-		return errNotPrimary
+	s := socketOf(conn)
+	if err := p.pooler.check(ctx, conn, pid, s.address, p.config); err != nil {
+		return err
+	}
+	term, err := p.reach(found, s.address)
+	if err != nil {
+		return err
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.started != started {
-		p.started = started
-		p.term++
-	}
-	preparedOn(conn).term = p.term
+	s.term, s.admitted = term, true
 	return nil
+}
+
+// identify returns a connection's server and its process there. It fails unless that server takes writes.
+func (p *primary) identify(ctx context.Context, conn *pgconn.PgConn) (found server, pid string, err error) {
+	var readOnly string
+	if _, err := exchange(ctx, conn, query{sql: serverSQL, parseAgain: true, onRow: scan(&readOnly, &found.started, &pid)}); err != nil {
+		return found, pid, err
+	}
+	if readOnly == "on" {
+		return found, pid, errNotPrimary
+	}
+	if present := p.present(); present.started == found.started {
+		return present, pid, nil
+	}
+	_, err = exchange(ctx, conn, query{sql: lineageSQL, parseAgain: true, onRow: scan(&found.system, &found.timeline)})
+	if err != nil && causeOf(err) == causeSession {
+		return found, pid, err
+	}
+	return found, pid, nil
+}
+
+func (p *primary) present() server {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.server
+}
+
+// Server implements driver.Replicated.
+func (d *Driver) Server() string { return d.primary.present().started }
+
+// reach notes that an address leads to a server that takes writes, and returns that server's term.
+func (p *primary) reach(found server, at string) (term uint64, err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if found.precedes(p.server) {
+		return 0, errSucceeded
+	}
+	if found.started != p.server.started {
+		p.startTerm(found)
+	}
+	if a := p.addresses[at]; a != nil {
+		a.term, a.lastLook = p.term, reached
+	}
+	return p.term, nil
+}
+
+func (p *primary) startTerm(next server) {
+	if p.term > 0 {
+		slog.Warn("the database has restarted or failed over, so all sessions move", "service", p.service,
+			"from_timeline", p.server.timeline, "to_timeline", next.timeline)
+	}
+	p.server = next
+	p.term++
+	for s := range p.sockets {
+		if s.admitted {
+			s.cut()
+		}
+	}
 }
 
 // has reports whether a session is of the present term.
 func (p *primary) has(conn *pgconn.PgConn) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return preparedOn(conn).term == p.term
+	return socketOf(conn).term == p.term
 }
 
 // mayLend is called before the pool lends a connection. The pool drops one for which it returns false.

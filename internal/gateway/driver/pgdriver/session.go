@@ -42,7 +42,7 @@ func (d *Driver) configure(config *pgconn.Config, lockTimeout, statementTimeout 
 		calls = append(calls, fmt.Sprintf("pg_catalog.set_config('%s', $%d, false)", name, len(restore.params)))
 	}
 	restore.sql = "SELECT " + strings.Join(calls, ", ")
-	config.ValidateConnect, config.OnNotice = d.primary.admit, noteUnreplicated
+	config.OnNotice = noteUnreplicated
 	config.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
 		preparedOn(conn).settings = restore
 		_, err := exchange(ctx, conn, restore)
@@ -111,7 +111,6 @@ type prepared struct {
 	planDoubts   uint64 // Driver.planDoubts when the session last discarded its plans
 	types        string // typesSQL when the session was opened
 	pid          string // of its server process, which a pooler does not pass on
-	term         uint64 // see primary.go
 	unreplicated bool   // see durable.go
 	// catchesCancels is catchesCancelsSQL when the session was opened. A change to a function ages the session.
 	catchesCancels bool

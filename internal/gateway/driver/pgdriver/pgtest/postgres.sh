@@ -1,7 +1,7 @@
 #!/bin/sh
 # A throwaway PostgreSQL server for tests and examples, as root or as anyone else.
 #
-#   postgres.sh install      installs PostgreSQL, unless it is there already
+#   postgres.sh install      installs PostgreSQL and PgBouncer, unless they are there already
 #   postgres.sh serve PORT   serves postgres://postgres@127.0.0.1:PORT/postgres, prints that URL
 #                            once it is ready, and removes it all when its standard input closes
 #   postgres.sh serve PORT URL   does the same for a standby of the server at URL
@@ -15,11 +15,11 @@ find_bin() {
 }
 
 install() {
-	find_bin && return
-	command -v apt-get >/dev/null || { echo "install PostgreSQL, and put initdb on the PATH" >&2 && exit 1; }
+	find_bin && PATH=$PATH:/usr/sbin command -v pgbouncer >/dev/null && return
+	command -v apt-get >/dev/null || { echo "install PostgreSQL and PgBouncer, and put initdb and pgbouncer on the PATH" >&2 && exit 1; }
 	[ "$(id -u)" = 0 ] && sudo= || sudo=sudo
 	$sudo apt-get update -qq
-	$sudo env DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends postgresql
+	$sudo env DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends postgresql pgbouncer
 	find_bin
 }
 
