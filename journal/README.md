@@ -21,6 +21,7 @@ Entries keep the words of their time. [words](words.md) translates them.
 | [declines](declines.md) | validating a workflow that ends itself |
 | [names](names.md) | keyed hashes for calls, answers and inputs, and the order of a repair's undos |
 | [deciding-writes](deciding-writes.md) | the database has the last word on a commit |
+| [folded-lane](folded-lane.md) | a batch is judged in the driver, and each row is written once |
 | [postgres-sessions](postgres-sessions.md) | a session left on a standby, a cancelled wait for one, and the names of statements |
 | [json-parameters](json-parameters.md) | a string for a JSON parameter, an undo's key, and MCP's results and headers |
 | [reaching-services](reaching-services.md) | tokens that expire, connections that close, and other people's files |

@@ -45,6 +45,7 @@ func (l *lab) wantFewStatements(step driver.Step) {
 func TestRefusalsDoNotCutABacklogIntoShortTransactions(t *testing.T) {
 	decidesAtOnce := func(change string, want int) func(*lab) {
 		return func(l *lab) {
+			l.unfolded = true
 			l.start(stockSchema+change, stockConfig)
 			l.one("accepted", l.add("stock/a", 1))
 			batch := l.batch(steps{l.add("stock/a", 1)}, steps{l.add("stock/b", 100)}, steps{l.add("stock/a", 1)})

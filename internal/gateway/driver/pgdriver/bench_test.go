@@ -19,12 +19,12 @@ func BenchmarkLane(b *testing.B) {
 	server.Run(b, "ALTER SYSTEM SET fsync = on")
 	server.Run(b, "SELECT pg_reload_conf()")
 	for _, c := range []struct {
-		size     int
-		stepwise bool
-	}{{1, false}, {10, false}, {60, false}, {60, true}} {
-		b.Run(fmt.Sprintf("batch=%d/stepwise=%t", c.size, c.stepwise), func(b *testing.B) {
+		size int
+		path string
+	}{{1, "folded"}, {10, "folded"}, {60, "folded"}, {256, "folded"}, {1000, "folded"}, {1, "unfolded"}, {10, "unfolded"}, {60, "unfolded"}, {60, "stepwise"}} {
+		b.Run(fmt.Sprintf("batch=%d/%s", c.size, c.path), func(b *testing.B) {
 			l := newLab(b, server.Another(b))
-			l.stepwise = c.stepwise
+			l.unfolded, l.stepwise = c.path == "unfolded", c.path == "stepwise"
 			l.start(fmt.Sprintf(`CREATE TABLE t (k text PRIMARY KEY, n bigint NOT NULL CHECK (n < 1e9));
 				INSERT INTO t SELECT 'order' || i, 0 FROM generate_series(0, %d) i;
 				INSERT INTO t SELECT 'stock' || i, 1e8 FROM generate_series(0, %[1]d) i; ANALYZE t`, rows), collection("t", "n"))

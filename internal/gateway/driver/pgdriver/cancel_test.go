@@ -101,6 +101,7 @@ func TestALockAbortsNobodyWithoutTheCanceller(t *testing.T) {
 
 func withoutCanceller(privilege, object string) func(*lab) {
 	return func(l *lab) {
+		l.unfolded = true
 		l.startAsUser(stockSchema+"ALTER TABLE stock ADD parent text REFERENCES stock; REVOKE "+privilege+" "+object+" FROM PUBLIC",
 			stockConfig, statement("nap", "bufferable", "SELECT pg_sleep(0.3)", ""))
 		l.driver.Unration() // if the canceller is slow to fail, a long attempt waits for the lock, and the next is due 45 s later

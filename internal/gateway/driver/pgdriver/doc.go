@@ -8,6 +8,8 @@
 // suspects.go a poisonous one. primary.go keeps all sessions on one server, watch.go finds its successor,
 // and durable.go says when a commit counts.
 //
+// Intents that only use rows of ordinary tables take a quicker way to the same verdicts: see fold.go.
+//
 // The driver alters none of the user's tables, and keeps three of its own beside them (schema.sql).
 //
 // A Driver owns its connections to one database. An intent is applied wholly or not at all, and gets the same

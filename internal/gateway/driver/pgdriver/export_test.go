@@ -2,7 +2,14 @@
 
 package pgdriver
 
-import "time"
+import (
+	"context"
+	"errors"
+	"time"
+
+	"sluice/internal/gateway/driver"
+	"sluice/internal/transport/wire"
+)
 
 const QuickLimit, LongestTurn = quickLimit, longestTurn
 
@@ -17,3 +24,34 @@ func (d *Driver) LaneTraffic() (roundTrips, statements int) {
 
 // Unration lets every slow intent have its long attempt at once.
 func (d *Driver) Unration() { d.long.unrationed = true }
+
+// Fold is Decide that gives no verdict unless the batch folds.
+func (d *Driver) Fold(ctx context.Context, batch *driver.Batch) ([]*wire.Verdict, error) {
+	s, err := d.takeSession(ctx, batch)
+	if err != nil {
+		return nil, err
+	}
+	defer d.returnSession(s)
+	for {
+		s.folds.unfolded = 0
+		verdicts, err := d.decideFolded(ctx, s, batch)
+		if errors.Is(err, errUnfoldable) {
+			return nil, nil
+		} else if !errors.Is(err, errRedo) || s.rollBack(ctx) != nil {
+			return verdicts, err
+		}
+	}
+}
+
+// NeverFold has every intent applied by itself.
+func (d *Driver) NeverFold() { d.neverFolds = true }
+
+// MayHaveFolded reports whether the lane has used a table whose writes fold.
+func (d *Driver) MayHaveFolded() bool {
+	for _, t := range d.tables.Range {
+		if f := t.(*table).folding.Load(); f != nil && f.reads && f.Writes {
+			return true
+		}
+	}
+	return false
+}

@@ -15,6 +15,7 @@ import (
 const (
 	guardFailed          = "SL001" // raised by sluice_unexpected, in schema.sql
 	protocolViolation    = "08P01" // as when a statement is given the wrong number of parameters
+	checkViolation       = "23514"
 	uniqueViolation      = "23505"
 	readOnlyTransaction  = "25006"
 	serializationFailure = "40001"

@@ -38,6 +38,8 @@ type lab struct {
 	grant, after uint64
 	// stepwise makes every intent start with a statement that has min_rows, which no plan can hold.
 	stepwise bool
+	// unfolded keeps the driver from folding.
+	unfolded bool
 
 	// See runInOrder.
 	mayStartOver, unrationed bool
@@ -53,6 +55,7 @@ func runAll(t *testing.T, checks map[string]func(*lab)) { runModes(t, checks, fa
 // runBothWays runs each check with pipelined intents, and again with stepwise ones.
 func runBothWays(t *testing.T, checks map[string]func(*lab)) { runModes(t, checks, false, true) }
 
+// runModes repeats a check without folding, if that may go differently.
 func runModes(t *testing.T, checks map[string]func(*lab), modes ...bool) {
 	t.Parallel()
 	server := pgtest.Start(t)
@@ -60,7 +63,11 @@ func runModes(t *testing.T, checks map[string]func(*lab), modes ...bool) {
 		for _, stepwise := range modes {
 			t.Run(name+map[bool]string{true: ", stepwise"}[stepwise], func(t *testing.T) {
 				t.Parallel()
-				runInOrder(t, server, stepwise, check)
+				if l := runInOrder(t, server, stepwise, check); l.driver != nil && l.driver.MayHaveFolded() {
+					t.Run("unfolded", func(t *testing.T) {
+						runInOrder(t, server, stepwise, func(l *lab) { l.unfolded = true; check(l) })
+					})
+				}
 			})
 		}
 	}
@@ -70,7 +77,7 @@ func runModes(t *testing.T, checks map[string]func(*lab), modes ...bool) {
 // But a starved machine makes any statement slow, and the lane then rightly sends an intent away while later ones pass.
 // A check that fails after that says nothing, so it starts over in a new database, where nothing is rationed, and must pass there.
 // A lane that has not yet spent the time of one first attempt has no cause to ration, and gets no second start.
-func runInOrder(t *testing.T, server *pgtest.Database, stepwise bool, check func(*lab)) {
+func runInOrder(t *testing.T, server *pgtest.Database, stepwise bool, check func(*lab)) *lab {
 	l := newLab(t, server.Another(t))
 	l.stepwise, l.mayStartOver = stepwise, true
 	var first sync.WaitGroup
@@ -82,6 +89,7 @@ func runInOrder(t *testing.T, server *pgtest.Database, stepwise bool, check func
 		l.stepwise, l.unrationed = stepwise, true
 		check(l)
 	}
+	return l
 }
 
 // expectRationing is for a check that must pass whatever the lane rations.
@@ -156,6 +164,9 @@ func (l *lab) open() {
 	l.driver, err = pgdriver.New(l.catalog.Services["s"])
 	l.must(err)
 	l.Cleanup(l.driver.Close)
+	if l.unfolded {
+		l.driver.NeverFold()
+	}
 	if l.unrationed {
 		l.driver.Unration()
 	}

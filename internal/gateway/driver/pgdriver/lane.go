@@ -20,7 +20,7 @@ import (
 const (
 	createLaneSQL = `INSERT INTO sluice_progress (lane) VALUES ($1) ON CONFLICT DO NOTHING`
 	lockLaneSQL   = `SELECT decided, intent_id, last_grant, forgotten FROM sluice_progress WHERE lane = $1 FOR NO KEY UPDATE`
-	moveLaneSQL   = `UPDATE sluice_progress SET decided = $2, intent_id = $3, last_grant = $4, forgotten = $5 WHERE lane = $1`
+	moveLaneSQL   = `UPDATE sluice_progress SET decided = $2, intent_id = $3, last_grant = $4, forgotten = greatest(forgotten, $5) WHERE lane = $1`
 
 	storeVerdictSQL = `INSERT INTO sluice_verdicts VALUES ($1, $2, $3, $4, $5, $6)`
 	readVerdictsSQL = `SELECT number, kind, reason, step, found FROM sluice_verdicts WHERE lane = $1 AND number > $2`
@@ -61,6 +61,7 @@ type laneSession struct {
 	conn         *pgconn.PgConn
 	lane         string
 	grant        uint64
+	folds        foldMemory
 	rowCreated   bool
 	redescribed  int      // transactions in a row that were rolled back because a table had been altered,
 	fingerprints []string // and the tables that they all started from
@@ -105,12 +106,8 @@ func (d *Driver) Decide(ctx context.Context, deadline time.Time, batch *driver.B
 		if answer.Kind == driver.Done && answer.Reason == "" {
 			answer.Reason = d.explainDelay(ctx, session.conn, time.Since(began), len(batch.Intents)-len(verdicts))
 		}
-		if session.conn.TxStatus() != 'I' && !session.conn.IsClosed() {
-			// A table that was taken for plain may have run the user's code, and a rollback does not undo all of that.
-			rollBack := append([]query{{sql: "ROLLBACK"}}, resetSession(session.conn)...)
-			if _, rollbackErr := exchange(ctx, session.conn, rollBack...); rollbackErr != nil {
-				err = rollbackErr
-			}
+		if rollbackErr := session.rollBack(ctx); rollbackErr != nil {
+			err = rollbackErr
 		}
 		if err == nil {
 			d.returnSession(session)
@@ -136,9 +133,24 @@ func (d *Driver) Decide(ctx context.Context, deadline time.Time, batch *driver.B
 	}
 }
 
+// rollBack ends the session's transaction, if it has one.
+func (s *laneSession) rollBack(ctx context.Context) error {
+	if s.conn.TxStatus() == 'I' || s.conn.IsClosed() {
+		return nil
+	}
+	// A table that was taken for plain may have run the user's code, and a rollback does not undo all of that.
+	_, err := exchange(ctx, s.conn, append([]query{{sql: "ROLLBACK"}}, resetSession(s.conn)...)...)
+	return err
+}
+
 // decideOnce makes one transaction. It may leave that open, for the caller to roll back.
 // With mayAge it fails if it would run the user's code in a session that has aged.
 func (d *Driver) decideOnce(ctx context.Context, s *laneSession, batch *driver.Batch, mayAge bool) ([]*wire.Verdict, driver.Answer, error) {
+	if verdicts, err := d.decideFolded(ctx, s, batch); err == nil {
+		return verdicts, driver.Answer{Kind: driver.Done}, nil
+	} else if !errors.Is(err, errUnfoldable) {
+		return nil, driver.Answer{}, err
+	}
 	t := &transaction{driver: d, conn: s.conn, began: time.Now(), tables: map[*catalog.Records]*table{}, guesses: map[*usage]*stored{}}
 	at, unnamable, err := s.begin(ctx, t, len(batch.Intents) > 1)
 	if err != nil {
@@ -336,27 +348,14 @@ func (s *laneSession) commit(ctx context.Context, t *transaction, batch *driver.
 	// The statements were made from descriptions, and so was any refusal. A table that an intent
 	// has used stays locked against ALTER TABLE, so a description that holds now held then.
 	for _, table := range t.tables {
-		queries = append(queries, query{sql: sameTableSQL, params: texts(table.name, table.Fingerprint)})
+		queries = append(queries, table.unaltered())
 	}
 	queries = append(queries, t.typeChecks...)
-	for _, v := range t.verdicts {
-		if v.Kind != wire.Verdict_ACCEPTED {
-			// A reason may quote an argument, and a byte that text cannot hold would fail every transaction.
-			v.Reason = strings.ToValidUTF8(strings.ReplaceAll(v.Reason, "\x00", ""), "")
-			params := texts(s.lane, number(v.Number), storedKind(v), v.Reason, number(uint64(v.Step)), string(v.Found))
-			queries = append(queries, query{sql: storeVerdictSQL, params: params})
-		}
-	}
-	last := batch.Intents[len(t.verdicts)-1]
-	to := progress{decided: last.Number, intentID: last.ID, forgotten: at.forgotten}
-	if logged := min(batch.Logged, batch.After); logged >= at.forgotten+2*verdictsKept {
-		to.forgotten = logged - verdictsKept
-		queries = append(queries, query{sql: forgetSQL, params: texts(s.lane, number(at.forgotten), number(to.forgotten))})
-	}
+	queries = append(queries, s.record(batch, at.forgotten, t.verdicts)...)
 	// A COMMIT that notifies waits for every other one that does, in any database of the server.
 	// Those wait for no lock of the lane's, so there is no deadlock to give way in.
 	patience := query{sql: "SET LOCAL lock_timeout = " + milliseconds(t.driver.longLimit())}
-	queries = append(queries, s.move(to), query{sql: durableSQL}, patience, query{sql: "COMMIT"})
+	queries = append(queries, query{sql: durableSQL}, patience, query{sql: "COMMIT"})
 	succeeded, err := t.send(ctx, queries...)
 	switch {
 	case hasCode(err, guardFailed) && succeeded < len(queries)-1:
@@ -396,6 +395,25 @@ func (s *laneSession) altersItsTables(t *transaction) bool {
 	}
 	s.redescribed = 0
 	return true
+}
+
+// record returns the queries that store the verdicts of a batch's first intents, and move the lane past those.
+func (s *laneSession) record(batch *driver.Batch, forgotten uint64, verdicts []*wire.Verdict) (queries []query) {
+	for _, v := range verdicts {
+		if v.Kind != wire.Verdict_ACCEPTED {
+			// A reason may quote an argument, and a byte that text cannot hold would fail every transaction.
+			v.Reason = strings.ToValidUTF8(strings.ReplaceAll(v.Reason, "\x00", ""), "")
+			params := texts(s.lane, number(v.Number), storedKind(v), v.Reason, number(uint64(v.Step)), string(v.Found))
+			queries = append(queries, query{sql: storeVerdictSQL, params: params})
+		}
+	}
+	last := batch.Intents[len(verdicts)-1]
+	to := progress{decided: last.Number, intentID: last.ID, forgotten: forgotten}
+	if logged := min(batch.Logged, batch.After); logged >= forgotten+2*verdictsKept {
+		to.forgotten = logged - verdictsKept
+		queries = append(queries, query{sql: forgetSQL, params: texts(s.lane, number(forgotten), number(to.forgotten))})
+	}
+	return append(queries, s.move(to))
 }
 
 // takeSession returns the grant's idle session, or a new one.

@@ -412,6 +412,7 @@ func readLocks(l *lab) {
 // An old snapshot shows in every database of its server, so this test has a server to itself.
 func TestASlowLaneNamesTheOldSnapshot(t *testing.T) {
 	runAll(t, map[string]func(*lab){"for an ordinary role": func(l *lab) {
+		l.unfolded = true // or a backlog of this size would be none
 		l.start(stockSchema, stockConfig)
 		l.asRole("GRANT ALL ON stock TO who")
 		other := l.outsider("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT FROM stock")

@@ -246,7 +246,8 @@ func (t *table) lockQuery(name lockName) (query, error) {
 		return query{}, err
 	}
 	u := usage{row: r, writes: true}
-	return query{sql: "SELECT FROM " + t.Qualified + " t WHERE " + t.hasKey + u.lock(), params: r.segments}, nil
+	b := r.build()
+	return b.query("SELECT FROM " + t.Qualified + " t WHERE " + t.hasKey + " AND " + b.unannounced() + u.lock()), nil
 }
 
 // AwaitUnlocked implements driver.Decider.

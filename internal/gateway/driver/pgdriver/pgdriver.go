@@ -64,6 +64,10 @@ type Driver struct {
 	long              longAttempts
 	explanation       atomic.Pointer[explanation]
 
+	waiters    *waiters
+	foldLost   atomic.Uint64 // the first intent of the last fold whose session was lost. The other path looks for a suspect
+	neverFolds bool          // for tests of the other path
+
 	background context.Context // ends at Close
 	stop       context.CancelFunc
 }
@@ -103,6 +107,7 @@ func New(service *catalog.Service) (*Driver, error) {
 		return nil, fmt.Errorf("services.%s: %w", service.Name, err)
 	}
 	d.locks.watches, d.locks.probes = map[lockName]*watch{}, make(chan struct{}, max(1, service.Postgres.Connections/4))
+	d.waiters = newWaiters()
 	d.settingReaders.statements = map[string]bool{}
 	d.canceller = make(chan *pgconn.PgConn, 1)
 	d.canceller <- nil
@@ -113,6 +118,7 @@ func New(service *catalog.Service) (*Driver, error) {
 func (d *Driver) Close() {
 	d.stop()
 	d.idleSession.Swap(nil).close()
+	d.waiters.closeIdle()
 	d.closeCanceller()
 	d.pool.Close()
 }

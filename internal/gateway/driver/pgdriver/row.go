@@ -124,17 +124,31 @@ func (b *builder) integer(n int64) string { return b.param(strconv.AppendInt(nil
 
 // assigned returns the expression that gives a column the value of a JSON member, or its default for "".
 func (b *builder) assigned(c *column, member string) string {
-	switch {
-	case member == "":
+	if member == "" {
 		return "DEFAULT"
-	case member == "null" && !(c.holdsJSON() && c.NotNull):
-		return b.param(nil) + "::" + c.Base
-	case c.holdsJSON():
-		return b.param([]byte(member)) + "::" + c.Base
-	case c.scalar():
-		return b.param(append([]byte{}, scalarText(member)...)) + "::" + c.Base
 	}
-	return "(SELECT x FROM json_to_record(" + b.param([]byte(`{"x":`+member+`}`)) + "::json) AS r (x " + c.Base + "))"
+	return c.fromText(b.param(c.toText(member)))
+}
+
+// toText returns a JSON member as the parameter that fromText takes.
+func (c *column) toText(member string) []byte {
+	switch {
+	case member == "null" && !(c.holdsJSON() && c.NotNull):
+		return nil
+	case c.holdsJSON():
+		return []byte(member)
+	case c.scalar():
+		return append([]byte{}, scalarText(member)...)
+	}
+	return []byte(`{"x":` + member + `}`)
+}
+
+// fromText returns an expression of the column's base type.
+func (c *column) fromText(text string) string {
+	if c.holdsJSON() || c.scalar() {
+		return text + "::" + c.Base
+	}
+	return "(SELECT x FROM json_to_record(" + text + "::json) AS r (x " + c.Base + "))"
 }
 
 func scalarText(member string) string {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -104,6 +105,7 @@ type table struct {
 	name         string // as configured, and quoted
 	key, columns []*column
 	described    time.Time
+	folding      atomic.Pointer[folding] // once the lane has asked for it
 	fragments
 }
 
@@ -171,6 +173,11 @@ func (d *Driver) describeTable(ctx context.Context, conn *pgconn.PgConn, records
 	}
 	d.tables.Store(records, t)
 	return t, nil
+}
+
+// unaltered returns a query that fails with guardFailed if the description is out of date.
+func (t *table) unaltered() query {
+	return query{sql: sameTableSQL, params: texts(t.name, t.Fingerprint)}
 }
 
 // maxDescribes bounds the tries to describe a table that keeps being replaced.

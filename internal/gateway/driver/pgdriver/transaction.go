@@ -443,6 +443,10 @@ func (t *transaction) turnAwayIfBlocked(a *attempt) *wire.Verdict {
 	if step < 0 || a.turn != nil || t.giveTurn(a, lock) {
 		return nil
 	}
+	return stillLocked(step, lock)
+}
+
+func stillLocked(step int, lock lockName) *wire.Verdict {
 	return &wire.Verdict{Kind: wire.Verdict_BUSY, Step: uint32(step + 1), Reason: "another program still holds " + lock.String()}
 }
 
@@ -538,8 +542,12 @@ func (t *transaction) accepted(a *attempt) *wire.Verdict {
 
 // report adds a row to a verdict if there is room. Gateways load those that are left out.
 func (t *transaction) report(verdict *wire.Verdict, u *usage, value []byte) {
-	if t.reported+len(value) <= maxReported {
-		t.reported += len(value)
+	report(verdict, &t.reported, u, value)
+}
+
+func report(verdict *wire.Verdict, reported *int, u *usage, value []byte) {
+	if *reported+len(value) <= maxReported {
+		*reported += len(value)
 		verdict.Rows = append(verdict.Rows, &wire.Row{Resource: u.resource(), Value: value})
 	}
 }

@@ -1,0 +1,233 @@
+package pgdriver
+
+import (
+	"context"
+	"slices"
+	"strconv"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"sluice/internal/catalog"
+)
+
+// foldPart is what a fold does in one database. It makes the queries of each phase, and its caller sends them.
+type foldPart struct {
+	driver  *Driver
+	session *laneSession
+	waiter  *laneSession   // whose transaction it uses instead, or nil
+	conn    *pgconn.PgConn // of the one that it uses
+	tables  []*foldedTable
+	pending []query // which go with the next round trip
+	// skips says that the lane has lately waited in vain for a lock. It then passes over the rows that are locked, and so learns which they are.
+	skips bool
+}
+
+type foldedTable struct {
+	*folding
+	described *table
+	part      *foldPart
+	rows      []*foldedRow
+	spellings map[assignment]string // how the server stores a member
+	blindPut  *foldedRow            // a row that is put without having been read
+}
+
+type assignment struct {
+	column int
+	member string
+}
+
+func (d *Driver) newFoldPart(s *laneSession) *foldPart {
+	return &foldPart{driver: d, session: s, conn: s.conn, skips: d.locks.stalledLately() || d.waiters.exist()}
+}
+
+func (p *foldPart) send(ctx context.Context, queries []query) error {
+	if len(queries) == 0 {
+		return nil
+	}
+	_, err := exchange(ctx, p.conn, append(p.pending, queries...)...)
+	p.pending = nil
+	return err
+}
+
+// failedToRead takes the error of lockAndRead. If that has waited for a lock in vain, the next try skips the row.
+func (p *foldPart) failedToRead(err error) error {
+	if causeOf(err) != causeLock || p.skips {
+		return err
+	}
+	p.driver.noteBlocked(nil, -1)
+	return errRedo
+}
+
+func (p *foldPart) table(ctx context.Context, records *catalog.Records) (*foldedTable, error) {
+	for _, t := range p.tables {
+		if t.described.records == records {
+			return t, nil
+		}
+	}
+	described, err := p.driver.table(ctx, p.conn, records)
+	if err != nil {
+		return nil, err
+	}
+	folding, err := foldingOf(ctx, p.conn, described)
+	if err != nil {
+		return nil, err
+	}
+	t := &foldedTable{folding: folding, described: described, part: p, spellings: map[assignment]string{}}
+	p.tables = append(p.tables, t)
+	return t, nil
+}
+
+// storedAs returns what a column holds once it is given a member, or the member itself if that is not known.
+func (t *foldedTable) storedAs(column int, member string) (stored string, known bool) {
+	if stored, known = t.spellings[assignment{column, member}]; known {
+		return stored, true
+	}
+	return member, t.described.columns[column].storesAsWritten(member)
+}
+
+// lockAndRead returns the queries that probe every row, with the versions of the forecast.
+func (p *foldPart) lockAndRead(f *fold) []query {
+	probed := make(map[*foldedRow]bool, len(f.doubts))
+	for _, d := range f.doubts {
+		probed[d.row] = true
+	}
+	probes := slices.Clone(f.doubts)
+	for _, t := range p.tables {
+		for _, r := range t.rows {
+			if !probed[r] {
+				probes = append(probes, doubt{row: r})
+			}
+		}
+	}
+	limits := texts(milliseconds(p.driver.locks.laneLimit()), milliseconds(p.driver.limitFor(false)))
+	return append([]query{{sql: keepPlansSQL + byKeySQL + ", " + limitsSQL, params: limits}}, p.probe(probes)...)
+}
+
+// probe returns the queries that evaluate those of some versions that are in this database.
+func (p *foldPart) probe(all []doubt) (queries []query) {
+	for _, t := range p.tables {
+		for _, writes := range []bool{true, false} {
+			var inputs arrays
+			var probes []*doubt
+			for i := range all {
+				if d := &all[i]; d.row.in == t && d.row.writes == writes {
+					probes = append(probes, d)
+					d.addTo(&inputs)
+				}
+			}
+			lock := (&usage{row: row{table: t.described}, writes: writes}).lock()
+			if p.skips && lock != noLock {
+				lock += skipLocked
+			}
+			queries = inputs.appendQuery(queries, query{sql: t.sql.probe[lock], onRow: func(_ []pgconn.FieldDescription, result [][]byte) {
+				probes[parseNumber(result[probePlace])-1].learn(result)
+			}})
+		}
+	}
+	return queries
+}
+
+func (d *doubt) addTo(inputs *arrays) {
+	r := d.row
+	inputs.version(r.row, d.version)
+	inputs.boolean(d.given != nil)
+	inputs.text(r.expected)
+	inputs.integer(int64(r.bounded))
+	inputs.integer(r.low)
+	inputs.integer(r.high)
+}
+
+// learn takes a probe's result.
+func (d *doubt) learn(result [][]byte) {
+	r, state, values := d.row, result[probeState][0], result[probeValues:]
+	if r.state == 0 {
+		r.state, r.start, r.assumption = state, nil, assumeNothing
+		if state == rowPresent {
+			r.start = scanValue(values[:len(r.columns)])
+		} else {
+			r.expected = []byte{}
+		}
+		if r == r.in.blindPut {
+			r.in.upserted.Store(state == rowPresent)
+		}
+	}
+	if d.given == nil || state != r.state || state != rowPresent && slices.Contains(d.given, "") {
+		return
+	}
+	flaw, _ := strconv.Atoi(string(result[probeFlaw])) // it is an integer
+	given := slices.Clone(d.given)
+	for i, stored := range scanValue(values[len(r.columns):]) {
+		if d.addedTo(i) != 0 {
+			given[i] = stored
+		}
+		if given[i] != "" && flaw != doubtful && !r.columns[i].storesAsWritten(given[i]) {
+			r.in.spellings[assignment{i, given[i]}] = stored
+		}
+	}
+	if r.flaws == nil {
+		r.flaws = map[string]int{}
+	}
+	r.flaws[r.nameOf(given)], r.flawed = flaw, r.flawed || flaw != flawless
+}
+
+// write returns the queries that leave each row as the fold has it. They fail if a doubt was
+// justified, if a row that was taken for absent is there now, or if a table has been altered.
+//
+// Deletes come last. An insert then meets every row that it would have met in its own place, and perhaps more.
+func (p *foldPart) write(doubts []doubt) (queries []query) {
+	if probes := p.probe(doubts); len(probes) > 0 {
+		queries = slices.Concat([]query{{sql: forgetSurprisesSQL}}, probes, []query{{sql: unsurprisedSQL, guards: errSurprised}})
+	}
+	var inserts, deletes, guards []query
+	for _, t := range p.parentsFirst() {
+		var updated, inserted, deleted, absent arrays
+		var fresh []*foldedRow
+		for _, r := range t.rows {
+			switch {
+			case !r.relied:
+			case r.staysAbsent():
+				absent.key(r.row)
+			case r.start == nil:
+				fresh = append(fresh, r)
+			case r.now.value == nil:
+				deleted.key(r.row)
+			case r.now.given != nil:
+				updated.version(r.row, r.now)
+			}
+		}
+		slices.SortFunc(fresh, func(a, b *foldedRow) int { return a.now.inserted - b.now.inserted }) // as a sequence would number them
+		for _, r := range fresh {
+			inserted.version(r.row, r.now)
+		}
+		queries = updated.appendQuery(queries, query{sql: t.sql.update})
+		inserts = inserted.appendQuery(inserts, query{sql: t.sql.insert})
+		deletes = deleted.appendQuery(deletes, query{sql: t.sql.delete})
+		guards = append(absent.appendQuery(guards, query{sql: t.sql.absent}), t.described.unaltered())
+	}
+	if len(inserts) > 0 {
+		inserts = append(inserts, query{sql: checkConstraintsSQL})
+	}
+	return slices.Concat(queries, inserts, deletes, guards)
+}
+
+// parentsFirst returns the tables, each after those that it refers to, unless they refer to each other.
+func (p *foldPart) parentsFirst() (sorted []*foldedTable) {
+	visited := map[*foldedTable]bool{}
+	var visit func(t *foldedTable)
+	visit = func(t *foldedTable) {
+		if visited[t] {
+			return
+		}
+		visited[t] = true
+		for _, parent := range p.tables {
+			if slices.ContainsFunc(t.References, func(key *reference) bool { return key.Parent == parent.OID }) {
+				visit(parent)
+			}
+		}
+		sorted = append(sorted, t)
+	}
+	for _, t := range p.tables {
+		visit(t)
+	}
+	return sorted
+}
