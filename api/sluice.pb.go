@@ -6195,6 +6195,8 @@ type ServiceStatus struct {
 	InFlight      uint64                 `protobuf:"varint,3,opt,name=in_flight,json=inFlight,proto3" json:"in_flight,omitempty"`        // requests that relays are working on
 	Postponed     uint64                 `protobuf:"varint,90,opt,name=postponed,proto3" json:"postponed,omitempty"`                     // those of owed that have failed, and wait for their next send
 	MayBeOwed     uint64                 `protobuf:"varint,910,opt,name=may_be_owed,json=mayBeOwed,proto3" json:"may_be_owed,omitempty"` // the reversible calls of open attempts, and the held calls of those that have asked to commit
+	SlowedTo      float64                `protobuf:"fixed64,1190,opt,name=slowed_to,json=slowedTo,proto3" json:"slowed_to,omitempty"`    // requests a second, if its 429s have slowed it, and otherwise 0
+	Paused        bool                   `protobuf:"varint,1191,opt,name=paused,proto3" json:"paused,omitempty"`                         // it takes no request, as when a quota is used up, and so gets one at a time
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6262,6 +6264,20 @@ func (x *ServiceStatus) GetMayBeOwed() uint64 {
 		return x.MayBeOwed
 	}
 	return 0
+}
+
+func (x *ServiceStatus) GetSlowedTo() float64 {
+	if x != nil {
+		return x.SlowedTo
+	}
+	return 0
+}
+
+func (x *ServiceStatus) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
 }
 
 type GetActivityRequest struct {
@@ -9724,13 +9740,15 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\aGateway\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fconnected_ms\x18\x02 \x01(\x03R\vconnectedMs\x12\x15\n" +
-	"\x05level\x18\xbc\x05 \x01(\rR\x05level\"\x93\x01\n" +
+	"\x05level\x18\xbc\x05 \x01(\rR\x05level\"\xca\x01\n" +
 	"\rServiceStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04owed\x18\x02 \x01(\x04R\x04owed\x12\x1b\n" +
 	"\tin_flight\x18\x03 \x01(\x04R\binFlight\x12\x1c\n" +
 	"\tpostponed\x18Z \x01(\x04R\tpostponed\x12\x1f\n" +
-	"\vmay_be_owed\x18\x8e\a \x01(\x04R\tmayBeOwed\"G\n" +
+	"\vmay_be_owed\x18\x8e\a \x01(\x04R\tmayBeOwed\x12\x1c\n" +
+	"\tslowed_to\x18\xa6\t \x01(\x01R\bslowedTo\x12\x17\n" +
+	"\x06paused\x18\xa7\t \x01(\bR\x06paused\"G\n" +
 	"\x12GetActivityRequest\x12\x1b\n" +
 	"\twindow_ms\x18\x01 \x01(\rR\bwindowMs\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xd7\x01\n" +

@@ -10,6 +10,7 @@ import (
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	math "math"
 )
 
 const (
@@ -5026,6 +5027,26 @@ func (m *ServiceStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Paused {
+		i--
+		if m.Paused {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4a
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.SlowedTo != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.SlowedTo))))
+		i--
+		dAtA[i] = 0x4a
+		i--
+		dAtA[i] = 0xb1
+	}
 	if m.MayBeOwed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MayBeOwed))
 		i--
@@ -9836,6 +9857,12 @@ func (m *ServiceStatus) SizeVT() (n int) {
 	}
 	if m.MayBeOwed != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MayBeOwed))
+	}
+	if m.SlowedTo != 0 {
+		n += 10
+	}
+	if m.Paused {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -23247,6 +23274,37 @@ func (m *ServiceStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1190:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowedTo", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.SlowedTo = float64(math.Float64frombits(v))
+		case 1191:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Paused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Paused = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -25,6 +25,7 @@ Entries keep the words of their time. [words](words.md) translates them.
 | [postgres-sessions](postgres-sessions.md) | a session left on a standby, a cancelled wait for one, and the names of statements |
 | [json-parameters](json-parameters.md) | a string for a JSON parameter, an undo's key, and MCP's results and headers |
 | [reaching-services](reaching-services.md) | tokens that expire, connections that close, and other people's files |
+| [rate-limits](rate-limits.md) | permits from the log, a rate that is learned from 429s, and quotas |
 | [embedded-store](embedded-store.md), [search](search.md) | records that the orderer keeps, and the same code on PostgreSQL; a search is validated by making it again |
 | [exactly-once](exactly-once.md) | keys, versions, lookups, and services with none |
 | [leases](leases.md) | a clock that stops without a leader; for HTTP callers, silence that is theirs and not their tries' |

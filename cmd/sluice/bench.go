@@ -46,6 +46,8 @@ func benchCommand() *cobra.Command {
 	// or to find its cost. They gain no speed. See journal/durable-workflows.md and journal/history.md.
 	durableFlag(cmd, &options.Setup)
 	flags.BoolVar(&options.Details, "details", false, "record every workflow's details in the history")
+	// It is off because a rate that is named draws no 429s. Turn it on to see what learning one costs. See journal/rate-limits.md.
+	flags.BoolVar(&options.LearnRates, "learn-rates", false, "leave the services' rates out of the configuration")
 	flags.DurationSliceVar(&rtts, "rtt", nil,
 		"add this round trip to every link (default: as the file says); with several `durations`, run once with each and count round trips")
 	reportFlags(cmd, &options)

@@ -79,6 +79,7 @@ type Service struct {
 	Concurrency int // jobs in flight, in the whole cluster
 	MaxBacklog  int // effects owed
 	DrainRate   int // how many jobs a second its queue may send beyond the effects that arrive; 0 to go by how it filled
+	Rate        Rate
 
 	Timeout      time.Duration // of one request
 	RetryTimeout time.Duration // how long a read is retried

@@ -20,6 +20,11 @@ func (c *Catalog) CheckKnownAt(level uint32) error {
 // findNewKeys lists the keys that level 3 lacks.
 func (c *Catalog) findNewKeys(file *table) {
 	file.each("services", func(name string, t *table) {
+		for _, key := range []string{"rate"} {
+			if t.has(key) {
+				c.newKeys = append(c.newKeys, t.field(key))
+			}
+		}
 		for _, key := range accessKeys {
 			if t.has(key) && c.Services[name].Driver != DriverSMTP {
 				c.newKeys = append(c.newKeys, t.field(key))

@@ -58,6 +58,7 @@ func ParseWith(name string, data []byte, declarations []*api.Declaration) (_ *Ca
 	file.each("records", func(name string, t *table) { c.Records[name] = c.parseRecords(name, t) })
 	c.parseTools(file)
 	c.addDocumentTools(file)
+	c.checkRateKeys(file)
 	file.finish()
 	if len(mistakes) > 0 {
 		return nil, errors.New(name + ": " + strings.Join(mistakes, "\n"+name+": "))
@@ -138,6 +139,9 @@ func parseService(name string, t *table) *Service {
 		parseSMTP(t, service)
 	case DriverMCP:
 		parseMCP(t, service)
+	}
+	if driver != DriverPostgres {
+		service.Rate = parseRate(t)
 	}
 	if driver == DriverHTTP || driver == DriverMCP {
 		service.refusal = parseRefusal(t, "never_refuses")

@@ -163,6 +163,7 @@ func (g *Gateway) pulsed(heartbeatBatch *wire.HeartbeatBatch, reply *wire.Reply,
 	if reply.GetClockUs() > g.clockUs.Load() {
 		g.clockUs.Store(reply.ClockUs)
 		g.status.Store(reply.Status)
+		g.Relay.HearStatus(reply.Status)
 		g.digest.Store(reply.Digest)
 		g.configured.heard.Store(reply.ConfigurationVersion)
 	}

@@ -15,6 +15,7 @@ import (
 	"sluice/internal/txn/intents"
 	"sluice/internal/txn/leases"
 	"sluice/internal/txn/outbox"
+	"sluice/internal/txn/rates"
 	"sluice/internal/txn/resources"
 	"sluice/internal/txn/submissions"
 	"sluice/internal/txn/table"
@@ -28,6 +29,7 @@ type Machine struct {
 	log          *cluster.State
 	leases       *leases.Table
 	waitingLists *waitinglists.Table
+	rates        *rates.Table
 	embedded     *embedded.Store
 	resources    *resources.Table
 	attempts     *attempts.Table
@@ -81,6 +83,7 @@ func Load(store table.Store) *Machine {
 	m := &Machine{Set: set, log: cluster.Load(set), configurations: table.Resident[uint64, wire.Configuration](set, 'f')}
 	m.givenUp = table.Resident[string, wire.GivenUpRow](set, '!')
 	m.undoCounts = table.Resident[string, wire.UndoCountRow](set, 'U')
+	m.rates = rates.Load(set)
 	m.leases, m.outdated = leases.Load(set, m.log), outdatedLeases{}
 	m.submissions = submissions.Load(set, m.log, owner{m})
 	m.waitingLists = waitinglists.Load(set, m.log, m.noteRefusal)
@@ -166,6 +169,11 @@ func (m *Machine) execute(gateway uint64, command *wire.Command) *wire.Reply {
 			return cluster.Failure(api.Error_UNAVAILABLE, "effect %d has gone to another relay", body.Send.Effect)
 		}
 		return &wire.Reply{}
+	case *wire.Command_AskPermit:
+		m.outbox.List(body.AskPermit.Service)
+		reply := m.blank()
+		reply.Permit, reply.ClockUs = m.rates.Ask(body.AskPermit, m.log.ClockUs), m.log.ClockUs
+		return reply
 	case *wire.Command_Report:
 		m.report(gateway, body.Report)
 		return m.blank()
@@ -227,6 +235,7 @@ func (m *Machine) passTime() {
 		if m.log.SweptUs/grantSweepEveryUs != m.log.ClockUs/grantSweepEveryUs {
 			m.forgetOldGiveUps()
 			m.expireGrants()
+			m.rates.Sweep(m.log.ClockUs)
 			m.submissions.WakeRefused(m.hasEased)
 		}
 		if m.log.SweptUs/traces.SweepEveryUs != m.log.ClockUs/traces.SweepEveryUs {

@@ -67,6 +67,7 @@ func (m *Machine) summary() *api.Status {
 	s.Submissions, s.ParkedSubmissions = uint64(m.submissions.Len()), uint64(m.submissions.CountParked())
 	s.UnfitSubmissions = uint64(m.submissions.CountUnfit())
 	s.Services = m.dispatch.Services()
+	m.rates.Describe(s.Services)
 	return s
 }
 

@@ -124,6 +124,8 @@ type Answer struct {
 	Raised bool
 	// NotSent says that no byte of a Retry left the gateway, so that not even a proxy can have passed it on.
 	NotSent bool
+	// Throttled says that the service gets too many requests, or that a quota is used up.
+	Throttled bool
 
 	RetryAfter  time.Duration // 0 if the service gave no hint
 	ServiceTime time.Duration // as the service reported it, or 0

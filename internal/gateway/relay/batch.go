@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
 )
@@ -62,21 +61,29 @@ func (p *Pool) addToBatch(ctx context.Context, job *wire.Job, b writeSet) {
 	if v == nil || !v.fits(b) {
 		v = &jobBatch{writeSet: writeSet{records: b.records}}
 		p.gathering[b.records] = v
-		p.spawn(func() { p.lead(v) })
+		p.spawn(func() { p.lead(v, job.Effects[0].Id) })
 	}
 	v.writes, v.bytes = append(v.writes, b.writes...), v.bytes+b.size()
 	v.members = append(v.members, member{ctx, job})
 }
 
-func (p *Pool) lead(v *jobBatch) {
+func (p *Pool) lead(v *jobBatch, seed uint64) {
 	began := p.relay.config.Clock.Now()
 	_ = p.relay.config.Clock.Sleep(p.life, v.records.Gather) // if the pool has closed, nothing is sent
+	e := &retryLoop{Relay: p.relay.latest.Load(), seed: seed, kind: requestKind{name: v.records.Name}}
+	e.aim(v.records.Service)
+	err := e.awaitRetry(p.life) // and the batch goes on gathering
 	p.mu.Lock()
 	if p.gathering[v.records] == v {
 		delete(p.gathering, v.records)
 	}
 	p.mu.Unlock()
-	answer := p.relay.storeOnce(p.life, v.records, v.writes, v.members[0].job.Effects[0].Id)
+	answer := driver.Answer{Kind: driver.Retry}
+	if err == nil {
+		answer = e.ask(p.life, e.deadline(), func(deadline time.Time) driver.Answer {
+			return e.driver.Store(p.life, deadline, v.records, v.writes)
+		})
+	}
 	for _, each := range v.members {
 		if answer.Kind == driver.Done {
 			result := &wire.Result{}
@@ -92,15 +99,4 @@ func (p *Pool) lead(v *jobBatch) {
 			p.deliver(each.ctx, each.job, began)
 		})
 	}
-}
-
-func (c *Relay) storeOnce(ctx context.Context, records *catalog.Records, writes []driver.Write, seed uint64) driver.Answer {
-	e := &retryLoop{Relay: c.latest.Load(), seed: seed, kind: requestKind{name: records.Name}}
-	e.aim(records.Service)
-	if e.awaitRetry(ctx) != nil {
-		return driver.Answer{Kind: driver.Retry}
-	}
-	return e.ask(ctx, e.deadline(), func(deadline time.Time) driver.Answer {
-		return e.driver.Store(ctx, deadline, records, writes)
-	})
 }

@@ -55,6 +55,7 @@ type health struct {
 	// Requests that have failed before have a breaker of their own. Otherwise a few hundred
 	// effects that always fail would keep the breaker open, and take its probes from sound ones.
 	firstAttempts, retries breaker
+	throttle               throttle
 
 	mu         sync.Mutex
 	answered   map[requestKind]time.Time // when each was last answered
@@ -166,7 +167,7 @@ func (e *retryLoop) noteFailure(answer driver.Answer, now time.Time) {
 	// that. So the start and the end of an outage, however long, use up half of retry_for at most.
 	quarter := e.service.RetryFor / 4
 	singledOut := answer.Particular && e.isSingledOut(now)
-	if answer.RetryAfter == 0 && (singledOut || e.health.answeredSince(e.kind, now.Add(-quarter))) {
+	if answer.RetryAfter == 0 && !answer.Throttled && (singledOut || e.health.answeredSince(e.kind, now.Add(-quarter))) {
 		f.BlamedMs += min(max(wallMs-f.LastWallMs, 0), quarter.Milliseconds())
 	}
 	f.Count, f.LastWallMs = f.Count+1, wallMs
@@ -254,6 +255,7 @@ func (e *retryLoop) handBack(pause time.Duration) {
 		HoldUnused: first.RenewedHold != nil && !e.holdUsed,
 	}
 	report := &wire.Report{Effect: first.Id, Grant: e.job.Grant, Generation: first.Generation, Postponement: postponement, Home: e.job.Home}
+	report.Window = e.window(first.Service)
 	e.config.Log.Send(&wire.Command{Body: &wire.Command_Report{Report: report}})
 }
 

@@ -94,12 +94,13 @@ func (c *Relay) deliver(ctx context.Context, job *wire.Job, by waiter) (*wire.Re
 	e := &retryLoop{Relay: c.latest.Load(), seed: first.Id, job: job, waiter: by, uncertain: first.Grants > 1}
 	if f := first.Failing; f != nil {
 		e.failing = wire.Failing{
-			Count: f.Count, FirstWallMs: f.FirstWallMs, LastWallMs: f.LastWallMs, BlamedMs: f.BlamedMs, Sent: f.Sent,
+			Count: f.Count, FirstWallMs: f.FirstWallMs, LastWallMs: f.LastWallMs, BlamedMs: f.BlamedMs, Sent: f.Sent, Throttled: f.Throttled,
 		}
 	}
 	if len(first.Writes) > 0 {
 		e.kind.name, _, _ = strings.Cut(first.Writes[0].Resource, "/")
 	}
+	e.urgent = by == caller || first.PendingCall || first.Undo || len(first.Steps) > 0 || first.Record != "" || first.HoldExpiresWallMs != 0 || isRescue(first)
 	if by == caller {
 		e.began = e.now()
 	}
@@ -151,12 +152,14 @@ func (c *Relay) deliver(ctx context.Context, job *wire.Job, by waiter) (*wire.Re
 func (c *Relay) report(job *wire.Job, result *wire.Result) {
 	first := job.Effects[0]
 	report := &wire.Report{Effect: first.Id, Grant: job.Grant, Generation: first.Generation, Result: result, Home: job.Home}
+	report.Window = c.window(first.Service)
 	c.config.Log.Send(&wire.Command{Body: &wire.Command_Report{Report: report}})
 }
 
 // Read makes an opaque read. The result is DONE or REFUSED.
 func (c *Relay) Read(ctx context.Context, call *catalog.Call) (*wire.Result, []*api.ServiceWait, *api.Error) {
 	e := c.newRead(call.Tool.Service)
+	e.arguments = call.Arguments
 	request := &driver.Call{Tool: call.Tool, Arguments: call.Arguments, Strings: c.StringsFor(call.Tool)}
 	answer, failure := e.read(ctx, func(deadline time.Time) driver.Answer {
 		return e.driver.Send(ctx, deadline, request)
@@ -196,7 +199,7 @@ func (c *Relay) Load(ctx context.Context, records *catalog.Records, resource str
 
 func (c *Relay) newRead(service *catalog.Service) *retryLoop {
 	now := c.config.Clock.Now()
-	e := &retryLoop{Relay: c.latest.Load(), seed: uint64(now.UnixNano()), giveUp: now.Add(service.RetryTimeout)}
+	e := &retryLoop{Relay: c.latest.Load(), seed: uint64(now.UnixNano()), giveUp: now.Add(service.RetryTimeout), urgent: true}
 	e.aim(service)
 	return e
 }

@@ -46,6 +46,10 @@ type retryLoop struct {
 	seed           uint64    // of its jitter
 	giveUp         time.Time // zero for never
 
+	arguments []byte       // of its call, from which a rate takes its key
+	urgent    bool         // a workflow may be waiting for it, or a hold running out
+	permit    *wire.Permit // of its present request, or nil if that needs none
+
 	waits      []*api.ServiceWait
 	failing    wire.Failing  // carried on from the job's earlier relays
 	justFailed bool          // the next request is a retry, and must pause first
@@ -71,9 +75,16 @@ func (e *retryLoop) now() time.Time { return e.config.Clock.Now() }
 
 func (e *retryLoop) deadline() time.Time { return e.now().Add(e.service.Timeout) }
 
-// awaitRetry returns when the next request may go. The first retry goes at once,
-// since most failures are one lost packet.
+// awaitRetry returns when the next request may go.
 func (e *retryLoop) awaitRetry(ctx context.Context) error {
+	if err := e.awaitRecovery(ctx); err != nil {
+		return err
+	}
+	return e.awaitPermit(ctx)
+}
+
+// awaitRecovery waits out failures. The first retry goes at once, since most failures are one lost packet.
+func (e *retryLoop) awaitRecovery(ctx context.Context) error {
 	if err := e.followConfiguration(); err != nil {
 		return err
 	}
@@ -160,6 +171,7 @@ func (e *retryLoop) ask(ctx context.Context, deadline time.Time, request func(de
 	} else if ctx.Err() == nil { // one that was dropped says nothing of its service
 		e.noteFailure(answer, end)
 	}
+	e.noteRate(answer)
 	if answer.Kind == driver.NoAnswer {
 		e.noteUnanswered(answer, start, deadline)
 	}

@@ -46,6 +46,7 @@ func (e *retryLoop) send(ctx context.Context, job *wire.Job) (*wire.Result, erro
 	}
 	call.Job = job
 	e.aim(call.Tool.Service)
+	e.arguments, e.urgent = call.Arguments, e.urgent || call.Tool.Decides
 	e.kind, e.reversible = requestKind{name: call.Tool.Name, undo: call.Undo}, !call.Tool.Held() && !call.Undo
 	e.repeatable, e.logsEverySend = call.Tool.Dedupe != catalog.DedupeNone, call.Tool.Dedupe != catalog.DedupeKey
 	d := e.deliveryOf(job, call)
@@ -274,7 +275,7 @@ func (d *delivery) resolve(ctx context.Context) (*wire.Result, error) {
 	defer func() { d.kind.lookup = false }()
 	dead := d.logged.Add(d.service.ClockError)
 	for {
-		if err := d.awaitRetry(ctx); err != nil {
+		if err := d.awaitRecovery(ctx); err != nil {
 			return nil, err
 		}
 		asked := d.now()
@@ -284,6 +285,9 @@ func (d *delivery) resolve(ctx context.Context) (*wire.Result, error) {
 				return nil, err
 			}
 			continue
+		}
+		if err := d.awaitPermit(ctx); err != nil {
+			return nil, err
 		}
 		answer := d.ask(ctx, d.deadline(), func(deadline time.Time) driver.Answer {
 			return d.driver.Lookup(ctx, deadline, d.call)

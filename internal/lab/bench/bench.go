@@ -43,6 +43,7 @@ type Options struct {
 	Profile     bool
 	TLS         bool
 	Details     bool              // record every workflow's details in the history
+	LearnRates  bool              // leave the services' rates out of the configuration
 	Frontends   bool              // give each gateway a front end to the stubs
 	Pins        map[string]string // see cluster.Group
 	// LocalGateways is how many machines the workers are on, each with a gateway of its own. With 0 there are none.
@@ -97,9 +98,6 @@ func inDirectory(ctx context.Context, options Options, do func(*run) error) erro
 		return err
 	}
 	if err := checkClaims(options.Claims); err != nil {
-		return err
-	}
-	if err := checkBuilt(w); err != nil {
 		return err
 	}
 	if err := options.SDK.Check(); err != nil {
@@ -226,7 +224,11 @@ func (r *run) startStubs(ctx context.Context) (path string, err error) {
 		configure = stub.FrontendConfig
 	}
 	path = filepath.Join(r.dir, "sluice.toml")
-	r.config = configure(r.workload, urls, r.Claims)
+	told := r.workload
+	if r.LearnRates || r.UpgradeFrom != "" {
+		told = stub.WithoutRates(told)
+	}
+	r.config = configure(told, urls, r.Claims)
 	if r.UpgradeFrom != "" {
 		return path, os.WriteFile(path, stub.ForLevel3(r.config), 0o644)
 	}

@@ -46,7 +46,8 @@ type checker struct {
 	unsent      map[string]int32 // by subject, the first commit whose mail is parked and was never applied
 	leftovers   map[string]int64 // by account, the entries whose reversal is parked
 	holders     map[claim][]holder
-	mailsDue    map[string]history.Time // by memo, as far as its own workflow goes
+	busy        map[string]map[history.Time]bool // by service and second: see rate.go
+	mailsDue    map[string]history.Time          // by memo, as far as its own workflow goes
 
 	w history.Workflow // the one being looked at
 }
@@ -110,6 +111,7 @@ func newChecker(h *history.History, file *workload.Workload) *checker {
 	for _, shape := range file.Shapes {
 		c.shapes[shape.Name] = shape
 	}
+	c.readRates()
 	return c
 }
 

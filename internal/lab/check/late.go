@@ -43,10 +43,11 @@ func overdueLimit(file *workload.Workload) time.Duration {
 	return limit
 }
 
-// overdue is the time between two moments that no fault excuses. A backlog may take as long
+// overdue is the time until an effect reached its stub that no fault or rate excuses. A backlog may take as long
 // to clear as it took to build, so a fault excuses twice its length. One on a worker excuses nothing.
-func (c *checker) overdue(due, reached history.Time) time.Duration {
+func (c *checker) overdue(due history.Time, e *history.Effect) time.Duration {
 	var unexcused time.Duration
+	reached := e.Reached
 	for _, f := range c.history.Manifest.Faults { // in order of time
 		if f.Target == string(workload.Worker) || f.At >= reached {
 			continue
@@ -55,15 +56,15 @@ func (c *checker) overdue(due, reached history.Time) time.Duration {
 		if f.Undone != 0 {
 			over = f.Undone.Add(f.Undone.Sub(f.At) + faultAllowance)
 		}
-		unexcused += max(f.At.Sub(due), 0)
+		unexcused += max(f.At.Sub(due)-c.busyTime(e, due, f.At), 0)
 		due = max(due, min(over, reached), f.At)
 	}
-	return unexcused + max((reached-c.slack).Sub(min(due, reached)), 0)
+	return unexcused + max((reached-c.slack).Sub(min(due, reached))-c.busyTime(e, due, reached), 0)
 }
 
 // checkPrompt judges one effect of a workflow.
 func (c *checker) checkPrompt(id history.ID, e *history.Effect, due history.Time) {
-	overdue := c.overdue(due, e.Reached)
+	overdue := c.overdue(due, e)
 	c.Overdue = max(c.Overdue, overdue)
 	if overdue > c.OverdueLimit && !c.history.Manifest.FaultsUnknown {
 		c.report(LateEffect, "workflow %d: its %v on %s was due at %s, but reached the stub at %s: %v that no fault excuses, and the limit is %v",
@@ -83,7 +84,7 @@ func (c *checker) checkPromptness(acked history.Time) {
 		case history.Booking:
 			c.checkPrompt(c.w.Workflow, e, max(acked, c.previous(e)))
 		case history.Message:
-			if due := max(acked, c.previous(e)); c.overdue(due, e.Reached) > min(c.Overdue, c.OverdueLimit) {
+			if due := max(acked, c.previous(e)); c.overdue(due, e) > min(c.Overdue, c.OverdueLimit) {
 				c.mailsDue[e.Memo] = due
 			}
 		case history.Reversal, history.Cancellation:

@@ -109,6 +109,8 @@ type Verdict struct {
 	InDoubt   int          // parked effects, and those behind them
 	// Overdue is the longest that an effect was due and not at its stub, faults aside.
 	Overdue, OverdueLimit time.Duration
+	// Throttled has the requests that each service answered 429, as a share of those that it took.
+	Throttled map[string]float64
 
 	// The rest is what the replay learns on the way, for the figures.
 

@@ -51,6 +51,8 @@ type Report struct {
 	// CalmAddedWait is of the workflows that were not open during a fault, or in the 10 s after it.
 	CalmAddedWait    Waits  `json:"calm_added_wait_ms"`
 	WorstSettledWait Millis `json:"worst_settled_wait_ms"` // of the Recoveries
+	// Throttled has the requests that each service answered 429, as a share of those that it took.
+	Throttled map[string]float64 `json:"throttled"`
 	// Overdue is the longest that an effect was due and not at its stub, faults aside. Beyond the limit it is a violation.
 	Overdue      Millis `json:"most_overdue_effect_ms"`
 	OverdueLimit Millis `json:"overdue_limit_ms"`

@@ -82,6 +82,11 @@ func (r *Report) writeRun(w io.Writer) {
 		fmt.Fprintf(w, "memory\tno process rose by more than %.0f MB after the first fault\n", r.RSSRiseMB)
 	}
 	fmt.Fprintf(w, "drain\t%.1f s\n", r.DrainSeconds)
+	for _, service := range slices.Sorted(maps.Keys(r.Throttled)) {
+		if share := r.Throttled[service]; share > 0 {
+			fmt.Fprintf(w, "429s from %s\t%.2f%% of what it took\n", service, 100*share)
+		}
+	}
 	fmt.Fprintf(w, "most overdue effect\t%v ms, of %v allowed\n", r.Overdue, r.OverdueLimit)
 	if r.BusiestRecord.Key != "" {
 		fmt.Fprintf(w, "busiest record\t%s, %.1f commits/s\n", r.BusiestRecord.Key, r.BusiestRecord.CommitsPerSecond)

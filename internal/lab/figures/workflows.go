@@ -41,7 +41,7 @@ func Compute(h *history.History, file *workload.Workload, verdict *check.Verdict
 			Workload: m.Workload, Seed: m.Seed, Scale: m.Scale, Cores: m.Cores, Claims: m.Claims,
 			SDK: cmp.Or(m.SDK, "go"), RTT: millis(m.RTT),
 			InDoubt: verdict.InDoubt, Verdict: verdict, manifest: m,
-			Overdue: millis(verdict.Overdue), OverdueLimit: millis(verdict.OverdueLimit),
+			Overdue: millis(verdict.Overdue), OverdueLimit: millis(verdict.OverdueLimit), Throttled: verdict.Throttled,
 			Shapes: map[string]*Group{}, Failures: map[string]int{},
 		},
 		file: file, warm: m.Start.Add(file.Warmup), loadEnd: m.Start.Add(file.Duration()),

@@ -180,6 +180,7 @@ func (s *Served) code(c *coder) {
 	c.time(&s.Reached)
 	c.duration(&s.Took)
 	c.flag(&s.Failed)
+	c.flag(&s.Throttled)
 }
 
 func (e *Effect) code(c *coder) {

@@ -57,10 +57,11 @@ type Request struct {
 // Served is any request to a stub, and the time that the stub took over it. It is the
 // evidence for a [Wait].
 type Served struct {
-	Key     string // the record that it loads, or the account that it is about; else empty
-	Reached Time
-	Took    time.Duration // as the answer reported it, or 0 if there was no answer
-	Failed  bool          // it got a retryable error, or no answer
+	Key       string // the record that it loads, or the account that it is about; else empty
+	Reached   Time
+	Took      time.Duration // as the answer reported it, or 0 if there was no answer
+	Failed    bool          // it got a retryable error, or no answer
+	Throttled bool          // it got a 429
 }
 
 // State is one line of a stub's final dump: a record's value, an account's balance,

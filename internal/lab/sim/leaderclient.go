@@ -136,6 +136,7 @@ func (s *peerLink) reply(sent *wire.Reply) {
 			s.leaderClient.onJobs(reply.Jobs)
 		} else if r := s.channel.remove(reply.Id); r != nil {
 			r.reply = reply
+			s.leaderClient.world.countPermit(reply.Permit)
 			if r.heard != nil {
 				r.heard(reply)
 			}

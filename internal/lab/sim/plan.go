@@ -68,6 +68,9 @@ func FreshSeed() uint64 {
 	if rand.IntN(8) == 0 {
 		return FirstSeedWithDeploys + rand.Uint64N(1e12)
 	}
+	if rand.IntN(10) == 0 {
+		return FirstSeedWithRates + rand.Uint64N(1e12)
+	}
 	switch rand.IntN(6) {
 	case 5:
 		return FirstSeedWithExpiringHolds + rand.Uint64N(1e12)
@@ -121,6 +124,7 @@ type servicePlan struct {
 	RemembersRefusals       bool
 	Concurrency, MaxBacklog int
 	Latency, KeyLifetime    time.Duration
+	Rate                    ratePlan
 }
 
 // dice is a run's only source of randomness.

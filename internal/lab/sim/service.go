@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
 )
@@ -28,6 +30,8 @@ type service struct {
 	answers  map[string]remembered // by key
 	void     map[string]bool       // keys that an operator has had it refuse from now on
 	versions [leaves]uint64        // of the accounts
+	limiter  *rate.Limiter
+	taken    int // how many requests its rate has let through
 }
 
 type remembered struct {
@@ -54,7 +58,7 @@ func (c caller) request(ctx context.Context, deadline time.Time, repeatable bool
 	land := func() {
 		served := driver.Answer{Kind: driver.Retry, Reason: "unavailable"}
 		if c.outages == 0 {
-			served = serve()
+			served = c.unlessThrottled(serve)
 		}
 		if c.mutings == 0 && !c.flake("service: an answer was lost") {
 			w.after(waiter.owner, c.delay(), func() {

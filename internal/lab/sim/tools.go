@@ -260,6 +260,7 @@ func (p *plan) complete(c *catalog.Catalog) {
 	p.Approval.configure(c)
 	p.Hosted.configure(c)
 	p.Traces.configure(c)
+	p.configureRates(c)
 }
 
 func must(err error) {

@@ -132,6 +132,7 @@ func (w *world) build() {
 	w.plan.drawHolds(w.result.Seed)
 	w.plan.drawHosted(w.result.Seed)
 	w.plan.drawTraces(w.result.Seed)
+	w.plan.drawRates(w.result.Seed)
 	if w.scenario != nil {
 		w.scenario(w.plan)
 	}

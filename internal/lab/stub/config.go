@@ -19,6 +19,17 @@ func Config(w *workload.Workload, urls map[string]string, claims string) []byte 
 	return configure(w, urls, claims, false)
 }
 
+// WithoutRates returns a workload whose configuration leaves the runtime to learn the services' rates.
+func WithoutRates(w *workload.Workload) *workload.Workload {
+	unlimited := *w
+	unlimited.Services = map[string]workload.Service{}
+	for name, service := range w.Services {
+		service.Rate = 0
+		unlimited.Services[name] = service
+	}
+	return &unlimited
+}
+
 // URLVariable is the environment variable that gives a gateway the URL of its front end to a service, such as LEDGER_URL.
 func URLVariable(service string) string { return strings.ToUpper(service) + "_URL" }
 
@@ -49,6 +60,9 @@ func configure(w *workload.Workload, urls map[string]string, claims string, fron
 		service["concurrency"] = max(inFlight(w, settings), maxConnections)
 		if NeedsHTTP2(w, name) && !frontends {
 			service["http2"] = true
+		}
+		if settings.Rate > 0 {
+			service["rate"] = settings.Rate
 		}
 		if settings.Dedupe != workload.DedupeKey {
 			service["dedupe"] = string(settings.Dedupe)

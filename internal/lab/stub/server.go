@@ -1,6 +1,7 @@
 package stub
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/soheilhy/cmux"
+	"golang.org/x/time/rate"
 
 	"sluice/internal/lab/cluster/delay"
 	"sluice/internal/lab/history"
@@ -54,6 +56,7 @@ type Server struct {
 	pending   atomic.Int64
 	outageEnd atomic.Int64 // a history.Time
 	habits    habits
+	limiter   *rate.Limiter // nil if it takes any number of requests
 
 	mu        sync.RWMutex // held for reading while the log is written
 	finished  bool
@@ -64,6 +67,9 @@ type Server struct {
 // NewServer returns the named service of a workload, logging to a run directory.
 func NewServer(name string, w *workload.Workload, seed uint64, dir string) (*Server, error) {
 	s := &Server{name: name, seed: seed, settings: w.Services[name], agenda: newAgenda(), done: make(chan struct{})}
+	if perSecond := s.settings.Rate; perSecond > 0 {
+		s.limiter = rate.NewLimiter(rate.Limit(perSecond), max(1, int(perSecond)))
+	}
 	var err error
 	s.service, err = NewService(name, Env{
 		Workload: w, Seed: seed, Now: history.Now,
@@ -219,8 +225,11 @@ type result struct {
 }
 
 func (r result) reply(reached time.Time) reply {
-	if r.Answer.Status == 0 {
+	switch r.Answer.Status {
+	case 0:
 		return reply{}
+	case http.StatusTooManyRequests: // it reports next to no time, so that none is subtracted from a wait
+		return reply{r.Answer, time.Microsecond}
 	}
 	return reply{r.Answer, time.Since(reached)}
 }
@@ -236,6 +245,10 @@ func (s *Server) unlessInOutage(r result) result {
 // then as soon as the result is known, which is at least lead before the answer is due if the latency allows.
 func (s *Server) take(req Request, arrived time.Time, lead time.Duration, then func(result)) {
 	call, fate := s.habits.distort(req, s.service.Receive(req)), s.nextFate()
+	if s.limiter != nil && !s.inOutage() && !s.limiter.Allow() {
+		then(result{tooManyRequests, cmp.Or(fate.Latency, s.settings.Latency.High), call.Key})
+		return
+	}
 	s.logRequest(call.Memo, req.Reached, fate)
 	if fate.TakesEffect {
 		s.pending.Add(1)
@@ -289,7 +302,10 @@ func (s *Server) logRequest(memo string, reached history.Time, fate Fate) {
 	}
 }
 
-var unavailable = failure(http.StatusServiceUnavailable, "try again")
+var (
+	unavailable     = failure(http.StatusServiceUnavailable, "try again")
+	tooManyRequests = failure(http.StatusTooManyRequests, "too many requests")
+)
 
 func (s *Server) apply(call Call) Answer {
 	defer s.pending.Add(-1)
@@ -309,7 +325,7 @@ type reply struct {
 
 func (r reply) served(key string, reached time.Time) history.Served {
 	failed := r.Status == 0 || r.Status == http.StatusServiceUnavailable
-	return history.Served{Key: key, Reached: history.At(reached), Took: r.took, Failed: failed}
+	return history.Served{Key: key, Reached: history.At(reached), Took: r.took, Failed: failed, Throttled: r.Status == http.StatusTooManyRequests}
 }
 
 func (r reply) eachField(set func(name, value string)) {
@@ -317,6 +333,9 @@ func (r reply) eachField(set func(name, value string)) {
 	set("Content-Type", "application/json")
 	if r.took != 0 {
 		set("Server-Timing", "total;dur="+strconv.FormatFloat(r.took.Seconds()*1000, 'f', 3, 64))
+	}
+	if r.Status == http.StatusTooManyRequests {
+		set("Retry-After", "1")
 	}
 	if r.Looked != 0 {
 		// The moment of the answer may be past a deadline which was still open when the service looked.

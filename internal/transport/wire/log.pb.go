@@ -334,6 +334,58 @@ func (Links_Followers) EnumDescriptor() ([]byte, []int) {
 	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79, 0}
 }
 
+type AskPermit_Need int32
+
+const (
+	AskPermit_NONE      AskPermit_Need = 0
+	AskPermit_URGENT    AskPermit_Need = 1 // a workflow may be waiting for it
+	AskPermit_DELIVERY  AskPermit_Need = 2
+	AskPermit_RETURNING AskPermit_Need = 3 // a delivery that has waited already
+)
+
+// Enum value maps for AskPermit_Need.
+var (
+	AskPermit_Need_name = map[int32]string{
+		0: "NONE",
+		1: "URGENT",
+		2: "DELIVERY",
+		3: "RETURNING",
+	}
+	AskPermit_Need_value = map[string]int32{
+		"NONE":      0,
+		"URGENT":    1,
+		"DELIVERY":  2,
+		"RETURNING": 3,
+	}
+)
+
+func (x AskPermit_Need) Enum() *AskPermit_Need {
+	p := new(AskPermit_Need)
+	*p = x
+	return p
+}
+
+func (x AskPermit_Need) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (AskPermit_Need) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_transport_wire_log_proto_enumTypes[6].Descriptor()
+}
+
+func (AskPermit_Need) Type() protoreflect.EnumType {
+	return &file_internal_transport_wire_log_proto_enumTypes[6]
+}
+
+func (x AskPermit_Need) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use AskPermit_Need.Descriptor instead.
+func (AskPermit_Need) EnumDescriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{85, 0}
+}
+
 type Result_Kind int32
 
 const (
@@ -370,11 +422,11 @@ func (x Result_Kind) String() string {
 }
 
 func (Result_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_transport_wire_log_proto_enumTypes[6].Descriptor()
+	return file_internal_transport_wire_log_proto_enumTypes[7].Descriptor()
 }
 
 func (Result_Kind) Type() protoreflect.EnumType {
-	return &file_internal_transport_wire_log_proto_enumTypes[6]
+	return &file_internal_transport_wire_log_proto_enumTypes[7]
 }
 
 func (x Result_Kind) Number() protoreflect.EnumNumber {
@@ -383,7 +435,7 @@ func (x Result_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Kind.Descriptor instead.
 func (Result_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{91, 0}
 }
 
 // Entry is the payload of one Raft entry, and the only way that time reaches
@@ -549,6 +601,7 @@ type Command struct {
 	//	*Command_HeartbeatBatch
 	//	*Command_Grant
 	//	*Command_Send
+	//	*Command_AskPermit
 	//	*Command_Report
 	//	*Command_Resolve
 	//	*Command_Query
@@ -860,6 +913,15 @@ func (x *Command) GetSend() *Send {
 	return nil
 }
 
+func (x *Command) GetAskPermit() *AskPermit {
+	if x != nil {
+		if x, ok := x.Body.(*Command_AskPermit); ok {
+			return x.AskPermit
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetReport() *Report {
 	if x != nil {
 		if x, ok := x.Body.(*Command_Report); ok {
@@ -1059,6 +1121,10 @@ type Command_Send struct {
 	Send *Send `protobuf:"bytes,14,opt,name=send,proto3,oneof"`
 }
 
+type Command_AskPermit struct {
+	AskPermit *AskPermit `protobuf:"bytes,1190,opt,name=ask_permit,json=askPermit,proto3,oneof"`
+}
+
 type Command_Report struct {
 	Report *Report `protobuf:"bytes,15,opt,name=report,proto3,oneof"`
 }
@@ -1150,6 +1216,8 @@ func (*Command_HeartbeatBatch) isCommand_Body() {}
 func (*Command_Grant) isCommand_Body() {}
 
 func (*Command_Send) isCommand_Body() {}
+
+func (*Command_AskPermit) isCommand_Body() {}
 
 func (*Command_Report) isCommand_Body() {}
 
@@ -1675,6 +1743,7 @@ type Reply struct {
 	Received      *Cursor    `protobuf:"bytes,303,opt,name=received,proto3" json:"received,omitempty"`                                 // to Chunks
 	Digest        *Digest    `protobuf:"bytes,701,opt,name=digest,proto3" json:"digest,omitempty"`                                     // to a HeartbeatBatch
 	MayCallAgain  bool       `protobuf:"varint,1020,opt,name=may_call_again,json=mayCallAgain,proto3" json:"may_call_again,omitempty"` // to a RETRY: the id was refused calls because one had been given up, and is no longer
+	Permit        *Permit    `protobuf:"bytes,1190,opt,name=permit,proto3" json:"permit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2071,6 +2140,13 @@ func (x *Reply) GetMayCallAgain() bool {
 		return x.MayCallAgain
 	}
 	return false
+}
+
+func (x *Reply) GetPermit() *Permit {
+	if x != nil {
+		return x.Permit
+	}
+	return nil
 }
 
 // Mark is a point in one history of the log. A copy that has gone its own way has another leadership there.
@@ -9125,6 +9201,237 @@ func (x *Send) GetNoEffect() bool {
 	return false
 }
 
+// AskPermit asks when one request may go to a service, and tells how the service has answered the gateway's earlier ones.
+type AskPermit struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Service              string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Key                  uint64                 `protobuf:"fixed64,2,opt,name=key,proto3" json:"key,omitempty"`                              // a hash, or 0 if it has none
+	PerSecond            float64                `protobuf:"fixed64,3,opt,name=per_second,json=perSecond,proto3" json:"per_second,omitempty"` // the configured rate, or 0
+	Need                 AskPermit_Need         `protobuf:"varint,4,opt,name=need,proto3,enum=sluice.wire.AskPermit_Need" json:"need,omitempty"`
+	MaxWaitUs            int64                  `protobuf:"varint,5,opt,name=max_wait_us,json=maxWaitUs,proto3" json:"max_wait_us,omitempty"`                                   // for the permit of an urgent request, or until a delivery asks again
+	Taken                uint32                 `protobuf:"varint,6,opt,name=taken,proto3" json:"taken,omitempty"`                                                              // requests that the service has answered since the gateway last told
+	UnpermittedPerSecond float64                `protobuf:"fixed64,7,opt,name=unpermitted_per_second,json=unpermittedPerSecond,proto3" json:"unpermitted_per_second,omitempty"` // what the gateway was sending until it heard that permits are needed
+	Throttled            *Throttled             `protobuf:"bytes,8,opt,name=throttled,proto3" json:"throttled,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *AskPermit) Reset() {
+	*x = AskPermit{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AskPermit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AskPermit) ProtoMessage() {}
+
+func (x *AskPermit) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AskPermit.ProtoReflect.Descriptor instead.
+func (*AskPermit) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{85}
+}
+
+func (x *AskPermit) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *AskPermit) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *AskPermit) GetPerSecond() float64 {
+	if x != nil {
+		return x.PerSecond
+	}
+	return 0
+}
+
+func (x *AskPermit) GetNeed() AskPermit_Need {
+	if x != nil {
+		return x.Need
+	}
+	return AskPermit_NONE
+}
+
+func (x *AskPermit) GetMaxWaitUs() int64 {
+	if x != nil {
+		return x.MaxWaitUs
+	}
+	return 0
+}
+
+func (x *AskPermit) GetTaken() uint32 {
+	if x != nil {
+		return x.Taken
+	}
+	return 0
+}
+
+func (x *AskPermit) GetUnpermittedPerSecond() float64 {
+	if x != nil {
+		return x.UnpermittedPerSecond
+	}
+	return 0
+}
+
+func (x *AskPermit) GetThrottled() *Throttled {
+	if x != nil {
+		return x.Throttled
+	}
+	return nil
+}
+
+// Throttled says that a service is turning requests away for their number.
+type Throttled struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SlowedUs      int64                  `protobuf:"varint,1,opt,name=slowed_us,json=slowedUs,proto3" json:"slowed_us,omitempty"` // of the last such request's permit
+	RetryAfterUs  int64                  `protobuf:"varint,2,opt,name=retry_after_us,json=retryAfterUs,proto3" json:"retry_after_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Throttled) Reset() {
+	*x = Throttled{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Throttled) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Throttled) ProtoMessage() {}
+
+func (x *Throttled) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Throttled.ProtoReflect.Descriptor instead.
+func (*Throttled) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86}
+}
+
+func (x *Throttled) GetSlowedUs() int64 {
+	if x != nil {
+		return x.SlowedUs
+	}
+	return 0
+}
+
+func (x *Throttled) GetRetryAfterUs() int64 {
+	if x != nil {
+		return x.RetryAfterUs
+	}
+	return 0
+}
+
+// Permit answers AskPermit.
+type Permit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Granted       bool                   `protobuf:"varint,1,opt,name=granted,proto3" json:"granted,omitempty"`
+	WaitUs        int64                  `protobuf:"varint,2,opt,name=wait_us,json=waitUs,proto3" json:"wait_us,omitempty"`           // until the request may go, or else until it should ask again
+	PerSecond     float64                `protobuf:"fixed64,3,opt,name=per_second,json=perSecond,proto3" json:"per_second,omitempty"` // the rate in force, or 0
+	SlowedUs      int64                  `protobuf:"varint,4,opt,name=slowed_us,json=slowedUs,proto3" json:"slowed_us,omitempty"`     // as in RateRow. A later one voids this permit
+	Paused        bool                   `protobuf:"varint,5,opt,name=paused,proto3" json:"paused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Permit) Reset() {
+	*x = Permit{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Permit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Permit) ProtoMessage() {}
+
+func (x *Permit) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Permit.ProtoReflect.Descriptor instead.
+func (*Permit) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87}
+}
+
+func (x *Permit) GetGranted() bool {
+	if x != nil {
+		return x.Granted
+	}
+	return false
+}
+
+func (x *Permit) GetWaitUs() int64 {
+	if x != nil {
+		return x.WaitUs
+	}
+	return 0
+}
+
+func (x *Permit) GetPerSecond() float64 {
+	if x != nil {
+		return x.PerSecond
+	}
+	return 0
+}
+
+func (x *Permit) GetSlowedUs() int64 {
+	if x != nil {
+		return x.SlowedUs
+	}
+	return 0
+}
+
+func (x *Permit) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
+}
+
 // Report ends a job.
 type Report struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -9135,13 +9442,14 @@ type Report struct {
 	Postponement  *Postponement          `protobuf:"bytes,90,opt,name=postponement,proto3" json:"postponement,omitempty"`      // in place of a result
 	Leadership    *uint64                `protobuf:"fixed64,260,opt,name=leadership,proto3,oneof" json:"leadership,omitempty"` // the effect's, if the result comes from a worker that may have outlived its log
 	Home          uint32                 `protobuf:"varint,5,opt,name=home,proto3" json:"home,omitempty"`                      // as in Job
+	Window        uint32                 `protobuf:"varint,1190,opt,name=window,proto3" json:"window,omitempty"`               // how many jobs the rate of its service can keep busy, or 0 for any number
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9153,7 +9461,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9166,7 +9474,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{85}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Report) GetEffect() uint64 {
@@ -9218,6 +9526,13 @@ func (x *Report) GetHome() uint32 {
 	return 0
 }
 
+func (x *Report) GetWindow() uint32 {
+	if x != nil {
+		return x.Window
+	}
+	return 0
+}
+
 // Postponement hands back a job that is failing, to be given out again after a pause.
 type Postponement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -9234,7 +9549,7 @@ type Postponement struct {
 
 func (x *Postponement) Reset() {
 	*x = Postponement{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9246,7 +9561,7 @@ func (x *Postponement) String() string {
 func (*Postponement) ProtoMessage() {}
 
 func (x *Postponement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9259,7 +9574,7 @@ func (x *Postponement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
 func (*Postponement) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Postponement) GetPauseUs() int64 {
@@ -9322,14 +9637,15 @@ type Failing struct {
 	// From level 3: see relay/running.go.
 	RunningUntilWallMs int64   `protobuf:"varint,870,opt,name=running_until_wall_ms,json=runningUntilWallMs,proto3" json:"running_until_wall_ms,omitempty"` // as in Result, for the requests of the effect's first
 	Grants             uint32  `protobuf:"varint,871,opt,name=grants,proto3" json:"grants,omitempty"`
-	Doubt              *Result `protobuf:"bytes,872,opt,name=doubt,proto3" json:"doubt,omitempty"` // its delivery has ended so, which the next relay only reports
+	Doubt              *Result `protobuf:"bytes,872,opt,name=doubt,proto3" json:"doubt,omitempty"`           // its delivery has ended so, which the next relay only reports
+	Throttled          uint32  `protobuf:"varint,1190,opt,name=throttled,proto3" json:"throttled,omitempty"` // how many of its requests were turned away for a rate or a quota
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Failing) Reset() {
 	*x = Failing{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9341,7 +9657,7 @@ func (x *Failing) String() string {
 func (*Failing) ProtoMessage() {}
 
 func (x *Failing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9354,7 +9670,7 @@ func (x *Failing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failing.ProtoReflect.Descriptor instead.
 func (*Failing) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Failing) GetCount() uint32 {
@@ -9413,6 +9729,13 @@ func (x *Failing) GetDoubt() *Result {
 	return nil
 }
 
+func (x *Failing) GetThrottled() uint32 {
+	if x != nil {
+		return x.Throttled
+	}
+	return 0
+}
+
 type Result struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Kind               Result_Kind            `protobuf:"varint,1,opt,name=kind,proto3,enum=sluice.wire.Result_Kind" json:"kind,omitempty"`
@@ -9438,7 +9761,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9450,7 +9773,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9463,7 +9786,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Result) GetKind() Result_Kind {
@@ -9585,7 +9908,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9597,7 +9920,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9610,7 +9933,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{89}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Receipt) GetBase() *Base {
@@ -9660,7 +9983,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9672,7 +9995,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9685,7 +10008,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{90}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *Digest) GetLeadership() uint64 {
@@ -9722,7 +10045,7 @@ type Standing_Call struct {
 
 func (x *Standing_Call) Reset() {
 	*x = Standing_Call{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9734,7 +10057,7 @@ func (x *Standing_Call) String() string {
 func (*Standing_Call) ProtoMessage() {}
 
 func (x *Standing_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9800,7 +10123,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"leadership\"S\n" +
 	"\x05Batch\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x120\n" +
-	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xb9\x11\n" +
+	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xf3\x11\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\aattempt\x18\x02 \x01(\v2\x14.sluice.wire.AttemptR\aattempt\x12+\n" +
@@ -9835,7 +10158,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\aforward\x18\x85\x02 \x01(\v2\x14.sluice.wire.ForwardH\x00R\aforward\x12F\n" +
 	"\x0fheartbeat_batch\x18\f \x01(\v2\x1b.sluice.wire.HeartbeatBatchH\x00R\x0eheartbeatBatch\x12*\n" +
 	"\x05grant\x18\r \x01(\v2\x12.sluice.wire.GrantH\x00R\x05grant\x12'\n" +
-	"\x04send\x18\x0e \x01(\v2\x11.sluice.wire.SendH\x00R\x04send\x12-\n" +
+	"\x04send\x18\x0e \x01(\v2\x11.sluice.wire.SendH\x00R\x04send\x128\n" +
+	"\n" +
+	"ask_permit\x18\xa6\t \x01(\v2\x16.sluice.wire.AskPermitH\x00R\taskPermit\x12-\n" +
 	"\x06report\x18\x0f \x01(\v2\x13.sluice.wire.ReportH\x00R\x06report\x125\n" +
 	"\aresolve\x18\x10 \x01(\v2\x19.sluice.v1.ResolveRequestH\x00R\aresolve\x12*\n" +
 	"\x05query\x18\x11 \x01(\v2\x12.sluice.wire.QueryH\x00R\x05query\x12*\n" +
@@ -9888,7 +10213,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"offered_by\x18\x84\x02 \x01(\tH\x00R\tofferedBy\x125\n" +
 	"\vhas_reached\x18\xb6\x02 \x01(\v2\x11.sluice.wire.MarkH\x00R\n" +
 	"hasReachedB\x06\n" +
-	"\x04body\"\xc3\x11\n" +
+	"\x04body\"\xf1\x11\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awall_ms\x18\xc8\x06 \x01(\x03R\x06wallMs\x12&\n" +
@@ -9948,7 +10273,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06chunks\x18\xae\x02 \x01(\v2\x13.sluice.wire.ChunksR\x06chunks\x120\n" +
 	"\breceived\x18\xaf\x02 \x01(\v2\x13.sluice.wire.CursorR\breceived\x12,\n" +
 	"\x06digest\x18\xbd\x05 \x01(\v2\x13.sluice.wire.DigestR\x06digest\x12%\n" +
-	"\x0emay_call_again\x18\xfc\a \x01(\bR\fmayCallAgain\"B\n" +
+	"\x0emay_call_again\x18\xfc\a \x01(\bR\fmayCallAgain\x12,\n" +
+	"\x06permit\x18\xa6\t \x01(\v2\x13.sluice.wire.PermitR\x06permit\"B\n" +
 	"\x04Mark\x12\x1e\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\x06R\n" +
@@ -10647,7 +10973,33 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06number\x18\x03 \x01(\rR\x06number\x12(\n" +
 	"\x10deadline_wall_ns\x18\x04 \x01(\x03R\x0edeadlineWallNs\x12\x12\n" +
 	"\x04home\x18\x05 \x01(\rR\x04home\x12\x1b\n" +
-	"\tno_effect\x18Z \x01(\bR\bnoEffect\"\x8b\x02\n" +
+	"\tno_effect\x18Z \x01(\bR\bnoEffect\"\xe4\x02\n" +
+	"\tAskPermit\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x1d\n" +
+	"\n" +
+	"per_second\x18\x03 \x01(\x01R\tperSecond\x12/\n" +
+	"\x04need\x18\x04 \x01(\x0e2\x1b.sluice.wire.AskPermit.NeedR\x04need\x12\x1e\n" +
+	"\vmax_wait_us\x18\x05 \x01(\x03R\tmaxWaitUs\x12\x14\n" +
+	"\x05taken\x18\x06 \x01(\rR\x05taken\x124\n" +
+	"\x16unpermitted_per_second\x18\a \x01(\x01R\x14unpermittedPerSecond\x124\n" +
+	"\tthrottled\x18\b \x01(\v2\x16.sluice.wire.ThrottledR\tthrottled\"9\n" +
+	"\x04Need\x12\b\n" +
+	"\x04NONE\x10\x00\x12\n" +
+	"\n" +
+	"\x06URGENT\x10\x01\x12\f\n" +
+	"\bDELIVERY\x10\x02\x12\r\n" +
+	"\tRETURNING\x10\x03\"N\n" +
+	"\tThrottled\x12\x1b\n" +
+	"\tslowed_us\x18\x01 \x01(\x03R\bslowedUs\x12$\n" +
+	"\x0eretry_after_us\x18\x02 \x01(\x03R\fretryAfterUs\"\x8f\x01\n" +
+	"\x06Permit\x12\x18\n" +
+	"\agranted\x18\x01 \x01(\bR\agranted\x12\x17\n" +
+	"\await_us\x18\x02 \x01(\x03R\x06waitUs\x12\x1d\n" +
+	"\n" +
+	"per_second\x18\x03 \x01(\x01R\tperSecond\x12\x1b\n" +
+	"\tslowed_us\x18\x04 \x01(\x03R\bslowedUs\x12\x16\n" +
+	"\x06paused\x18\x05 \x01(\bR\x06paused\"\xa4\x02\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\x12\x14\n" +
 	"\x05grant\x18\x02 \x01(\x04R\x05grant\x12+\n" +
@@ -10659,7 +11011,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"leadership\x18\x84\x02 \x01(\x06H\x00R\n" +
 	"leadership\x88\x01\x01\x12\x12\n" +
-	"\x04home\x18\x05 \x01(\rR\x04homeB\r\n" +
+	"\x04home\x18\x05 \x01(\rR\x04home\x12\x17\n" +
+	"\x06window\x18\xa6\t \x01(\rR\x06windowB\r\n" +
 	"\v_leadership\"\xed\x01\n" +
 	"\fPostponement\x12\x19\n" +
 	"\bpause_us\x18\x01 \x01(\x03R\apauseUs\x12\x1b\n" +
@@ -10670,7 +11023,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"never_sent\x18\xd7\x01 \x01(\bR\tneverSent\x12 \n" +
 	"\vhold_unused\x18\xa4\a \x01(\bR\n" +
-	"holdUnused\"\x90\x02\n" +
+	"holdUnused\"\xaf\x02\n" +
 	"\aFailing\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\"\n" +
 	"\rfirst_wall_ms\x18\x02 \x01(\x03R\vfirstWallMs\x12 \n" +
@@ -10680,7 +11033,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04sent\x18\xd7\x01 \x01(\bR\x04sent\x122\n" +
 	"\x15running_until_wall_ms\x18\xe6\x06 \x01(\x03R\x12runningUntilWallMs\x12\x17\n" +
 	"\x06grants\x18\xe7\x06 \x01(\rR\x06grants\x12*\n" +
-	"\x05doubt\x18\xe8\x06 \x01(\v2\x13.sluice.wire.ResultR\x05doubt\"\xde\x04\n" +
+	"\x05doubt\x18\xe8\x06 \x01(\v2\x13.sluice.wire.ResultR\x05doubt\x12\x1d\n" +
+	"\tthrottled\x18\xa6\t \x01(\rR\tthrottled\"\xde\x04\n" +
 	"\x06Result\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.sluice.wire.Result.KindR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
@@ -10731,8 +11085,8 @@ func file_internal_transport_wire_log_proto_rawDescGZIP() []byte {
 	return file_internal_transport_wire_log_proto_rawDescData
 }
 
-var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 94)
+var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
+var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 97)
 var file_internal_transport_wire_log_proto_goTypes = []any{
 	(Base_State)(0),                     // 0: sluice.wire.Base.State
 	(Op_Kind)(0),                        // 1: sluice.wire.Op.Kind
@@ -10740,334 +11094,342 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(Verdict_Kind)(0),                   // 3: sluice.wire.Verdict.Kind
 	(Payload_Strings)(0),                // 4: sluice.wire.Payload.Strings
 	(Links_Followers)(0),                // 5: sluice.wire.Links.Followers
-	(Result_Kind)(0),                    // 6: sluice.wire.Result.Kind
-	(*Entry)(nil),                       // 7: sluice.wire.Entry
-	(*Batch)(nil),                       // 8: sluice.wire.Batch
-	(*Command)(nil),                     // 9: sluice.wire.Command
-	(*Query)(nil),                       // 10: sluice.wire.Query
-	(*Reply)(nil),                       // 11: sluice.wire.Reply
-	(*Mark)(nil),                        // 12: sluice.wire.Mark
-	(*Lookup)(nil),                      // 13: sluice.wire.Lookup
-	(*Home)(nil),                        // 14: sluice.wire.Home
-	(*Pause)(nil),                       // 15: sluice.wire.Pause
-	(*HomeReplica)(nil),                 // 16: sluice.wire.HomeReplica
-	(*Placement)(nil),                   // 17: sluice.wire.Placement
-	(*Cursor)(nil),                      // 18: sluice.wire.Cursor
-	(*Chunk)(nil),                       // 19: sluice.wire.Chunk
-	(*Pull)(nil),                        // 20: sluice.wire.Pull
-	(*Chunks)(nil),                      // 21: sluice.wire.Chunks
-	(*Attempt)(nil),                     // 22: sluice.wire.Attempt
-	(*Begin)(nil),                       // 23: sluice.wire.Begin
-	(*Base)(nil),                        // 24: sluice.wire.Base
-	(*Probe)(nil),                       // 25: sluice.wire.Probe
-	(*Read)(nil),                        // 26: sluice.wire.Read
-	(*Watch)(nil),                       // 27: sluice.wire.Watch
-	(*Watched)(nil),                     // 28: sluice.wire.Watched
-	(*OpaqueRead)(nil),                  // 29: sluice.wire.OpaqueRead
-	(*LogCall)(nil),                     // 30: sluice.wire.LogCall
-	(*ErasingTools)(nil),                // 31: sluice.wire.ErasingTools
-	(*PendingCall)(nil),                 // 32: sluice.wire.PendingCall
-	(*Undo)(nil),                        // 33: sluice.wire.Undo
-	(*Seal)(nil),                        // 34: sluice.wire.Seal
-	(*Told)(nil),                        // 35: sluice.wire.Told
-	(*Answers)(nil),                     // 36: sluice.wire.Answers
-	(*Standing)(nil),                    // 37: sluice.wire.Standing
-	(*Ask)(nil),                         // 38: sluice.wire.Ask
-	(*Access)(nil),                      // 39: sluice.wire.Access
-	(*Search)(nil),                      // 40: sluice.wire.Search
-	(*Op)(nil),                          // 41: sluice.wire.Op
-	(*Held)(nil),                        // 42: sluice.wire.Held
-	(*Stale)(nil),                       // 43: sluice.wire.Stale
-	(*Refusal)(nil),                     // 44: sluice.wire.Refusal
-	(*KeepAlive)(nil),                   // 45: sluice.wire.KeepAlive
-	(*Abort)(nil),                       // 46: sluice.wire.Abort
-	(*Submit)(nil),                      // 47: sluice.wire.Submit
-	(*Excuse)(nil),                      // 48: sluice.wire.Excuse
-	(*PauseWithReads)(nil),              // 49: sluice.wire.PauseWithReads
-	(*BuriedRead)(nil),                  // 50: sluice.wire.BuriedRead
-	(*Take)(nil),                        // 51: sluice.wire.Take
-	(*Decider)(nil),                     // 52: sluice.wire.Decider
-	(*Intents)(nil),                     // 53: sluice.wire.Intents
-	(*BranchMark)(nil),                  // 54: sluice.wire.BranchMark
-	(*Intent)(nil),                      // 55: sluice.wire.Intent
-	(*StoppedIntent)(nil),               // 56: sluice.wire.StoppedIntent
-	(*Verdicts)(nil),                    // 57: sluice.wire.Verdicts
-	(*Steps)(nil),                       // 58: sluice.wire.Steps
-	(*Step)(nil),                        // 59: sluice.wire.Step
-	(*Verdict)(nil),                     // 60: sluice.wire.Verdict
-	(*Row)(nil),                         // 61: sluice.wire.Row
-	(*Join)(nil),                        // 62: sluice.wire.Join
-	(*Configure)(nil),                   // 63: sluice.wire.Configure
-	(*EarlierSchema)(nil),               // 64: sluice.wire.EarlierSchema
-	(*EarlierRequests)(nil),             // 65: sluice.wire.EarlierRequests
-	(*EarlierOutcomeMemory)(nil),        // 66: sluice.wire.EarlierOutcomeMemory
-	(*Configuration)(nil),               // 67: sluice.wire.Configuration
-	(*Declare)(nil),                     // 68: sluice.wire.Declare
-	(*DroppedTool)(nil),                 // 69: sluice.wire.DroppedTool
-	(*EarlierLifetime)(nil),             // 70: sluice.wire.EarlierLifetime
-	(*LoweredLifetime)(nil),             // 71: sluice.wire.LoweredLifetime
-	(*Leave)(nil),                       // 72: sluice.wire.Leave
-	(*Identity)(nil),                    // 73: sluice.wire.Identity
-	(*Settings)(nil),                    // 74: sluice.wire.Settings
-	(*EmbeddedCollection)(nil),          // 75: sluice.wire.EmbeddedCollection
-	(*Route)(nil),                       // 76: sluice.wire.Route
-	(*ServiceLimits)(nil),               // 77: sluice.wire.ServiceLimits
-	(*HeartbeatBatch)(nil),              // 78: sluice.wire.HeartbeatBatch
-	(*Offers)(nil),                      // 79: sluice.wire.Offers
-	(*Offer)(nil),                       // 80: sluice.wire.Offer
-	(*Forward)(nil),                     // 81: sluice.wire.Forward
-	(*Ticket)(nil),                      // 82: sluice.wire.Ticket
-	(*Grant)(nil),                       // 83: sluice.wire.Grant
-	(*Payload)(nil),                     // 84: sluice.wire.Payload
-	(*Effect)(nil),                      // 85: sluice.wire.Effect
-	(*Links)(nil),                       // 86: sluice.wire.Links
-	(*Write)(nil),                       // 87: sluice.wire.Write
-	(*Reference)(nil),                   // 88: sluice.wire.Reference
-	(*Job)(nil),                         // 89: sluice.wire.Job
-	(*Assigned)(nil),                    // 90: sluice.wire.Assigned
-	(*Send)(nil),                        // 91: sluice.wire.Send
-	(*Report)(nil),                      // 92: sluice.wire.Report
-	(*Postponement)(nil),                // 93: sluice.wire.Postponement
-	(*Failing)(nil),                     // 94: sluice.wire.Failing
-	(*Result)(nil),                      // 95: sluice.wire.Result
-	(*Receipt)(nil),                     // 96: sluice.wire.Receipt
-	(*Digest)(nil),                      // 97: sluice.wire.Digest
-	nil,                                 // 98: sluice.wire.Command.TimeoutsMsEntry
-	nil,                                 // 99: sluice.wire.Command.LifetimesMsEntry
-	(*Standing_Call)(nil),               // 100: sluice.wire.Standing.Call
-	(*api.GetSubmissionRequest)(nil),    // 101: sluice.v1.GetSubmissionRequest
-	(*api.SteerRequest)(nil),            // 102: sluice.v1.SteerRequest
-	(*api.RecordSteps)(nil),             // 103: sluice.v1.RecordSteps
-	(*api.Release)(nil),                 // 104: sluice.v1.Release
-	(*api.ResolveRequest)(nil),          // 105: sluice.v1.ResolveRequest
-	(*api.ApprovalDecision)(nil),        // 106: sluice.v1.ApprovalDecision
-	(*api.GetOutcomeRequest)(nil),       // 107: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 108: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 109: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 110: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 111: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 112: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 113: sluice.v1.ListSubmissionsRequest
-	(*api.ListResolutionsRequest)(nil),  // 114: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 115: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 116: sluice.v1.ListApprovalsRequest
-	(*api.Error)(nil),                   // 117: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 118: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 119: sluice.v1.Status
-	(*api.HotResource)(nil),             // 120: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 121: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 122: sluice.v1.ListWorkflowsResponse
-	(*api.Submission)(nil),              // 123: sluice.v1.Submission
-	(*api.Assignment)(nil),              // 124: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 125: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 126: sluice.v1.ListApprovalsResponse
-	(*api.Preview)(nil),                 // 127: sluice.v1.Preview
-	(*api.SubmitRequest)(nil),           // 128: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 129: sluice.v1.Take
-	(*api.ConfigureRequest)(nil),        // 130: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 131: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 132: sluice.v1.Declaration
-	(*api.Invocation)(nil),              // 133: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 134: sluice.v1.Return
+	(AskPermit_Need)(0),                 // 6: sluice.wire.AskPermit.Need
+	(Result_Kind)(0),                    // 7: sluice.wire.Result.Kind
+	(*Entry)(nil),                       // 8: sluice.wire.Entry
+	(*Batch)(nil),                       // 9: sluice.wire.Batch
+	(*Command)(nil),                     // 10: sluice.wire.Command
+	(*Query)(nil),                       // 11: sluice.wire.Query
+	(*Reply)(nil),                       // 12: sluice.wire.Reply
+	(*Mark)(nil),                        // 13: sluice.wire.Mark
+	(*Lookup)(nil),                      // 14: sluice.wire.Lookup
+	(*Home)(nil),                        // 15: sluice.wire.Home
+	(*Pause)(nil),                       // 16: sluice.wire.Pause
+	(*HomeReplica)(nil),                 // 17: sluice.wire.HomeReplica
+	(*Placement)(nil),                   // 18: sluice.wire.Placement
+	(*Cursor)(nil),                      // 19: sluice.wire.Cursor
+	(*Chunk)(nil),                       // 20: sluice.wire.Chunk
+	(*Pull)(nil),                        // 21: sluice.wire.Pull
+	(*Chunks)(nil),                      // 22: sluice.wire.Chunks
+	(*Attempt)(nil),                     // 23: sluice.wire.Attempt
+	(*Begin)(nil),                       // 24: sluice.wire.Begin
+	(*Base)(nil),                        // 25: sluice.wire.Base
+	(*Probe)(nil),                       // 26: sluice.wire.Probe
+	(*Read)(nil),                        // 27: sluice.wire.Read
+	(*Watch)(nil),                       // 28: sluice.wire.Watch
+	(*Watched)(nil),                     // 29: sluice.wire.Watched
+	(*OpaqueRead)(nil),                  // 30: sluice.wire.OpaqueRead
+	(*LogCall)(nil),                     // 31: sluice.wire.LogCall
+	(*ErasingTools)(nil),                // 32: sluice.wire.ErasingTools
+	(*PendingCall)(nil),                 // 33: sluice.wire.PendingCall
+	(*Undo)(nil),                        // 34: sluice.wire.Undo
+	(*Seal)(nil),                        // 35: sluice.wire.Seal
+	(*Told)(nil),                        // 36: sluice.wire.Told
+	(*Answers)(nil),                     // 37: sluice.wire.Answers
+	(*Standing)(nil),                    // 38: sluice.wire.Standing
+	(*Ask)(nil),                         // 39: sluice.wire.Ask
+	(*Access)(nil),                      // 40: sluice.wire.Access
+	(*Search)(nil),                      // 41: sluice.wire.Search
+	(*Op)(nil),                          // 42: sluice.wire.Op
+	(*Held)(nil),                        // 43: sluice.wire.Held
+	(*Stale)(nil),                       // 44: sluice.wire.Stale
+	(*Refusal)(nil),                     // 45: sluice.wire.Refusal
+	(*KeepAlive)(nil),                   // 46: sluice.wire.KeepAlive
+	(*Abort)(nil),                       // 47: sluice.wire.Abort
+	(*Submit)(nil),                      // 48: sluice.wire.Submit
+	(*Excuse)(nil),                      // 49: sluice.wire.Excuse
+	(*PauseWithReads)(nil),              // 50: sluice.wire.PauseWithReads
+	(*BuriedRead)(nil),                  // 51: sluice.wire.BuriedRead
+	(*Take)(nil),                        // 52: sluice.wire.Take
+	(*Decider)(nil),                     // 53: sluice.wire.Decider
+	(*Intents)(nil),                     // 54: sluice.wire.Intents
+	(*BranchMark)(nil),                  // 55: sluice.wire.BranchMark
+	(*Intent)(nil),                      // 56: sluice.wire.Intent
+	(*StoppedIntent)(nil),               // 57: sluice.wire.StoppedIntent
+	(*Verdicts)(nil),                    // 58: sluice.wire.Verdicts
+	(*Steps)(nil),                       // 59: sluice.wire.Steps
+	(*Step)(nil),                        // 60: sluice.wire.Step
+	(*Verdict)(nil),                     // 61: sluice.wire.Verdict
+	(*Row)(nil),                         // 62: sluice.wire.Row
+	(*Join)(nil),                        // 63: sluice.wire.Join
+	(*Configure)(nil),                   // 64: sluice.wire.Configure
+	(*EarlierSchema)(nil),               // 65: sluice.wire.EarlierSchema
+	(*EarlierRequests)(nil),             // 66: sluice.wire.EarlierRequests
+	(*EarlierOutcomeMemory)(nil),        // 67: sluice.wire.EarlierOutcomeMemory
+	(*Configuration)(nil),               // 68: sluice.wire.Configuration
+	(*Declare)(nil),                     // 69: sluice.wire.Declare
+	(*DroppedTool)(nil),                 // 70: sluice.wire.DroppedTool
+	(*EarlierLifetime)(nil),             // 71: sluice.wire.EarlierLifetime
+	(*LoweredLifetime)(nil),             // 72: sluice.wire.LoweredLifetime
+	(*Leave)(nil),                       // 73: sluice.wire.Leave
+	(*Identity)(nil),                    // 74: sluice.wire.Identity
+	(*Settings)(nil),                    // 75: sluice.wire.Settings
+	(*EmbeddedCollection)(nil),          // 76: sluice.wire.EmbeddedCollection
+	(*Route)(nil),                       // 77: sluice.wire.Route
+	(*ServiceLimits)(nil),               // 78: sluice.wire.ServiceLimits
+	(*HeartbeatBatch)(nil),              // 79: sluice.wire.HeartbeatBatch
+	(*Offers)(nil),                      // 80: sluice.wire.Offers
+	(*Offer)(nil),                       // 81: sluice.wire.Offer
+	(*Forward)(nil),                     // 82: sluice.wire.Forward
+	(*Ticket)(nil),                      // 83: sluice.wire.Ticket
+	(*Grant)(nil),                       // 84: sluice.wire.Grant
+	(*Payload)(nil),                     // 85: sluice.wire.Payload
+	(*Effect)(nil),                      // 86: sluice.wire.Effect
+	(*Links)(nil),                       // 87: sluice.wire.Links
+	(*Write)(nil),                       // 88: sluice.wire.Write
+	(*Reference)(nil),                   // 89: sluice.wire.Reference
+	(*Job)(nil),                         // 90: sluice.wire.Job
+	(*Assigned)(nil),                    // 91: sluice.wire.Assigned
+	(*Send)(nil),                        // 92: sluice.wire.Send
+	(*AskPermit)(nil),                   // 93: sluice.wire.AskPermit
+	(*Throttled)(nil),                   // 94: sluice.wire.Throttled
+	(*Permit)(nil),                      // 95: sluice.wire.Permit
+	(*Report)(nil),                      // 96: sluice.wire.Report
+	(*Postponement)(nil),                // 97: sluice.wire.Postponement
+	(*Failing)(nil),                     // 98: sluice.wire.Failing
+	(*Result)(nil),                      // 99: sluice.wire.Result
+	(*Receipt)(nil),                     // 100: sluice.wire.Receipt
+	(*Digest)(nil),                      // 101: sluice.wire.Digest
+	nil,                                 // 102: sluice.wire.Command.TimeoutsMsEntry
+	nil,                                 // 103: sluice.wire.Command.LifetimesMsEntry
+	(*Standing_Call)(nil),               // 104: sluice.wire.Standing.Call
+	(*api.GetSubmissionRequest)(nil),    // 105: sluice.v1.GetSubmissionRequest
+	(*api.SteerRequest)(nil),            // 106: sluice.v1.SteerRequest
+	(*api.RecordSteps)(nil),             // 107: sluice.v1.RecordSteps
+	(*api.Release)(nil),                 // 108: sluice.v1.Release
+	(*api.ResolveRequest)(nil),          // 109: sluice.v1.ResolveRequest
+	(*api.ApprovalDecision)(nil),        // 110: sluice.v1.ApprovalDecision
+	(*api.GetOutcomeRequest)(nil),       // 111: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 112: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 113: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 114: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 115: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 116: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 117: sluice.v1.ListSubmissionsRequest
+	(*api.ListResolutionsRequest)(nil),  // 118: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 119: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 120: sluice.v1.ListApprovalsRequest
+	(*api.Error)(nil),                   // 121: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 122: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 123: sluice.v1.Status
+	(*api.HotResource)(nil),             // 124: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 125: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 126: sluice.v1.ListWorkflowsResponse
+	(*api.Submission)(nil),              // 127: sluice.v1.Submission
+	(*api.Assignment)(nil),              // 128: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 129: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 130: sluice.v1.ListApprovalsResponse
+	(*api.Preview)(nil),                 // 131: sluice.v1.Preview
+	(*api.SubmitRequest)(nil),           // 132: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 133: sluice.v1.Take
+	(*api.ConfigureRequest)(nil),        // 134: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 135: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 136: sluice.v1.Declaration
+	(*api.Invocation)(nil),              // 137: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 138: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
-	8,   // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
-	9,   // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
-	22,  // 2: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
-	13,  // 3: sluice.wire.Command.lookup:type_name -> sluice.wire.Lookup
-	98,  // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
-	99,  // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
-	31,  // 6: sluice.wire.Command.erasing_tools:type_name -> sluice.wire.ErasingTools
-	23,  // 7: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
-	26,  // 8: sluice.wire.Command.read:type_name -> sluice.wire.Read
-	29,  // 9: sluice.wire.Command.opaque_read:type_name -> sluice.wire.OpaqueRead
-	30,  // 10: sluice.wire.Command.log_call:type_name -> sluice.wire.LogCall
-	33,  // 11: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
-	34,  // 12: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
-	45,  // 13: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
-	46,  // 14: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
-	47,  // 15: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
-	101, // 16: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
-	102, // 17: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
-	51,  // 18: sluice.wire.Command.take:type_name -> sluice.wire.Take
-	103, // 19: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
-	104, // 20: sluice.wire.Command.release:type_name -> sluice.v1.Release
-	49,  // 21: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
-	48,  // 22: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
-	62,  // 23: sluice.wire.Command.join:type_name -> sluice.wire.Join
-	63,  // 24: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
-	68,  // 25: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
-	81,  // 26: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
-	78,  // 27: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
-	83,  // 28: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	91,  // 29: sluice.wire.Command.send:type_name -> sluice.wire.Send
-	92,  // 30: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	105, // 31: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
-	10,  // 32: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	72,  // 33: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
-	44,  // 34: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
-	106, // 35: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
-	57,  // 36: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
-	21,  // 37: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
-	14,  // 38: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
-	15,  // 39: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
-	22,  // 40: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
-	13,  // 41: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
-	20,  // 42: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
-	22,  // 43: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
-	25,  // 44: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
-	40,  // 45: sluice.wire.Query.search:type_name -> sluice.wire.Search
-	29,  // 46: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	90,  // 47: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	107, // 48: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	108, // 49: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	109, // 50: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	110, // 51: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	111, // 52: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	112, // 53: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	113, // 54: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	114, // 55: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	115, // 56: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	116, // 57: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	36,  // 58: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
-	12,  // 59: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	117, // 60: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	118, // 61: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
-	24,  // 62: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
-	32,  // 63: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	89,  // 64: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
-	43,  // 65: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	84,  // 66: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
-	50,  // 67: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
-	37,  // 68: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
-	73,  // 69: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	67,  // 70: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	119, // 71: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	120, // 72: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	121, // 73: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	122, // 74: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	85,  // 75: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	56,  // 76: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	123, // 77: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	123, // 78: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	124, // 79: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	125, // 80: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	126, // 81: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
-	13,  // 82: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
-	17,  // 83: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
-	21,  // 84: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
-	18,  // 85: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	97,  // 86: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
-	16,  // 87: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
-	14,  // 88: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
-	19,  // 89: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
-	18,  // 90: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
-	18,  // 91: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
-	0,   // 92: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	24,  // 93: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	24,  // 94: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	24,  // 95: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	27,  // 96: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
-	28,  // 97: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
-	39,  // 98: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
-	40,  // 99: sluice.wire.Watched.search:type_name -> sluice.wire.Search
-	22,  // 100: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
-	32,  // 101: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	35,  // 102: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
-	95,  // 103: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
-	39,  // 104: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	29,  // 105: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
-	40,  // 106: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
-	42,  // 107: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	47,  // 108: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	117, // 109: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	38,  // 110: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	52,  // 111: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	50,  // 112: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
-	37,  // 113: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
-	35,  // 114: sluice.wire.Seal.told:type_name -> sluice.wire.Told
-	35,  // 115: sluice.wire.Answers.told:type_name -> sluice.wire.Told
-	100, // 116: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	127, // 117: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	24,  // 118: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	41,  // 119: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	1,   // 120: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	60,  // 121: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	117, // 122: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	84,  // 123: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
-	117, // 124: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
-	50,  // 125: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	128, // 126: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	104, // 127: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	50,  // 128: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	29,  // 129: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	95,  // 130: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	129, // 131: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	2,   // 132: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	55,  // 133: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	54,  // 134: sluice.wire.Intents.unfinished:type_name -> sluice.wire.BranchMark
-	60,  // 135: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	54,  // 136: sluice.wire.Verdicts.finished:type_name -> sluice.wire.BranchMark
-	59,  // 137: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	41,  // 138: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	95,  // 139: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	3,   // 140: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	61,  // 141: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	74,  // 142: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	73,  // 143: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	130, // 144: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	74,  // 145: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	64,  // 146: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	71,  // 147: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	69,  // 148: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	65,  // 149: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	76,  // 150: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	131, // 151: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	70,  // 152: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	71,  // 153: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	69,  // 154: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	64,  // 155: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	66,  // 156: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	132, // 157: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	132, // 158: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	74,  // 159: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	69,  // 160: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	77,  // 161: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	76,  // 162: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	75,  // 163: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	79,  // 164: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	97,  // 165: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	80,  // 166: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	133, // 167: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	134, // 168: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	92,  // 169: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	91,  // 170: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	4,   // 171: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	87,  // 172: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	88,  // 173: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	95,  // 174: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	94,  // 175: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	86,  // 176: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	41,  // 177: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	32,  // 178: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	5,   // 179: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	85,  // 180: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	53,  // 181: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	81,  // 182: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	95,  // 183: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	93,  // 184: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	94,  // 185: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	95,  // 186: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	6,   // 187: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	60,  // 188: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	24,  // 189: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	29,  // 190: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	95,  // 191: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	192, // [192:192] is the sub-list for method output_type
-	192, // [192:192] is the sub-list for method input_type
-	192, // [192:192] is the sub-list for extension type_name
-	192, // [192:192] is the sub-list for extension extendee
-	0,   // [0:192] is the sub-list for field type_name
+	9,   // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
+	10,  // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
+	23,  // 2: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
+	14,  // 3: sluice.wire.Command.lookup:type_name -> sluice.wire.Lookup
+	102, // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
+	103, // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
+	32,  // 6: sluice.wire.Command.erasing_tools:type_name -> sluice.wire.ErasingTools
+	24,  // 7: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
+	27,  // 8: sluice.wire.Command.read:type_name -> sluice.wire.Read
+	30,  // 9: sluice.wire.Command.opaque_read:type_name -> sluice.wire.OpaqueRead
+	31,  // 10: sluice.wire.Command.log_call:type_name -> sluice.wire.LogCall
+	34,  // 11: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
+	35,  // 12: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
+	46,  // 13: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
+	47,  // 14: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
+	48,  // 15: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
+	105, // 16: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
+	106, // 17: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
+	52,  // 18: sluice.wire.Command.take:type_name -> sluice.wire.Take
+	107, // 19: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
+	108, // 20: sluice.wire.Command.release:type_name -> sluice.v1.Release
+	50,  // 21: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
+	49,  // 22: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
+	63,  // 23: sluice.wire.Command.join:type_name -> sluice.wire.Join
+	64,  // 24: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
+	69,  // 25: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
+	82,  // 26: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
+	79,  // 27: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
+	84,  // 28: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	92,  // 29: sluice.wire.Command.send:type_name -> sluice.wire.Send
+	93,  // 30: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
+	96,  // 31: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	109, // 32: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	11,  // 33: sluice.wire.Command.query:type_name -> sluice.wire.Query
+	73,  // 34: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	45,  // 35: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
+	110, // 36: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
+	58,  // 37: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
+	22,  // 38: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
+	15,  // 39: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
+	16,  // 40: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
+	23,  // 41: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
+	14,  // 42: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
+	21,  // 43: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
+	23,  // 44: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
+	26,  // 45: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
+	41,  // 46: sluice.wire.Query.search:type_name -> sluice.wire.Search
+	30,  // 47: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
+	91,  // 48: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	111, // 49: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	112, // 50: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	113, // 51: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	114, // 52: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	115, // 53: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	116, // 54: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	117, // 55: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	118, // 56: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	119, // 57: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	120, // 58: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	37,  // 59: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
+	13,  // 60: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
+	121, // 61: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	122, // 62: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	25,  // 63: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
+	33,  // 64: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
+	90,  // 65: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	44,  // 66: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
+	85,  // 67: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
+	51,  // 68: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
+	38,  // 69: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
+	74,  // 70: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	68,  // 71: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	123, // 72: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	124, // 73: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	125, // 74: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	126, // 75: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	86,  // 76: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	57,  // 77: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
+	127, // 78: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	127, // 79: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	128, // 80: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	129, // 81: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	130, // 82: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	14,  // 83: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
+	18,  // 84: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
+	22,  // 85: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
+	19,  // 86: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
+	101, // 87: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	95,  // 88: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
+	17,  // 89: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
+	15,  // 90: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
+	20,  // 91: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
+	19,  // 92: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
+	19,  // 93: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
+	0,   // 94: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
+	25,  // 95: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	25,  // 96: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	25,  // 97: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	28,  // 98: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
+	29,  // 99: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
+	40,  // 100: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
+	41,  // 101: sluice.wire.Watched.search:type_name -> sluice.wire.Search
+	23,  // 102: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
+	33,  // 103: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
+	36,  // 104: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
+	99,  // 105: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	40,  // 106: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	30,  // 107: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
+	41,  // 108: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
+	43,  // 109: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	48,  // 110: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	121, // 111: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	39,  // 112: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	53,  // 113: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	51,  // 114: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	38,  // 115: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
+	36,  // 116: sluice.wire.Seal.told:type_name -> sluice.wire.Told
+	36,  // 117: sluice.wire.Answers.told:type_name -> sluice.wire.Told
+	104, // 118: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	131, // 119: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	25,  // 120: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	42,  // 121: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	1,   // 122: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	61,  // 123: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	121, // 124: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	85,  // 125: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
+	121, // 126: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	51,  // 127: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
+	132, // 128: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	108, // 129: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	51,  // 130: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	30,  // 131: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	99,  // 132: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	133, // 133: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	2,   // 134: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	56,  // 135: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	55,  // 136: sluice.wire.Intents.unfinished:type_name -> sluice.wire.BranchMark
+	61,  // 137: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	55,  // 138: sluice.wire.Verdicts.finished:type_name -> sluice.wire.BranchMark
+	60,  // 139: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	42,  // 140: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	99,  // 141: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	3,   // 142: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	62,  // 143: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	75,  // 144: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	74,  // 145: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	134, // 146: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	75,  // 147: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	65,  // 148: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	72,  // 149: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	70,  // 150: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	66,  // 151: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	77,  // 152: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	135, // 153: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	71,  // 154: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	72,  // 155: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	70,  // 156: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	65,  // 157: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	67,  // 158: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	136, // 159: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	136, // 160: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	75,  // 161: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	70,  // 162: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	78,  // 163: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	77,  // 164: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	76,  // 165: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	80,  // 166: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	101, // 167: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	81,  // 168: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	137, // 169: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	138, // 170: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	96,  // 171: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	92,  // 172: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	4,   // 173: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	88,  // 174: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	89,  // 175: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	99,  // 176: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	98,  // 177: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	87,  // 178: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	42,  // 179: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	33,  // 180: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	5,   // 181: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	86,  // 182: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	54,  // 183: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	82,  // 184: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	6,   // 185: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
+	94,  // 186: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
+	99,  // 187: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	97,  // 188: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	98,  // 189: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	99,  // 190: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	7,   // 191: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	61,  // 192: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	25,  // 193: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	30,  // 194: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	99,  // 195: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	196, // [196:196] is the sub-list for method output_type
+	196, // [196:196] is the sub-list for method input_type
+	196, // [196:196] is the sub-list for extension type_name
+	196, // [196:196] is the sub-list for extension extendee
+	0,   // [0:196] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -11100,6 +11462,7 @@ func file_internal_transport_wire_log_proto_init() {
 		(*Command_HeartbeatBatch)(nil),
 		(*Command_Grant)(nil),
 		(*Command_Send)(nil),
+		(*Command_AskPermit)(nil),
 		(*Command_Report)(nil),
 		(*Command_Resolve)(nil),
 		(*Command_Query)(nil),
@@ -11140,15 +11503,15 @@ func file_internal_transport_wire_log_proto_init() {
 	file_internal_transport_wire_log_proto_msgTypes[34].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[78].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[79].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[85].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[88].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[91].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_log_proto_rawDesc), len(file_internal_transport_wire_log_proto_rawDesc)),
-			NumEnums:      7,
-			NumMessages:   94,
+			NumEnums:      8,
+			NumMessages:   97,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

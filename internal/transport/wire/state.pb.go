@@ -4043,6 +4043,7 @@ type ServiceRow struct {
 	FillRate        int64                  `protobuf:"varint,8,opt,name=fill_rate,json=fillRate,proto3" json:"fill_rate,omitempty"`                             // the most that it has been owed since then, for each second
 	YieldedUs       int64                  `protobuf:"varint,9,opt,name=yielded_us,json=yieldedUs,proto3" json:"yielded_us,omitempty"`                          // when its drain last gave way to new work
 	PurchasesInARow uint32                 `protobuf:"varint,1020,opt,name=purchases_in_a_row,json=purchasesInARow,proto3" json:"purchases_in_a_row,omitempty"` // that have gone ahead of its other effects
+	Window          uint32                 `protobuf:"varint,1190,opt,name=window,proto3" json:"window,omitempty"`                                              // as in the latest Report
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -4157,6 +4158,13 @@ func (x *ServiceRow) GetYieldedUs() int64 {
 func (x *ServiceRow) GetPurchasesInARow() uint32 {
 	if x != nil {
 		return x.PurchasesInARow
+	}
+	return 0
+}
+
+func (x *ServiceRow) GetWindow() uint32 {
+	if x != nil {
+		return x.Window
 	}
 	return 0
 }
@@ -4609,6 +4617,163 @@ func (x *GivenUpRow) GetSinceUs() int64 {
 	return 0
 }
 
+// RateRow is the rate of a service, or of one of its keys. Its times are by the log's clock.
+type RateRow struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Service        string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Key            uint64                 `protobuf:"fixed64,2,opt,name=key,proto3" json:"key,omitempty"`
+	Configured     float64                `protobuf:"fixed64,3,opt,name=configured,proto3" json:"configured,omitempty"`                    // requests a second, or 0
+	NextUs         int64                  `protobuf:"varint,4,opt,name=next_us,json=nextUs,proto3" json:"next_us,omitempty"`               // the time of the first permit that has not been given
+	QueueEndUs     int64                  `protobuf:"varint,5,opt,name=queue_end_us,json=queueEndUs,proto3" json:"queue_end_us,omitempty"` // when the last of the waiting deliveries will ask again
+	UrgentInARow   uint32                 `protobuf:"varint,6,opt,name=urgent_in_a_row,json=urgentInARow,proto3" json:"urgent_in_a_row,omitempty"`
+	WaitedUs       int64                  `protobuf:"varint,7,opt,name=waited_us,json=waitedUs,proto3" json:"waited_us,omitempty"`                     // when a request last had to wait
+	Ceiling        float64                `protobuf:"fixed64,8,opt,name=ceiling,proto3" json:"ceiling,omitempty"`                                      // the requests a second at which the service is thought to object, or 0 if it has not
+	EarlierCeiling float64                `protobuf:"fixed64,14,opt,name=earlier_ceiling,json=earlierCeiling,proto3" json:"earlier_ceiling,omitempty"` // before the latest run of quick cuts
+	ProbeUs        int64                  `protobuf:"varint,9,opt,name=probe_us,json=probeUs,proto3" json:"probe_us,omitempty"`                        // the time between two requests while it is paused, and otherwise 0
+	SlowedUs       int64                  `protobuf:"varint,10,opt,name=slowed_us,json=slowedUs,proto3" json:"slowed_us,omitempty"`                    // when it was last slowed, paused or resumed, or 0. Since then:
+	Taken          uint64                 `protobuf:"varint,11,opt,name=taken,proto3" json:"taken,omitempty"`                                          // the requests that it has answered,
+	Probes         uint32                 `protobuf:"varint,15,opt,name=probes,proto3" json:"probes,omitempty"`                                        // the permits that it has had while paused,
+	BusyUs         int64                  `protobuf:"varint,12,opt,name=busy_us,json=busyUs,proto3" json:"busy_us,omitempty"`                          // the time that its pause and its permits stand for, and
+	RisenUs        int64                  `protobuf:"varint,13,opt,name=risen_us,json=risenUs,proto3" json:"risen_us,omitempty"`                       // how far its rate has come along its curve
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RateRow) Reset() {
+	*x = RateRow{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RateRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RateRow) ProtoMessage() {}
+
+func (x *RateRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RateRow.ProtoReflect.Descriptor instead.
+func (*RateRow) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *RateRow) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *RateRow) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *RateRow) GetConfigured() float64 {
+	if x != nil {
+		return x.Configured
+	}
+	return 0
+}
+
+func (x *RateRow) GetNextUs() int64 {
+	if x != nil {
+		return x.NextUs
+	}
+	return 0
+}
+
+func (x *RateRow) GetQueueEndUs() int64 {
+	if x != nil {
+		return x.QueueEndUs
+	}
+	return 0
+}
+
+func (x *RateRow) GetUrgentInARow() uint32 {
+	if x != nil {
+		return x.UrgentInARow
+	}
+	return 0
+}
+
+func (x *RateRow) GetWaitedUs() int64 {
+	if x != nil {
+		return x.WaitedUs
+	}
+	return 0
+}
+
+func (x *RateRow) GetCeiling() float64 {
+	if x != nil {
+		return x.Ceiling
+	}
+	return 0
+}
+
+func (x *RateRow) GetEarlierCeiling() float64 {
+	if x != nil {
+		return x.EarlierCeiling
+	}
+	return 0
+}
+
+func (x *RateRow) GetProbeUs() int64 {
+	if x != nil {
+		return x.ProbeUs
+	}
+	return 0
+}
+
+func (x *RateRow) GetSlowedUs() int64 {
+	if x != nil {
+		return x.SlowedUs
+	}
+	return 0
+}
+
+func (x *RateRow) GetTaken() uint64 {
+	if x != nil {
+		return x.Taken
+	}
+	return 0
+}
+
+func (x *RateRow) GetProbes() uint32 {
+	if x != nil {
+		return x.Probes
+	}
+	return 0
+}
+
+func (x *RateRow) GetBusyUs() int64 {
+	if x != nil {
+		return x.BusyUs
+	}
+	return 0
+}
+
+func (x *RateRow) GetRisenUs() int64 {
+	if x != nil {
+		return x.RisenUs
+	}
+	return 0
+}
+
 var File_internal_transport_wire_state_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_state_proto_rawDesc = "" +
@@ -5025,7 +5190,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x04page\x18\b \x01(\fR\x04page\"5\n" +
 	"\aPointer\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\x12\x12\n" +
-	"\x04home\x18\x02 \x01(\rR\x04home\"\xdb\x02\n" +
+	"\x04home\x18\x02 \x01(\rR\x04home\"\xf4\x02\n" +
 	"\n" +
 	"ServiceRow\x12!\n" +
 	"\vwithholding\x18\xb6\x02 \x01(\bR\vwithholding\x12 \n" +
@@ -5041,7 +5206,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\tfill_rate\x18\b \x01(\x03R\bfillRate\x12\x1d\n" +
 	"\n" +
 	"yielded_us\x18\t \x01(\x03R\tyieldedUs\x12,\n" +
-	"\x12purchases_in_a_row\x18\xfc\a \x01(\rR\x0fpurchasesInARow\"\x9c\x01\n" +
+	"\x12purchases_in_a_row\x18\xfc\a \x01(\rR\x0fpurchasesInARow\x12\x17\n" +
+	"\x06window\x18\xa6\t \x01(\rR\x06window\"\x9c\x01\n" +
 	"\x06JobRow\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\x12\x14\n" +
 	"\x05grant\x18\x02 \x01(\x04R\x05grant\x12\x18\n" +
@@ -5074,7 +5240,27 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"GivenUpRow\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x1a\n" +
 	"\bservices\x18\x02 \x03(\tR\bservices\x12\x19\n" +
-	"\bsince_us\x18\x03 \x01(\x03R\asinceUsB Z\x1esluice/internal/transport/wireb\x06proto3"
+	"\bsince_us\x18\x03 \x01(\x03R\asinceUs\"\xb1\x03\n" +
+	"\aRateRow\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x1e\n" +
+	"\n" +
+	"configured\x18\x03 \x01(\x01R\n" +
+	"configured\x12\x17\n" +
+	"\anext_us\x18\x04 \x01(\x03R\x06nextUs\x12 \n" +
+	"\fqueue_end_us\x18\x05 \x01(\x03R\n" +
+	"queueEndUs\x12%\n" +
+	"\x0furgent_in_a_row\x18\x06 \x01(\rR\furgentInARow\x12\x1b\n" +
+	"\twaited_us\x18\a \x01(\x03R\bwaitedUs\x12\x18\n" +
+	"\aceiling\x18\b \x01(\x01R\aceiling\x12'\n" +
+	"\x0fearlier_ceiling\x18\x0e \x01(\x01R\x0eearlierCeiling\x12\x19\n" +
+	"\bprobe_us\x18\t \x01(\x03R\aprobeUs\x12\x1b\n" +
+	"\tslowed_us\x18\n" +
+	" \x01(\x03R\bslowedUs\x12\x14\n" +
+	"\x05taken\x18\v \x01(\x04R\x05taken\x12\x16\n" +
+	"\x06probes\x18\x0f \x01(\rR\x06probes\x12\x17\n" +
+	"\abusy_us\x18\f \x01(\x03R\x06busyUs\x12\x19\n" +
+	"\brisen_us\x18\r \x01(\x03R\arisenUsB Z\x1esluice/internal/transport/wireb\x06proto3"
 
 var (
 	file_internal_transport_wire_state_proto_rawDescOnce sync.Once
@@ -5089,7 +5275,7 @@ func file_internal_transport_wire_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_internal_transport_wire_state_proto_goTypes = []any{
 	(Turn_Phase)(0),              // 0: sluice.wire.Turn.Phase
 	(*ClusterRow)(nil),           // 1: sluice.wire.ClusterRow
@@ -5142,82 +5328,83 @@ var file_internal_transport_wire_state_proto_goTypes = []any{
 	(*RelayRow)(nil),             // 48: sluice.wire.RelayRow
 	(*Detour)(nil),               // 49: sluice.wire.Detour
 	(*GivenUpRow)(nil),           // 50: sluice.wire.GivenUpRow
-	(*Identity)(nil),             // 51: sluice.wire.Identity
-	(*Settings)(nil),             // 52: sluice.wire.Settings
-	(*Mark)(nil),                 // 53: sluice.wire.Mark
-	(*api.Resolution)(nil),       // 54: sluice.v1.Resolution
-	(*ErasingTools)(nil),         // 55: sluice.wire.ErasingTools
-	(*Digest)(nil),               // 56: sluice.wire.Digest
-	(*Attempt)(nil),              // 57: sluice.wire.Attempt
-	(*Standing)(nil),             // 58: sluice.wire.Standing
-	(api.Submission_State)(0),    // 59: sluice.v1.Submission.State
-	(*api.Question)(nil),         // 60: sluice.v1.Question
-	(*api.Offer)(nil),            // 61: sluice.v1.Offer
-	(*Told)(nil),                 // 62: sluice.wire.Told
-	(*BuriedRead)(nil),           // 63: sluice.wire.BuriedRead
-	(*api.ApprovalDecision)(nil), // 64: sluice.v1.ApprovalDecision
-	(*Payload)(nil),              // 65: sluice.wire.Payload
-	(*Base)(nil),                 // 66: sluice.wire.Base
-	(*Watched)(nil),              // 67: sluice.wire.Watched
-	(*api.Error)(nil),            // 68: sluice.v1.Error
-	(*Verdict)(nil),              // 69: sluice.wire.Verdict
-	(*Ask)(nil),                  // 70: sluice.wire.Ask
-	(*Op)(nil),                   // 71: sluice.wire.Op
-	(*Command)(nil),              // 72: sluice.wire.Command
-	(*api.Outcome)(nil),          // 73: sluice.v1.Outcome
-	(*Effect)(nil),               // 74: sluice.wire.Effect
-	(Result_Kind)(0),             // 75: sluice.wire.Result.Kind
-	(*Offers)(nil),               // 76: sluice.wire.Offers
+	(*RateRow)(nil),              // 51: sluice.wire.RateRow
+	(*Identity)(nil),             // 52: sluice.wire.Identity
+	(*Settings)(nil),             // 53: sluice.wire.Settings
+	(*Mark)(nil),                 // 54: sluice.wire.Mark
+	(*api.Resolution)(nil),       // 55: sluice.v1.Resolution
+	(*ErasingTools)(nil),         // 56: sluice.wire.ErasingTools
+	(*Digest)(nil),               // 57: sluice.wire.Digest
+	(*Attempt)(nil),              // 58: sluice.wire.Attempt
+	(*Standing)(nil),             // 59: sluice.wire.Standing
+	(api.Submission_State)(0),    // 60: sluice.v1.Submission.State
+	(*api.Question)(nil),         // 61: sluice.v1.Question
+	(*api.Offer)(nil),            // 62: sluice.v1.Offer
+	(*Told)(nil),                 // 63: sluice.wire.Told
+	(*BuriedRead)(nil),           // 64: sluice.wire.BuriedRead
+	(*api.ApprovalDecision)(nil), // 65: sluice.v1.ApprovalDecision
+	(*Payload)(nil),              // 66: sluice.wire.Payload
+	(*Base)(nil),                 // 67: sluice.wire.Base
+	(*Watched)(nil),              // 68: sluice.wire.Watched
+	(*api.Error)(nil),            // 69: sluice.v1.Error
+	(*Verdict)(nil),              // 70: sluice.wire.Verdict
+	(*Ask)(nil),                  // 71: sluice.wire.Ask
+	(*Op)(nil),                   // 72: sluice.wire.Op
+	(*Command)(nil),              // 73: sluice.wire.Command
+	(*api.Outcome)(nil),          // 74: sluice.v1.Outcome
+	(*Effect)(nil),               // 75: sluice.wire.Effect
+	(Result_Kind)(0),             // 76: sluice.wire.Result.Kind
+	(*Offers)(nil),               // 77: sluice.wire.Offers
 }
 var file_internal_transport_wire_state_proto_depIdxs = []int32{
-	51, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
-	52, // 1: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
-	53, // 2: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
-	54, // 3: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
-	55, // 4: sluice.wire.ClusterRow.erasing_tools:type_name -> sluice.wire.ErasingTools
-	56, // 5: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
+	52, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
+	53, // 1: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
+	54, // 2: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
+	55, // 3: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
+	56, // 4: sluice.wire.ClusterRow.erasing_tools:type_name -> sluice.wire.ErasingTools
+	57, // 5: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
 	3,  // 6: sluice.wire.WaitingListsRow.lists:type_name -> sluice.wire.WaitingList
 	4,  // 7: sluice.wire.WaitingList.places:type_name -> sluice.wire.Place
-	57, // 8: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
+	58, // 8: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
 	31, // 9: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
-	58, // 10: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
-	59, // 11: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
+	59, // 10: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
+	60, // 11: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
 	21, // 12: sluice.wire.SubmissionRow.obstacle:type_name -> sluice.wire.Obstacle
-	60, // 13: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
+	61, // 13: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
 	8,  // 14: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
 	8,  // 15: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
-	61, // 16: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
-	62, // 17: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
-	63, // 18: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
+	62, // 16: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
+	63, // 17: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
+	64, // 18: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
 	30, // 19: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
 	30, // 20: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
 	39, // 21: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
 	29, // 22: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
-	64, // 23: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
+	65, // 23: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
 	39, // 24: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
 	17, // 25: sluice.wire.ApprovalRow.turn:type_name -> sluice.wire.Turn
 	0,  // 26: sluice.wire.Turn.phase:type_name -> sluice.wire.Turn.Phase
 	20, // 27: sluice.wire.ExpiredRow.requests:type_name -> sluice.wire.ExpiredRequest
-	64, // 28: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
-	65, // 29: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
-	64, // 30: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
+	65, // 28: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
+	66, // 29: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
+	65, // 30: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
 	40, // 31: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
-	66, // 32: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
-	67, // 33: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
-	68, // 34: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
+	67, // 32: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
+	68, // 33: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
+	69, // 34: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
 	31, // 35: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
-	69, // 36: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
+	70, // 36: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
 	27, // 37: sluice.wire.LaneRow.awaited:type_name -> sluice.wire.AwaitedParticipant
-	70, // 38: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
-	71, // 39: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	72, // 40: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	71, // 38: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
+	72, // 39: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	73, // 40: sluice.wire.Wait.command:type_name -> sluice.wire.Command
 	38, // 41: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
-	73, // 42: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	74, // 42: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
 	28, // 43: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
 	11, // 44: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
-	74, // 45: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
-	75, // 46: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
-	76, // 47: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	75, // 45: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
+	76, // 46: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
+	77, // 47: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
 	49, // 48: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
 	49, // [49:49] is the sub-list for method output_type
 	49, // [49:49] is the sub-list for method input_type
@@ -5240,7 +5427,7 @@ func file_internal_transport_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_state_proto_rawDesc), len(file_internal_transport_wire_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   50,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -43,7 +43,8 @@ func (o *Outbox) enqueue(e *wire.Effect, first bool) {
 		return
 	}
 	s := o.service(e.Service)
-	if (first || s.Head == s.Tail && o.line.count(s.Name) == 0) && o.hasRoom(s) {
+	first = first || s.Window != 0 && isAwaited(e)
+	if (first || s.Head == s.Tail && o.line.count(s.Name) == 0 && o.hasRoomInWindow(s)) && o.hasRoom(s) {
 		o.push(e)
 		return
 	}
@@ -68,7 +69,7 @@ func (o *Outbox) Dispatch() {
 		return
 	}
 	for _, name := range slices.Sorted(maps.Keys(o.dirty)) {
-		for s := o.service(name); o.hasRoom(s); {
+		for s := o.service(name); o.hasRoom(s) && o.hasRoomInWindow(s); {
 			id := o.next(s)
 			if id == 0 {
 				break
@@ -323,6 +324,7 @@ func (o *Outbox) Report(gateway uint64, r *wire.Report) {
 		r.Result == nil && r.Postponement.GetFailing() == nil {
 		return
 	}
+	o.service(e.Service).Window = r.Window
 	kind, job := r.Result.GetKind(), o.jobs.Get(e.Id)
 	switch {
 	case e.Links.Blockers > 0 && !o.believesReportOutOfTurn(e):

@@ -56,7 +56,7 @@ func (d *Driver) classify(evidence *catalog.Evidence, r response) driver.Answer 
 	default:
 		answer.Particular = isFromService(r)
 	}
-	answer.RetryAfter = retryAfter(r)
+	answer.RetryAfter, answer.Throttled = driver.RetryAfter(r.retryAfter, r.date), r.status == http.StatusTooManyRequests && answer.Kind != driver.Refused
 	answer.Reason = fmt.Sprintf("service %s answered %d", d.service.Name, r.status)
 	if len(r.body) > 0 {
 		answer.Reason += fmt.Sprintf(": %.200s", d.shown(r))
@@ -242,30 +242,4 @@ func serviceTime(timing string) time.Duration {
 		}
 	}
 	return 0
-}
-
-// firstUnixTime, which is in 2001, tells a Unix time from a number of seconds. Some services send one as Retry-After.
-const firstUnixTime = 1e9
-
-// retryAfter reads seconds, or a time by the service's own clock.
-func retryAfter(r response) time.Duration {
-	if r.retryAfter == "" {
-		return 0
-	}
-	seconds, err := strconv.ParseUint(r.retryAfter, 10, 32)
-	if err == nil && seconds < firstUnixTime {
-		return time.Duration(seconds) * time.Second
-	}
-	at := time.Unix(int64(seconds), 0)
-	if err != nil {
-		at, err = http.ParseTime(r.retryAfter)
-	}
-	if err != nil {
-		return 0
-	}
-	now, err := http.ParseTime(r.date)
-	if err != nil {
-		now = time.Now()
-	}
-	return max(at.Sub(now), 0)
 }

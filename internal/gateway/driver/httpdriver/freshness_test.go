@@ -62,7 +62,7 @@ func TestADamagedBodyIsNoResult(t *testing.T) {
 }
 
 func TestARetryAfterThatIsAUnixTimeIsNotDecades(t *testing.T) {
-	got := retryAfter(response{retryAfter: "1000000005", date: "Sun, 09 Sep 2001 01:46:40 GMT"})
+	got := driver.RetryAfter("1000000005", "Sun, 09 Sep 2001 01:46:40 GMT")
 	if got != 5*time.Second {
 		t.Errorf("got %v", got)
 	}

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"net/http"
 	"regexp"
-	"strconv"
 	"sync"
 	"time"
 
@@ -118,11 +117,8 @@ func addHeaders(headers http.Header, schema, object gjson.Result) {
 var needsEncoding = regexp.MustCompile(`[^ -~]|^ | $|^=\?base64\?.*\?=$`)
 
 func headerValue(value gjson.Result) string {
-	switch {
-	case value.Type == gjson.Number:
-		return strconv.FormatInt(value.Int(), 10)
-	case needsEncoding.MatchString(value.Str):
+	if needsEncoding.MatchString(value.Str) {
 		return "=?base64?" + base64.StdEncoding.EncodeToString([]byte(value.Str)) + "?="
 	}
-	return value.String()
+	return value.String() // which keeps every digit of an integer, and writes 1e3 as 1000
 }

@@ -53,10 +53,10 @@ func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call
 	if s.suspect.Load() {
 		return driver.Answer{Kind: driver.Retry, Reason: "not sent, as a call has timed out and the server may have hung"}
 	}
-	if failure := s.confirm(ctx); failure != "" {
+	if failure := s.confirm(ctx); failure != nil {
 		d.drop(s)
 		d.dropFree()
-		return driver.Answer{Kind: driver.Retry, Reason: failure}
+		return *failure
 	}
 	upstream := call.Request().Upstream
 	arguments := upstream.Arguments.Append(nil, call.Values())
@@ -70,40 +70,28 @@ func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call
 	if err == nil {
 		return d.answer(call, result, valueOf(post.raw()))
 	}
+	reply := post.failure()
 	switch {
 	case d.shared() && errors.Is(ctx.Err(), context.DeadlineExceeded):
 		d.probe(s)
-	case replyIn(err) == nil && (ctx.Err() == nil || !d.shared()):
+	case reply == nil && (ctx.Err() == nil || !d.shared()):
 		d.drop(s)
 	}
-	if reason := post.turnedAway.Load(); reason != nil {
-		return driver.Answer{Kind: driver.Retry, Reason: *reason}
+	if answer := post.turnedAway.Load(); answer != nil {
+		return *answer
 	}
 	if !post.begun.Load() { // as when the session has just ended
 		return driver.Answer{Kind: driver.Retry, Reason: "not sent: " + driver.Describe(err)}
 	}
-	return d.failed(call, err)
-}
-
-// The library's own errors have these codes.
-const codeClientClosing, codeServerClosing, codeRejected = -32003, -32004, -32005
-
-// replyIn returns the server's answer, or nil if err is a broken connection.
-func replyIn(err error) *jsonrpc.Error {
-	reply, ok := errors.AsType[*jsonrpc.Error](err)
-	if !ok || slices.Contains([]int64{codeClientClosing, codeServerClosing, codeRejected}, reply.Code) {
-		return nil
+	if reply == nil {
+		return driver.Answer{Reason: "no answer: " + driver.Describe(err)}
 	}
-	return reply
+	return d.failed(call, reply)
 }
 
 // failed reads a protocol error, which refuses a call only if it shows a declared sign. Its code alone
 // proves nothing: the official TypeScript server has sent "invalid params" after running a tool whose result was malformed.
-func (d *Driver) failed(call *driver.Call, err error) driver.Answer {
-	reply := replyIn(err)
-	if reply == nil {
-		return driver.Answer{Reason: "no answer: " + driver.Describe(err)}
-	}
+func (d *Driver) failed(call *driver.Call, reply *jsonrpc.Error) driver.Answer {
 	answer := driver.Answer{
 		Reason:     fmt.Sprintf("service %s answered %d: %s", d.service.Name, reply.Code, d.secrets.Quote(reply.Message)),
 		Particular: true,

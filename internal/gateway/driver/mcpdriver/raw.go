@@ -3,6 +3,8 @@ package mcpdriver
 import (
 	"bytes"
 	"context"
+	"encoding/json"
+	"errors"
 	"io"
 	"sync"
 
@@ -13,15 +15,16 @@ import (
 
 // The library decodes a result's numbers as floats, so the id 1790112233445566771 would
 // be undone as 1790112233445566700. This file keeps each result as the server wrote it.
+// It keeps errors too, since the library takes the codes -32003 to -32005 for its own, which say that the connection is lost.
 
 // maxRecorded bounds the copy of a call's HTTP responses, with any notifications in them.
 const maxRecorded = 16 << 20
 
 // recording is what a server sent in answer to one call.
 type recording struct {
-	mu     sync.Mutex
-	result []byte // from stdio
-	bodies []byte // from HTTP
+	mu       sync.Mutex
+	response *jsonrpc.Response // from stdio
+	bodies   []byte            // from HTTP
 }
 
 // Write takes a part of an HTTP response.
@@ -46,12 +49,32 @@ func (r *recording) tee(body io.ReadCloser) io.ReadCloser {
 func (r *recording) raw() []byte {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.result != nil {
-		return r.result
+	if r.response != nil {
+		return r.response.Result
 	}
+	return r.inBodies("result")
+}
+
+// failure returns the server's error, or nil if it sent none.
+func (r *recording) failure() *jsonrpc.Error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.response != nil {
+		reply, _ := errors.AsType[*jsonrpc.Error](r.response.Error)
+		return reply
+	}
+	reply, text := new(jsonrpc.Error), r.inBodies("error")
+	if json.Unmarshal(text, reply) != nil {
+		return nil
+	}
+	return reply
+}
+
+// inBodies returns an object in a JSON-RPC message. A proxy's own JSON is no such message.
+func (r *recording) inBodies(member string) []byte {
 	for _, message := range append(events(r.bodies), r.bodies) { // a stream of events, or else one message
-		if result := gjson.GetBytes(message, "result"); gjson.ValidBytes(message) && result.IsObject() {
-			return []byte(result.Raw)
+		if found := gjson.GetBytes(message, member); gjson.ValidBytes(message) && found.IsObject() && gjson.GetBytes(message, "jsonrpc").Str == "2.0" {
+			return []byte(found.Raw)
 		}
 	}
 	return nil
@@ -103,7 +126,7 @@ func (c *recordingConnection) Read(ctx context.Context) (jsonrpc.Message, error)
 		if found, ok := c.calls.Load(response.ID); ok {
 			r := found.(*recording)
 			r.mu.Lock()
-			r.result = bytes.Clone(response.Result)
+			r.response = &jsonrpc.Response{Result: bytes.Clone(response.Result), Error: response.Error}
 			r.mu.Unlock()
 		}
 	}

@@ -107,19 +107,19 @@ func (p *sessions) session(ctx context.Context) (*session, error) {
 //
 //	a server restarts, and answers 500 to the sessions that it has forgotten     a call gets that, as if its tool had crashed
 //	                                                                             the call is parked in doubt, and so is the next
-func (s *session) confirm(ctx context.Context) (failure string) {
+func (s *session) confirm(ctx context.Context) (failure *driver.Answer) {
 	if s.freed.IsZero() || s.ID() == "" {
-		return ""
+		return nil
 	}
 	ctx, post := watchPost(ctx)
 	err := s.Ping(ctx, nil)
-	if reason := post.turnedAway.Load(); reason != nil {
-		return *reason
+	if answer := post.turnedAway.Load(); answer != nil {
+		return answer
 	}
-	if reply := replyIn(err); err == nil || reply != nil && reply.Code == jsonrpc.CodeMethodNotFound {
-		return ""
+	if reply := post.failure(); err == nil || reply != nil && reply.Code == jsonrpc.CodeMethodNotFound {
+		return nil
 	}
-	return "not sent, as the server did not answer a ping in the session that was kept"
+	return &driver.Answer{Kind: driver.Retry, Reason: "not sent, as the server did not answer a ping in the session that was kept"}
 }
 
 func (p *sessions) release(s *session) {
@@ -203,7 +203,8 @@ func (p *sessions) probe(s *session) {
 		ctx, cancel := context.WithTimeout(p.life, p.service.Timeout)
 		defer cancel()
 		defer time.AfterFunc(p.service.Timeout+wedgeTimeout, s.kill).Stop()
-		if err := s.Ping(ctx, nil); err != nil && replyIn(err) == nil {
+		ctx, post := watchPost(ctx)
+		if err := s.Ping(ctx, nil); err != nil && post.failure() == nil {
 			p.drop(s)
 			return
 		}
@@ -243,9 +244,9 @@ func (p *sessions) transport(alive context.Context) mcp.Transport {
 // post is what is known of a call that the library does not pass on.
 type post struct {
 	recording
-	headers    http.Header            // see headers.go
-	begun      atomic.Bool            // it has been handed to the transport, which the library does before its call returns
-	turnedAway atomic.Pointer[string] // why it is known to have had no effect
+	headers    http.Header                   // see headers.go
+	begun      atomic.Bool                   // it has been handed to the transport, which the library does before its call returns
+	turnedAway atomic.Pointer[driver.Answer] // if it is known to have had no effect
 }
 
 type postKey struct{}
@@ -292,9 +293,13 @@ func (p *poster) RoundTrip(request *http.Request) (*http.Response, error) {
 		return response, err
 	}
 	if err != nil && !connected.Load() {
-		watched.turnedAway.Store(new("cannot connect: " + driver.Describe(err)))
+		watched.turnedAway.Store(&driver.Answer{Kind: driver.Retry, Reason: "cannot connect: " + driver.Describe(err)})
 	} else if err == nil && isTurnedAway(request, response.StatusCode) {
-		watched.turnedAway.Store(new(fmt.Sprintf("the server answered %d", response.StatusCode)))
+		watched.turnedAway.Store(&driver.Answer{
+			Kind: driver.Retry, Reason: fmt.Sprintf("the server answered %d", response.StatusCode),
+			Throttled:  response.StatusCode == http.StatusTooManyRequests,
+			RetryAfter: driver.RetryAfter(response.Header.Get("Retry-After"), response.Header.Get("Date")),
+		})
 	}
 	return response, err
 }

@@ -129,15 +129,21 @@ const closingDown, authenticationRequired = 421, 530
 // such as 4.3.1 for a full disk. Every message gets that reply during the outage.
 const mailSystem = 3
 
-// overQuota is how Gmail says that the sender has used up its day's mails. That is no fault of this message.
-var overQuota = smtp.EnhancedCode{5, 4, 5}
+// These replies blame the number of messages, and not this one.
+var (
+	overQuota    = smtp.EnhancedCode{5, 4, 5} // Gmail's, for a sender that has used up its day's mails
+	congested    = smtp.EnhancedCode{4, 4, 5}
+	tooManyMails = smtp.EnhancedCode{4, 7, 28}
+)
 
 // failed takes the fate from the server's reply, and is told what silence would mean.
 func (d *Driver) failed(ctx context.Context, err error, silence driver.Kind) driver.Answer {
 	answer := driver.Answer{Kind: silence, Reason: d.reason(ctx, err)}
 	switch reply, ok := errors.AsType[*smtp.SMTPError](err); {
 	case !ok:
-	case reply.Code == closingDown, reply.Code == authenticationRequired, reply.EnhancedCode == overQuota:
+	case reply.EnhancedCode == overQuota, reply.EnhancedCode == congested, reply.EnhancedCode == tooManyMails:
+		answer.Kind, answer.Throttled = driver.Retry, true
+	case reply.Code == closingDown, reply.Code == authenticationRequired:
 		answer.Kind = driver.Retry
 	case reply.Code/100 == 4 && reply.EnhancedCode[1] == mailSystem:
 		answer.Kind = driver.Retry

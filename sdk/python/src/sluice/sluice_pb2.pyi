@@ -1069,18 +1069,22 @@ class Gateway(_message.Message):
     def __init__(self, name: _Optional[str] = ..., connected_ms: _Optional[int] = ..., level: _Optional[int] = ...) -> None: ...
 
 class ServiceStatus(_message.Message):
-    __slots__ = ("name", "owed", "in_flight", "postponed", "may_be_owed")
+    __slots__ = ("name", "owed", "in_flight", "postponed", "may_be_owed", "slowed_to", "paused")
     NAME_FIELD_NUMBER: _ClassVar[int]
     OWED_FIELD_NUMBER: _ClassVar[int]
     IN_FLIGHT_FIELD_NUMBER: _ClassVar[int]
     POSTPONED_FIELD_NUMBER: _ClassVar[int]
     MAY_BE_OWED_FIELD_NUMBER: _ClassVar[int]
+    SLOWED_TO_FIELD_NUMBER: _ClassVar[int]
+    PAUSED_FIELD_NUMBER: _ClassVar[int]
     name: str
     owed: int
     in_flight: int
     postponed: int
     may_be_owed: int
-    def __init__(self, name: _Optional[str] = ..., owed: _Optional[int] = ..., in_flight: _Optional[int] = ..., postponed: _Optional[int] = ..., may_be_owed: _Optional[int] = ...) -> None: ...
+    slowed_to: float
+    paused: bool
+    def __init__(self, name: _Optional[str] = ..., owed: _Optional[int] = ..., in_flight: _Optional[int] = ..., postponed: _Optional[int] = ..., may_be_owed: _Optional[int] = ..., slowed_to: _Optional[float] = ..., paused: bool = ...) -> None: ...
 
 class GetActivityRequest(_message.Message):
     __slots__ = ("window_ms", "limit")

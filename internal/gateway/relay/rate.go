@@ -1,0 +1,151 @@
+package relay
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"time"
+
+	"sluice/api"
+	"sluice/internal/gateway/driver"
+	"sluice/internal/transport/wire"
+)
+
+// Each request to a service that has a rate, configured or learned, needs a permit from the log: see package txn/rates.
+
+const (
+	// maxPermitWait is the longest that a request waits on one answer of the log's.
+	maxPermitWait = 10 * time.Second
+	// The job of a key that has no permit to spare waits in the outbox, so that it holds up no other key.
+	maxKeyWaitHere, maxKeyWaitInOutbox = 250 * time.Millisecond, 5 * time.Minute
+	// permitLife keeps a gateway that was paused from using all its permits at once.
+	permitLife = time.Second
+)
+
+// HearStatus takes the cluster's status, which says which services have been slowed.
+func (c *Relay) HearStatus(status *api.Status) {
+	for _, service := range status.GetServices() {
+		if health := c.latest.Load().breakers[service.Name]; health != nil {
+			health.throttle.setSlowed(service.SlowedTo != 0)
+		}
+	}
+}
+
+// awaitPermit returns when the service's rate allows the next request.
+func (e *retryLoop) awaitPermit(ctx context.Context) error {
+	e.permit = nil
+	returning := e.job != nil && e.job.Effects[0].Failing != nil || e.failing.Count > 0
+	for ; e.hasPermits() && (e.service.Rate.PerSecond != 0 || !e.health.throttle.admitsFreely(e.now())); returning = true {
+		ask := e.permitRequest(returning)
+		reply, err := e.config.Log.Do(ctx, e.withNews(ask))
+		if err != nil {
+			return err
+		}
+		permit := cmp.Or(reply.Permit, &wire.Permit{WaitUs: maxBackoff.Microseconds()})
+		e.health.throttle.hear(e.rateKey(), reply)
+		wait := time.Duration(permit.WaitUs) * time.Microsecond
+		if !permit.Granted && permit.WaitUs == ask.MaxWaitUs { // the queue is longer than that, and all beyond it were told the same
+			wait = e.jitter(wait)
+		}
+		due := e.now().Add(wait)
+		if err := e.waitForRate(ctx, wait, permit.Granted); err != nil {
+			e.reason = cmp.Or(e.reason, "not sent, as its rate limit allows no more requests")
+			return err
+		}
+		if permit.Granted && e.now().Sub(due) < permitLife && e.health.throttle.latest(e.rateKey()).GetSlowedUs() <= permit.SlowedUs {
+			e.permit = permit
+			return e.awaitTimeOfDay(ctx)
+		}
+	}
+	return nil
+}
+
+func (e *retryLoop) rateKey() uint64 { return e.service.Rate.KeyOf(e.arguments) }
+
+func (e *retryLoop) permitRequest(returning bool) *wire.AskPermit {
+	need, maxWait := wire.AskPermit_DELIVERY, maxPermitWait
+	switch {
+	// The probe of a paused service should be a request that it has not turned away yet.
+	case e.urgent || e.failing.Throttled == 0 && e.health.throttle.latest(e.rateKey()).GetPaused():
+		need = wire.AskPermit_URGENT
+	case returning:
+		need = wire.AskPermit_RETURNING
+	}
+	if !e.giveUp.IsZero() {
+		maxWait = max(min(maxWait, e.giveUp.Sub(e.now())), 0)
+	} else if need != wire.AskPermit_URGENT && e.waitsInOutbox() {
+		maxWait = maxKeyWaitInOutbox
+	}
+	if e.job != nil {
+		maxWait = min(maxWait, e.keyLifetime()/8) // see spendsUnsentKey
+	}
+	return &wire.AskPermit{Need: need, MaxWaitUs: maxWait.Microseconds()}
+}
+
+func (e *retryLoop) waitsInOutbox() bool { return e.waiter == pooled && e.service.Rate.HasKeys() }
+
+func (e *retryLoop) withNews(ask *wire.AskPermit) *wire.Command {
+	ask.Service, ask.Key, ask.PerSecond = e.service.Name, e.rateKey(), e.service.Rate.PerSecond
+	e.health.throttle.addNews(ask, e.now())
+	return &wire.Command{Body: &wire.Command_AskPermit{AskPermit: ask}}
+}
+
+// waitForRate waits as the log has said, unless the job must be handed back or the read given up.
+func (e *retryLoop) waitForRate(ctx context.Context, wait time.Duration, granted bool) error {
+	switch {
+	case granted:
+	case !e.giveUp.IsZero() && !e.now().Add(maxPermitWait).Before(e.giveUp): // it has asked for any permit before then
+		return errRetryTimeout
+	case !e.giveUp.IsZero():
+		return e.sleep(ctx, wait)
+	case e.waitsInOutbox() && wait > maxKeyWaitHere, e.callerHasWaited(), e.spendsUnsentKey():
+		return postponed(wait)
+	}
+	for ; wait > 0; wait -= time.Second {
+		if e.leaving.Load() && e.waiter != caller && e.giveUp.IsZero() || !granted && e.isWantedBack() {
+			return postponed(min(wait, maxKeyWaitHere))
+		}
+		if err := e.Sleep(ctx, min(wait, time.Second)); err != nil {
+			return err
+		}
+	}
+	return e.followConfiguration()
+}
+
+// noteRate takes the answer to each request.
+func (e *retryLoop) noteRate(answer driver.Answer) {
+	if !e.hasPermits() {
+		return
+	}
+	if answer.Throttled {
+		e.failing.Throttled++
+	}
+	if answer.Throttled && e.failing.Throttled > maxStrikesOfAJob || !e.health.throttle.note(e.rateKey(), e.permit, answer) {
+		return
+	}
+	news := &wire.AskPermit{}
+	if answer.Throttled {
+		news.Throttled = &wire.Throttled{SlowedUs: e.permit.GetSlowedUs(), RetryAfterUs: answer.RetryAfter.Microseconds()}
+	}
+	e.config.Log.Send(e.withNews(news))
+}
+
+// window returns how many of a service's jobs its rate can keep busy, or 0 for any number: see outbox/window.go.
+func (c *Relay) window(name string) uint32 {
+	c = c.latest.Load()
+	service := c.config.Catalog.Services[name]
+	if service == nil || service.Rate.HasKeys() {
+		return 0
+	}
+	perSecond := cmp.Or(c.breakers[name].throttle.learned(), service.Rate.PerSecond)
+	if perSecond == 0 {
+		return 0
+	}
+	jobs := math.Ceil(perSecond*(service.Timeout+time.Second).Seconds()) + 1
+	for _, records := range c.config.Catalog.Records {
+		if records.Service == service && records.Gather > 0 {
+			return uint32(min(jobs*batchWrites, math.MaxUint32))
+		}
+	}
+	return uint32(min(jobs, math.MaxUint32))
+}

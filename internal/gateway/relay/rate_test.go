@@ -1,0 +1,167 @@
+package relay
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestAllGatewaysTogetherKeepToARateAndCallsGoFirst(t *testing.T) {
+	inRatedWorld(t, "rate = 50", func(t *testing.T, w *ratedWorld) {
+		w.owe(1500, "")
+		if slowest, failed := w.readAt(30, 30*time.Second); slowest > 2200*time.Millisecond || failed > 0 {
+			t.Errorf("beside the backlog, %d reads failed, and one took %v", failed, slowest)
+		}
+		w.drainsBy((1500+900)/50*time.Second + 12*time.Second)
+		for i, r := range w.requests[56:] {
+			if r.at-w.requests[i].at < time.Second {
+				t.Fatalf("57 requests came between %v and %v", w.requests[i].at, r.at)
+			}
+		}
+	})
+}
+
+func TestABacklogWaitsInTheOutboxAndNotInTheRelays(t *testing.T) {
+	inRatedWorld(t, "rate = 10", func(t *testing.T, w *ratedWorld) {
+		w.owe(1, "")
+		w.drainsBy(3 * time.Second)
+		w.owe(5000, "")
+		time.Sleep(time.Minute)
+		w.locked(func() {
+			if inRelays, postponed := w.outbox.InFlight("s"), w.outbox.Postponed("s"); inRelays+postponed > 40 || len(w.requests) < 590 {
+				t.Errorf("after %d requests, %d jobs are in relays and %d postponed", len(w.requests), inRelays, postponed)
+			}
+		})
+	})
+}
+
+func TestTooManyCallsLeaveDeliveriesATenthOfTheRate(t *testing.T) {
+	inRatedWorld(t, "rate = 20", func(t *testing.T, w *ratedWorld) {
+		w.owe(500, "")
+		_, failed := w.readAt(40, time.Minute)
+		delivered := w.count(func(r ratedRequest) bool { return r.tool == "act" && r.at < time.Minute })
+		if delivered < 100 || delivered > 140 || failed == 0 || failed > 1200 {
+			t.Errorf("%d effects were delivered, and %d reads failed", delivered, failed)
+		}
+	})
+}
+
+func TestAReadThatCannotGetAPermitInTimeSaysSo(t *testing.T) {
+	inRatedWorld(t, "rate = 0.01", func(t *testing.T, w *ratedWorld) {
+		first, second := w.read(0, ""), w.read(1, "")
+		if first != nil || !second.GetRetryable() || !strings.Contains(second.GetMessage(), "rate limit") || w.now() > 2*time.Second {
+			t.Errorf("after %v: %v, and then %v", w.now(), first, second)
+		}
+	})
+}
+
+func TestABusyKeyHoldsUpNoOther(t *testing.T) {
+	inRatedWorld(t, "rate = { per_second = 2, key = '{carrier}' }\nconcurrency = 16", func(t *testing.T, w *ratedWorld) {
+		w.owe(800, "ups")
+		w.owe(10, "fedex")
+		time.Sleep(10 * time.Second)
+		asked := w.now()
+		for _, key := range []string{"dhl", "ups"} {
+			if err := w.read(0, key); err != nil || w.now()-asked > 5*time.Second {
+				t.Errorf("the read for %s ended at %v: %v", key, w.now(), err)
+			}
+		}
+		of := func(key string) int {
+			return w.count(func(r ratedRequest) bool { return r.key == key && r.at < asked })
+		}
+		if of("fedex") != 10 || of("ups") < 18 || of("ups") > 21 {
+			t.Errorf("in 10 s, fedex got %d requests and ups %d", of("fedex"), of("ups"))
+		}
+		w.drainsBy(430 * time.Second)
+	})
+}
+
+func TestARateIsLearnedFromFew429s(t *testing.T) {
+	for name, limit := range map[string]func() limiter{
+		"a bucket":                     func() limiter { return tokenBucket(100, 100, time.Second) },
+		"a bucket with no Retry-After": func() limiter { return tokenBucket(100, 100, 0) },
+		"a bucket with little burst":   func() limiter { return tokenBucket(100, 5, 0) },
+		"a window of a second":         func() limiter { return fixedWindow(100, time.Second) },
+		"a window of half a minute":    func() limiter { return fixedWindow(3000, 30*time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inRatedWorld(t, "", func(t *testing.T, w *ratedWorld) {
+				w.locked(func() { w.limit = limit() })
+				for range 12_000 {
+					w.owe(1, "")
+					time.Sleep(time.Second / 200)
+				}
+				w.drainsBy(160 * time.Second)
+				if share := w.shareThrottled(0); share > 0.02 {
+					t.Errorf("the share of 429s is %.3f", share)
+				}
+			})
+		})
+	}
+}
+
+func TestARateIsLearnedFromABurstAHundredTimesTooLarge(t *testing.T) {
+	inRatedWorld(t, "", func(t *testing.T, w *ratedWorld) {
+		w.locked(func() { w.limit = tokenBucket(20, 20, time.Second) })
+		w.owe(2000, "")
+		w.drainsBy(150 * time.Second)
+		if share := w.shareThrottled(20 * time.Second); share > 0.05 {
+			t.Errorf("after 20 s, the share of 429s is %.3f", share)
+		}
+	})
+}
+
+func TestAConfiguredRateThatIsTooHighIsLowered(t *testing.T) {
+	inRatedWorld(t, "rate = 200", func(t *testing.T, w *ratedWorld) {
+		w.locked(func() { w.limit = tokenBucket(50, 50, time.Second) })
+		w.owe(5000, "")
+		w.drainsBy(135 * time.Second)
+		if share := w.shareThrottled(10 * time.Second); share > 0.02 {
+			t.Errorf("after 10 s, the share of 429s is %.3f", share)
+		}
+	})
+}
+
+func TestAQuotaPausesItsServiceAndParksNothing(t *testing.T) {
+	inRatedWorld(t, "retry_for = '10s'\nconcurrency = 16", func(t *testing.T, w *ratedWorld) {
+		w.locked(func() {
+			w.limit = func(string) (bool, time.Duration) { return len(w.requests) < 100 || w.now() > 20*time.Minute, 0 }
+		})
+		w.owe(500, "")
+		w.drainsBy(22 * time.Minute)
+		if probes := w.count(func(r ratedRequest) bool { return !r.taken && r.at > time.Minute }); probes > 19*60/8+1 {
+			t.Errorf("the service got %d requests while its quota was used up", probes)
+		}
+	})
+}
+
+func Test429sForSingleObjectsDoNotHoldTheOthersUp(t *testing.T) {
+	inRatedWorld(t, "retry_for = '10s'", func(t *testing.T, w *ratedWorld) {
+		w.locked(func() {
+			w.limit = func(key string) (bool, time.Duration) {
+				return w.random.IntN(100) > 0 && (key != "locked" || w.now() > time.Minute), 0
+			}
+		})
+		for i := range 12_000 {
+			if i%2000 == 0 {
+				w.owe(1, "locked")
+			}
+			w.owe(1, "")
+			time.Sleep(time.Second / 200)
+		}
+		w.drainsBy(70 * time.Second)
+	})
+}
+
+func TestAServiceThatBadEffectsHavePausedStillGetsASoundOne(t *testing.T) {
+	inRatedWorld(t, "", func(t *testing.T, w *ratedWorld) {
+		w.locked(func() { w.limit = func(key string) (bool, time.Duration) { return key != "locked", 0 } })
+		w.owe(10, "locked")
+		time.Sleep(10 * time.Minute)
+		w.owe(1, "sound")
+		time.Sleep(20 * time.Second)
+		if w.count(func(r ratedRequest) bool { return r.taken }) != 1 {
+			t.Error("it has not been sent")
+		}
+	})
+}

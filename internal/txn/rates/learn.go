@@ -1,0 +1,104 @@
+package rates
+
+import (
+	"cmp"
+
+	"sluice/internal/transport/wire"
+)
+
+// A row is in one of three states. "Throttled" is a gateway's word that the service is turning requests away for their number.
+//
+//	state     throttled                                    a request is taken   calm for a minute
+//	steady    learned, at the rate that was being sent
+//	learned   learned, at the rate that the service took                        steady
+//	          or paused, if it took nothing
+//	paused    paused                                       learned              steady
+//
+// A learned rate starts a tenth below its ceiling, lingers there, and then rises ever faster until the service objects again,
+// as TCP CUBIC's window does. A paused service gets one probe at a time. See journal/rate-limits.md.
+
+const (
+	lingerUs = 8 * secondUs // when a rate that is fully used is back at its ceiling
+	// slowStepUs makes a low rate rise more slowly, so that its few requests do not draw a large share of 429s.
+	slowStepUs = secondUs / 10
+
+	leastFirstCeiling, leastCeiling, mostPerSecond = 5, 0.1, 1e6
+	deepestCut                                     = 8 // the answers to its latest requests may still be on their way
+
+	firstProbeUs, maxProbeUs = secondUs, 8 * secondUs
+	maxSilentProbes          = 3
+	// maxPauseUs bounds what one Retry-After does to the other requests, as it may concern one recipient only.
+	maxPauseUs = 60 * secondUs
+)
+
+func (l limit) learned() bool { return l.Ceiling != 0 }
+
+func (l limit) paused() bool { return l.ProbeUs != 0 }
+
+// perSecond returns 0 if there is no limit.
+func (l limit) perSecond() float64 {
+	if !l.learned() {
+		return l.Configured
+	}
+	x := float64(l.RisenUs-lingerUs) / lingerUs
+	return min(l.Ceiling*(1+x*x*x/10), cmp.Or(l.Configured, mostPerSecond)) // no product is added to, so no processor fuses the two
+}
+
+func (l limit) learn(ask *wire.AskPermit) {
+	if l.paused() && (ask.Taken > 0 || l.hasLostItsProbes()) {
+		l.ProbeUs, l.QueueEndUs = 0, 0
+		l.restart(0)
+	}
+	l.Taken += uint64(ask.Taken)
+	if ask.Throttled != nil && ask.Throttled.SlowedUs == l.SlowedUs { // otherwise its requests went at a rate that has been cut since
+		l.cut()
+		l.restart(max(min(ask.Throttled.RetryAfterUs, maxPauseUs), l.ProbeUs))
+	}
+	if l.learned() && l.Configured == 0 {
+		l.Ceiling += ask.UnpermittedPerSecond // each gateway brings its part of the rate that was being sent
+	}
+}
+
+// hasLostItsProbes reports whether several probes have had their time, and none has met a 429. A pause ends then too. Otherwise:
+//
+//	a job's key expires while it waits to be the probe     it is parked, unsent, and the next job's key expires likewise
+//	the quota is renewed                                   nobody ever finds that out
+func (l limit) hasLostItsProbes() bool {
+	ahead := (l.aheadUs() + l.ProbeUs - 1) / l.ProbeUs
+	return int64(l.Probes)-ahead >= maxSilentProbes
+}
+
+func (l limit) cut() {
+	switch {
+	case !l.learned():
+		l.Ceiling = cmp.Or(l.Configured, leastFirstCeiling)
+	case l.paused():
+		l.ProbeUs = min(2*l.ProbeUs, maxProbeUs)
+	case l.Taken == 0: // so the cuts just before were for a quota too, and say little of the rate
+		l.ProbeUs, l.EarlierCeiling = firstProbeUs, l.EarlierCeiling/2
+		l.Ceiling = max(l.Ceiling, l.EarlierCeiling)
+	default:
+		if l.EarlierCeiling == 0 || l.RisenUs > lingerUs/2 {
+			l.EarlierCeiling = l.Ceiling
+		}
+		// The service had no room left at the last cut, and has none now. So what it took in between is its rate.
+		took := float64(l.Taken) * secondUs / float64(max(min(l.BusyUs, l.nowUs-l.SlowedUs), 1))
+		l.Ceiling = max(min(took, l.perSecond()), l.perSecond()/deepestCut, leastCeiling)
+	}
+}
+
+// restart voids the permits that have been given, and gives no more for a while.
+func (l limit) restart(pauseUs int64) {
+	l.SlowedUs, l.NextUs = max(l.nowUs, l.SlowedUs+1), l.nowUs+pauseUs+burstUs
+	l.Taken, l.BusyUs, l.RisenUs, l.Probes = 0, pauseUs, 0, 0
+}
+
+func (l limit) countPermit() {
+	intervalUs := l.intervalUs()
+	l.BusyUs += intervalUs
+	if l.paused() {
+		l.Probes++
+	} else if l.learned() {
+		l.RisenUs += min(intervalUs, max(slowStepUs, intervalUs/10))
+	}
+}

@@ -1,0 +1,166 @@
+package rates
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"sluice/api"
+	"sluice/internal/transport/wire"
+	"sluice/internal/txn/table"
+)
+
+const (
+	secondUs = 1_000_000
+	// burstUs is how far ahead a delivery may get its permit, and how much earlier than its place an urgent request may go.
+	// So an urgent request passes all deliveries, and t seconds see at most the rate times t + 0.1, and one more.
+	burstUs = secondUs / 10
+	// urgentPerDelivery keeps a tenth of the rate for deliveries, so that no load of calls stops them.
+	urgentPerDelivery = 9
+	maxSavedPermits   = 8
+	// MaxKeys bounds the keys that have a rate of their own at one service. Any others share one.
+	MaxKeys = 1024
+	// calmUs is how long a learned rate is kept once nobody has had to wait for it.
+	calmUs = 60 * secondUs
+)
+
+// Table has a row for each service or key that has been asked for a permit lately.
+type Table struct {
+	rows *table.Table[string, wire.RateRow, *wire.RateRow]
+	keys map[string]int // how many rows each service has
+}
+
+// Load opens the table, whose prefix is '%'.
+func Load(set *table.Set) *Table {
+	t := &Table{rows: table.Resident[string, wire.RateRow](set, '%'), keys: map[string]int{}}
+	for row := range t.rows.All() {
+		t.keys[row.Service]++
+	}
+	return t
+}
+
+func nameOf(service string, key uint64) string {
+	if key == 0 {
+		return service
+	}
+	return service + "/" + strconv.FormatUint(key, 36)
+}
+
+func (t *Table) edit(service string, key uint64) *wire.RateRow {
+	if t.rows.Get(nameOf(service, key)) == nil && t.keys[service] >= MaxKeys {
+		key = 0
+	}
+	row := t.rows.Edit(nameOf(service, key))
+	if row == nil {
+		row = t.rows.Insert(nameOf(service, key))
+		row.Service, row.Key = strings.Clone(service), key
+		t.keys[row.Service]++
+	}
+	return row
+}
+
+// limit is a row at one moment.
+type limit struct {
+	*wire.RateRow
+	nowUs int64
+}
+
+// Ask takes what a gateway has seen of a service, and answers its request for a permit, if it makes one.
+func (t *Table) Ask(ask *wire.AskPermit, nowUs int64) *wire.Permit {
+	l := limit{t.edit(ask.Service, ask.Key), nowUs}
+	l.configure(ask.PerSecond)
+	l.learn(ask)
+	permit := &wire.Permit{Granted: true}
+	switch {
+	case l.perSecond() == 0 || ask.Need == wire.AskPermit_NONE:
+	case ask.Need == wire.AskPermit_URGENT:
+		permit = l.permitUrgent(ask.MaxWaitUs)
+	default:
+		permit = l.permitDelivery(ask)
+	}
+	if !permit.Granted || permit.WaitUs > burstUs {
+		l.WaitedUs = nowUs
+	}
+	permit.PerSecond, permit.Paused, permit.SlowedUs = l.perSecond(), l.paused(), l.SlowedUs
+	return permit
+}
+
+// configure lets a changed rate apply at once. The next permit of the old one may be an hour away.
+func (l limit) configure(perSecond float64) {
+	if perSecond > l.Configured && l.Configured != 0 && !l.learned() {
+		l.NextUs, l.QueueEndUs = min(l.NextUs, l.nowUs+burstUs), 0
+	}
+	l.Configured = perSecond
+}
+
+func (l limit) intervalUs() int64 {
+	return max(l.ProbeUs, int64(secondUs/l.perSecond()+0.999))
+}
+
+// aheadUs is how far ahead the permits have been given out.
+func (l limit) aheadUs() int64 { return max(l.NextUs-l.nowUs, 0) }
+
+func (l limit) grant(waitUs int64) *wire.Permit {
+	l.NextUs = l.nowUs + l.aheadUs() + l.intervalUs()
+	l.countPermit()
+	return &wire.Permit{Granted: true, WaitUs: waitUs}
+}
+
+// permitUrgent serves urgent requests in the order of their asking.
+func (l limit) permitUrgent(maxWaitUs int64) *wire.Permit {
+	waitUs := max(l.aheadUs()-burstUs, 0)
+	if waitUs > maxWaitUs {
+		return &wire.Permit{WaitUs: max(waitUs-maxWaitUs, maxWaitUs/4)}
+	}
+	if l.QueueEndUs > l.nowUs { // so that deliveries are told to come back at the rate that urgent requests leave them
+		l.QueueEndUs = min(l.QueueEndUs+l.intervalUs(), max(l.QueueEndUs, l.nowUs+maxWaitUs))
+	}
+	l.UrgentInARow = min(l.UrgentInARow+1, urgentPerDelivery*maxSavedPermits)
+	return l.grant(waitUs)
+}
+
+// permitDelivery gives no permit far ahead, where it would be in the way of urgent requests. A delivery is told when to come
+// back instead, each one interval after the last, so that it asks about twice however long the queue is.
+func (l limit) permitDelivery(ask *wire.AskPermit) *wire.Permit {
+	reachUs := int64(burstUs)
+	if ask.Need == wire.AskPermit_RETURNING {
+		reachUs += l.intervalUs()
+	} else if l.QueueEndUs > l.nowUs {
+		reachUs = 0 // it passes the queue only to take a permit that would be wasted
+	}
+	if l.aheadUs() <= reachUs {
+		l.UrgentInARow = 0
+		return l.grant(l.aheadUs())
+	}
+	if l.UrgentInARow >= urgentPerDelivery {
+		l.UrgentInARow -= urgentPerDelivery
+		return l.grant(l.aheadUs())
+	}
+	l.QueueEndUs = min(max(l.QueueEndUs+l.intervalUs(), l.NextUs), l.nowUs+ask.MaxWaitUs)
+	return &wire.Permit{WaitUs: l.QueueEndUs - l.nowUs}
+}
+
+// Sweep forgets the rows that hold nobody back. That lifts a learned rate.
+func (t *Table) Sweep(nowUs int64) {
+	var idle []string
+	for row := range t.rows.All() {
+		l := limit{row, nowUs}
+		if max(l.NextUs, l.QueueEndUs) <= nowUs && (!l.learned() || nowUs-max(l.WaitedUs, l.SlowedUs) > calmUs) {
+			idle = append(idle, nameOf(row.Service, row.Key))
+			t.keys[row.Service]--
+		}
+	}
+	slices.Sort(idle)
+	for _, name := range idle {
+		t.rows.Delete(name)
+	}
+}
+
+// Describe says which of the services have been slowed as a whole. From that, gateways know to ask for permits.
+func (t *Table) Describe(services []*api.ServiceStatus) {
+	for _, service := range services {
+		if l := (limit{RateRow: t.rows.Get(service.Name)}); l.RateRow != nil && l.learned() {
+			service.SlowedTo, service.Paused = l.perSecond(), l.paused()
+		}
+	}
+}

@@ -1,0 +1,56 @@
+# Rate limits
+
+## The problem
+
+Each effect backed off alone, and any success closed the breaker. At 7b7186fe, a mail service that took 148 requests a second, half of what was needed, got 2,966 and 2,929 a second
+after 35 s, and rising. Every mail arrived once, but a provider may ban such a client. No setting named a rate.
+
+## Where the tokens are
+
+| option | verdict |
+| --- | --- |
+| the outbox paces jobs, and homes split the rate as they split `concurrency` | The first design. Reads and first sends of reversible calls never pass the outbox, and in `throttled.toml` quotes are 45% of the carrier's load |
+| each gateway has a share, which heartbeats adjust | It costs no round trip. But 400 local gateways cannot divide 20 a second, or 1,024 keys, without each having a burst of its own. Nor can a call on one gateway pass a delivery on another |
+| a query to the leader, which is not logged | The leader's clock moves only with entries, a deposed leader gives out the rate again, and a new leader forgets a quota and lets the whole backlog go |
+| **a logged command for each request** | chosen. Only a service that has a rate pays for it, and that service's rate bounds the cost |
+
+None of the first three was built. An urgent request gets a firm place, up to 10 s ahead. A delivery gets one only 0.1 s ahead, and is otherwise told when to ask again.
+Each urgent request pushes those times back, so deliveries return at the rate that is left for them.
+
+Jobs that wait in relays hold slots, which reversible calls need too. To hand every such job back would move a backlog from disk to memory, and lose its order.
+So each report tells the outbox how many jobs the rate can keep busy. Homes need nothing else. Only a key's jobs are handed back, for at most five minutes, since one queue serves all keys.
+
+## Learning a rate
+
+| question | answer | why |
+| --- | --- | --- |
+| Does one 429 slow the service? | No: three do, and 16 answers forgive one | Stripe answers 429 for a locked object. With 1% of such answers, any rule that cuts at each would collapse |
+| Where does it start? | At what the gateways were sending | Real 429s return sooner than successes, so the rate that was taken reads as nearly 0 just then |
+| How deep is a cut? | To what was taken since the last cut, and by a factor of 8 at most | A bucket with a burst objects late, when the rate is already a third too high. A fixed factor then stays too high, and pauses every few seconds |
+| How does it rise? | On a cubic curve, as permits are used | It lingers at the last limit, recovers from a wrong cut within a minute, and does not rise while idle |
+| Is `Retry-After` believed for all? | Up to a minute | It may concern one recipient. The request that got it waits for all of it |
+
+`relay/rate_test.go` runs three gateways on a fake clock. Here 12,000 effects came at twice a limit of 100 a second, with no `rate`, and every answer took 50 ms to 2 s. The least possible time is about 120 s.
+
+| the service's limiter | 429s | drained after |
+| --- | --- | --- |
+| a bucket of a second, with `Retry-After: 1` | 1.12% | 123 s |
+| the same without it | 1.53% | 121 s |
+| a bucket of five requests | 1.04% | 142 s |
+| a fixed window of a second | 1.48% | 140 s |
+| a fixed window of 30 s | 0.84% | 124 s |
+
+On a real cluster, `throttled.toml` at a fifth of its size drew no 429 with the rates configured, and 0.47% and 0.50% without. Both runs failed nothing, and drained in 3 s.
+
+## What failed
+
+- **A quota left the rate at its floor.** The cuts before a pause measure the quota, and not the rate. Two minutes after its end, 334 of 400 effects were still owed.
+  A pause now restores half of the rate from before those cuts, and the same backlog took 30 s.
+- **A pause could last for ever.** It ended only when a request was taken. In 3 of 500 seeds, each job's key expired while it waited to be the probe, so no probe was ever sent.
+  A pause now lasts only while probes meet 429s, and no job waits on one answer for over an eighth of its key's lifetime.
+
+## What is left
+
+- Nothing can be learned before the first 429. A burst of 2,000 effects at a service that takes 20 a second drew about 2,200 of them, and then drained in 104 s. Only a `rate` prevents that.
+- A key's lifetime runs from its first request, even if that got a 429, since [a proxy may have sent it twice](reaching-services.md#tokens). So a quota that outlasts `key_lifetime` parks the effects that were sent into it.
+- The checker does not count a second towards an effect's lateness if its service took half of its rate in it, or had just answered 429. A workload with no rate is judged as before.
