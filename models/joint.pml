@@ -9,17 +9,17 @@
 mtype:mutant = {
   CORRECT,
   NO_FENCE,           /* The resolver reads the decision without the lane's row. */
-  NO_TOKEN,           /* It commits a branch whose number is decided, by whichever try. */
-  LIST_LATE,          /* It reads the decision before it lists the branches. */
-  EARLY_PREPARE,      /* A branch prepares before its try has the lane's row. */
+  NO_TOKEN,           /* It commits a subordinate whose number is decided, by whichever try. */
+  LIST_LATE,          /* It reads the decision before it lists the subordinates. */
+  EARLY_PREPARE,      /* A subordinate prepares before its try has the lane's row. */
   EARLY_COMMIT,       /* The coordinator commits without the answer to PREPARE. */
   EARLY_REPORT,       /* The log takes a verdict before COMMIT PREPARED. */
   RECALL_IS_FINISHED, /* A recalled verdict awaits no participant. */
   ALONE_ACCEPTS,      /* The coordinator accepts an intent whose participant is down. */
-  NO_RECEIPT_LOCK,    /* A try may overwrite the decision while an earlier branch is prepared. */
-  NO_RECEIPT_CHECK,   /* A branch does not compare its receipt with the decision. */
-  ABSENT_IS_DONE,     /* Finish takes a branch that is not listed for committed. */
-  RECEIPT_UNLOCKED    /* The resolver compares a receipt that a live branch holds. */
+  NO_VOTE_LOCK,       /* A try may overwrite the decision while an earlier subordinate is prepared. */
+  NO_VOTE_CHECK,      /* A subordinate does not compare its vote with the decision. */
+  ABSENT_IS_DONE,     /* Finish takes a subordinate that is not listed for committed. */
+  VOTE_UNLOCKED       /* The resolver compares a vote that a live subordinate holds. */
 };
 bit I40_AllOrNothing = 1, I40_VisibleWhenLogged = 1, I40_StopsAfterLoss = 1, I40_StopsOnlyAfterLoss = 1;
 
@@ -31,39 +31,39 @@ bit I40_AllOrNothing = 1, I40_VisibleWhenLogged = 1, I40_StopsAfterLoss = 1, I40
 
 /* By token, which is new for each try. */
 byte tokens, number[TRIES + 1];
-bit accepts[TRIES + 1], branched[TRIES + 1], commitSent[TRIES + 1], prepareSent[TRIES + 1], second[TRIES + 1];
+bit accepts[TRIES + 1], joined[TRIES + 1], commitSent[TRIES + 1], prepareSent[TRIES + 1], second[TRIES + 1];
 
 /* The coordinator: who has the lane's row, what that row says, the decision's token, and the intents that it has applied. */
 byte laneLock, decided, decision, inCoordinator;
 bit secondGrant;
 /* The participant, likewise. */
-byte receiptLock, receipt, inParticipant;
+byte voteLock, vote, inParticipant;
 bit prepared, lost;
 
-#define inDoubt (prepared && receiptLock == decision -> 1 << number[decision] : 0)
+#define inDoubt (prepared && voteLock == decision -> 1 << number[decision] : 0)
 
 active proctype Servers() {
 end: do
   :: d_step { laneLock && commitSent[laneLock] ->
        decided = number[laneLock]; secondGrant = second[laneLock];
-       when(branched[laneLock]) decision = laneLock done;
+       when(joined[laneLock]) decision = laneLock done;
        when(accepts[laneLock]) add(inCoordinator, decided) done;
        laneLock = 0 }
-  :: d_step { receiptLock && !prepared && prepareSent[receiptLock] ->
+  :: d_step { voteLock && !prepared && prepareSent[voteLock] ->
        prepared = 1;
-       require(I40_StopsAfterLoss, laneLock != receiptLock || inParticipant == inCoordinator) }
+       require(I40_StopsAfterLoss, laneLock != voteLock || inParticipant == inCoordinator) }
   :: d_step { laneLock -> laneLock = 0 }
-  :: d_step { receiptLock && !prepared -> receiptLock = 0 }
-  :: d_step { LOSS && !lost && prepared -> lost = 1; prepared = 0; receiptLock = 0 }
-  :: d_step { LOSS && !lost && receipt -> lost = 1; prepared = 0; receiptLock = 0; receipt = 0; inParticipant = 0 }
+  :: d_step { voteLock && !prepared -> voteLock = 0 }
+  :: d_step { LOSS && !lost && prepared -> lost = 1; prepared = 0; voteLock = 0 }
+  :: d_step { LOSS && !lost && vote -> lost = 1; prepared = 0; voteLock = 0; vote = 0; inParticipant = 0 }
   :: d_step { !lost && (inParticipant | inDoubt) != inCoordinator -> require(I40_AllOrNothing, false) }
   od
 }
 
-inline endBranch(token, commits) {
-  when(prepared && receiptLock == token)
-    when(commits) receipt = token; add(inParticipant, number[token]) done;
-    prepared = 0; receiptLock = 0
+inline endSubordinate(token, commits) {
+  when(prepared && voteLock == token)
+    when(commits) vote = token; add(inParticipant, number[token]) done;
+    prepared = 0; voteLock = 0
   done
 }
 
@@ -75,15 +75,15 @@ inline conclude(through) {
 active proctype Resolver() {
   byte asked, listed, seen;
 end: do
-  :: d_step { asked = decided; when(!mutant(LIST_LATE)) listed = (prepared -> receiptLock : 0) done };
+  :: d_step { asked = decided; when(!mutant(LIST_LATE)) listed = (prepared -> voteLock : 0) done };
      /* The listed try had the lane's row before it prepared. So once the row is free, that try has committed or never will. */
      d_step { laneLock == 0 || mutant(NO_FENCE) -> seen = decision };
-     when(mutant(LIST_LATE)) listed = (prepared -> receiptLock : 0) done;
-     d_step { endBranch(listed, (seen == listed || mutant(NO_TOKEN) && number[listed] <= decided)) };
+     when(mutant(LIST_LATE)) listed = (prepared -> voteLock : 0) done;
+     d_step { endSubordinate(listed, (seen == listed || mutant(NO_TOKEN) && number[listed] <= decided)) };
      d_step {
-       when(receiptLock == 0 || mutant(RECEIPT_UNLOCKED))
+       when(voteLock == 0 || mutant(VOTE_UNLOCKED))
          if
-         :: number[receipt] >= number[seen] || mutant(ABSENT_IS_DONE) -> conclude(asked)
+         :: number[vote] >= number[seen] || mutant(ABSENT_IS_DONE) -> conclude(asked)
          :: else -> require(I40_StopsOnlyAfterLoss, lost)
          fi
        done;
@@ -105,25 +105,25 @@ end: if
   fi;
   if
   :: goto again
-  :: d_step { accepts[try] = mutant(ALONE_ACCEPTS); commitSent[try] = 1 }; goto again /* busy, stale or refused, so no branch prepares */
-  :: d_step { mutant(NO_RECEIPT_LOCK) && prepared -> branched[try] = 1; commitSent[try] = 1 }; goto again
-  :: d_step { receiptLock == 0 && (receipt == seen || mutant(NO_RECEIPT_CHECK)) ->
-       receiptLock = try; accepts[try] = 1; branched[try] = 1; prepareSent[try] = 1 }
+  :: d_step { accepts[try] = mutant(ALONE_ACCEPTS); commitSent[try] = 1 }; goto again /* busy, stale or refused, so no subordinate prepares */
+  :: d_step { mutant(NO_VOTE_LOCK) && prepared -> joined[try] = 1; commitSent[try] = 1 }; goto again
+  :: d_step { voteLock == 0 && (vote == seen || mutant(NO_VOTE_CHECK)) ->
+       voteLock = try; accepts[try] = 1; joined[try] = 1; prepareSent[try] = 1 }
   fi;
-  if :: goto again :: prepared && receiptLock == try || mutant(EARLY_COMMIT) fi;
+  if :: goto again :: prepared && voteLock == try || mutant(EARLY_COMMIT) fi;
   when(mutant(EARLY_PREPARE))
     if :: goto again :: d_step { mayLockLane && decided + 1 == number[try] -> laneLock = try } fi
   done;
   if
   :: goto again
-  :: d_step { endBranch(try, false) }; goto again /* it has sent no COMMIT, and never will */
+  :: d_step { endSubordinate(try, false) }; goto again /* it has sent no COMMIT, and never will */
   :: commitSent[try] = 1
   fi;
   if :: goto again :: decision == try fi;
   if
   :: skip /* the verdict awaits the participant, so the resolver concludes it */
   :: d_step { mutant(EARLY_REPORT) -> conclude(number[try]) }
-  :: d_step { prepared && receiptLock == try -> endBranch(try, true); conclude(number[try]) }
+  :: d_step { prepared && voteLock == try -> endSubordinate(try, true); conclude(number[try]) }
   fi;
   goto again
 }

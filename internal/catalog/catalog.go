@@ -73,6 +73,8 @@ type Service struct {
 	Decides bool
 	// HasLane says that it decides on its bufferable calls and its reads too, all in one order. Only PostgreSQL does.
 	HasLane bool
+	// Joins says that it has a lane and so has another service, so that a workflow may use both.
+	Joins bool
 	// NeverRefuses is the user's word that a service which does not decide takes every buffered write.
 	NeverRefuses bool
 

@@ -1,7 +1,9 @@
 package catalog
 
+import "slices"
+
 // Decider names what must accept the commit of a workflow that calls the tool, or is "" if nothing must.
-// A workflow has at most one: with two, the first could accept and the second refuse.
+// A workflow has at most one, since the first of two could accept and the second refuse. But see Joins.
 func (t *Tool) Decider() string {
 	switch {
 	case t.Decides:
@@ -11,6 +13,11 @@ func (t *Tool) Decider() string {
 	}
 	return ""
 }
+
+// Joins reports whether two tools' deciders are both databases, which can accept a workflow together.
+func (t *Tool) Joins(other *Tool) bool { return t.decidedInLane() && other.decidedInLane() }
+
+func (t *Tool) decidedInLane() bool { return t.Service.HasLane && !t.Decides && t.Decider() != "" }
 
 // InLane reports whether the tool's effect is applied in its workflow's SQL transaction.
 func (t *Tool) InLane() bool { return t.Service.HasLane && t.Tier == Bufferable }
@@ -88,4 +95,16 @@ func (t *Tool) halfDone() string {
 		return `if the database refuses the statement, it is parked and the rest of the workflow stands; use tier = "bufferable"`
 	}
 	return "if the service refuses the call, it is parked and the rest of the workflow stands; give the tool a hold, or decides = true"
+}
+
+// Databases returns the services that have lanes, by name.
+func (c *Catalog) Databases() []*Service {
+	return slices.DeleteFunc(inOrder(c.Services), func(s *Service) bool { return !s.HasLane })
+}
+
+func (c *Catalog) joinDatabases() {
+	databases := c.Databases()
+	for _, service := range databases {
+		service.Joins = len(databases) > 1
+	}
 }

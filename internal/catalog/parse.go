@@ -55,6 +55,7 @@ func ParseWith(name string, data []byte, declarations []*api.Declaration) (_ *Ca
 	c.addDocumentService(file)
 	file.each("services", func(name string, t *table) { c.Services[name] = parseService(name, t) })
 	c.checkDocumentService(file)
+	c.joinDatabases()
 	file.each("records", func(name string, t *table) { c.Records[name] = c.parseRecords(name, t) })
 	c.parseTools(file)
 	c.addDocumentTools(file)

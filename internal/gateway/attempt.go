@@ -13,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"sluice/api"
+	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
 )
 
@@ -50,6 +51,7 @@ type Attempt struct {
 	fetches         int    // rises whenever a call has waited for a fact
 	seals           uint32
 	verdicts        verdicts
+	hindrances      map[string]driver.Hindrance // by tool
 	rechecks        rechecks
 	balances        balances
 	ending          ending

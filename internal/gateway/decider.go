@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"sluice/api"
 	"sluice/internal/catalog"
 	"sluice/internal/catalog/template"
+	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/overlap"
 	"sluice/internal/txn/record"
@@ -21,7 +23,7 @@ import (
 
 // A run that uses a database, a store that decides or a deciding call commits only if that
 // decider accepts it (txn/intent.go). Here are the gateway's obligations towards a decider: to
-// allow only one, to tell it the run's steps, and to learn from a verdict that sends the run back.
+// allow only one, or only databases (joint.go), to tell it the run's steps, and to learn from a verdict that sends the run back.
 
 const (
 	// maxStaleVerdicts ends an attempt that its decider keeps finding stale. Other programs ignore
@@ -90,9 +92,12 @@ func (t *Attempt) checkDecider(c *Call) *api.Error {
 		switch first := earlier.Tool.Decider(); {
 		case first == decider && !c.Tool.Decides:
 			return nil
+		case c.Tool.Joins(earlier.Tool):
+			return t.checkJoins(c)
 		case first != "":
 			return api.Errorf(api.Error_INVALID, "%s needs %s to decide the commit, but since call %d that is up to %s, and a "+
-				"workflow can have only one decider; use another workflow, or make one of the two reversible or give it a hold",
+				"workflow can have only one decider, unless all are PostgreSQL databases; use another workflow, "+
+				"or make one of the two reversible or give it a hold",
 				c.Tool.Name, decider, earlier.index, first)
 		case c.Tool.Decides && earlier.Tool.Held() && earlier.stands() && c.ordersWith(earlier):
 			return api.Errorf(api.Error_INVALID, "%s decides the commit, so it would be sent before call %d, %s, which it must follow: call it first",
@@ -162,14 +167,19 @@ func (t *Attempt) vet(ctx context.Context, c *Call) error {
 		return nil
 	}
 	var err *api.Error
-	t.unlocked(func() { err = t.gateway.Relay.Vet(ctx, c.Tool, step) })
+	var hindrance driver.Hindrance
+	t.unlocked(func() {
+		if err = t.gateway.Relay.Vet(ctx, c.Tool, step); err == nil {
+			hindrance = t.gateway.Relay.Hindrance(ctx, c.Tool, step)
+		}
+	})
 	switch {
 	case ctx.Err() != nil:
 		return unavailable(ctx.Err())
 	case err != nil:
 		return err
 	}
-	return nil
+	return t.noteHindrance(c, hindrance)
 }
 
 // checkRechecks fails a reversible call that could change the answer of an earlier SQL read. The call is in
@@ -212,7 +222,7 @@ func (t *Attempt) addDecider(seal *wire.Seal) (calls []*Call) {
 		}
 	}
 	calls = t.deciderCalls()
-	nameDecider(seal, calls, t.steps(seal, calls))
+	t.nameDecider(seal, calls, t.steps(seal, calls))
 	return calls
 }
 
@@ -249,7 +259,7 @@ func (t *Attempt) steps(seal *wire.Seal, calls []*Call) *wire.Steps {
 }
 
 // nameDecider has the service of the steps' calls decide a seal, if there are any steps.
-func nameDecider(seal *wire.Seal, calls []*Call, steps *wire.Steps) {
+func (t *Attempt) nameDecider(seal *wire.Seal, calls []*Call, steps *wire.Steps) {
 	if len(calls) == 0 {
 		return
 	}
@@ -257,6 +267,7 @@ func nameDecider(seal *wire.Seal, calls []*Call, steps *wire.Steps) {
 	seal.Decider = &wire.Decider{Kind: wire.Decider_STORE, Service: service.Name, Steps: encode(steps)}
 	if service.HasLane {
 		seal.Decider.Kind = wire.Decider_LANE
+		t.nameDatabases(seal.Decider, calls)
 	}
 }
 
@@ -278,7 +289,7 @@ func (t *Attempt) step(seal *wire.Seal, c *Call) *wire.Step {
 	case c.Op.Kind == wire.Op_GET, c.Expects():
 		step.Exact, step.Before = true, before
 	case !replaces(c.Op):
-		if !isInteger || strings.Contains(c.Op.Field, ".") {
+		if !isInteger || strings.Contains(c.Op.Field, ".") || t.restsOnAbsence(step.Op, before) {
 			step.Exact, step.Before = true, before
 			readExactly(seal, step.Resource)
 		}
@@ -370,7 +381,7 @@ func (t *Attempt) followsFromHistory(c *Call, fresh []*wire.Base) bool {
 		return known && !changed
 	}
 	return unchanged(c) && !slices.ContainsFunc(t.calls[:c.index], func(earlier *Call) bool {
-		return earlier.writesToDecider() && !unchanged(earlier)
+		return earlier.writesToDeciderOf(c) && !unchanged(earlier)
 	})
 }
 
@@ -394,7 +405,7 @@ func (t *Attempt) newsOf(c *Call, fresh []*wire.Base) (known, changed bool) {
 func (t *Attempt) history(c *Call) (digest [sha256.Size]byte, wrote bool) {
 	var text []byte
 	for _, earlier := range t.calls[:c.index] {
-		if !earlier.writesToDecider() {
+		if !earlier.writesToDeciderOf(c) {
 			continue
 		}
 		wrote = true
@@ -434,7 +445,7 @@ func (t *Attempt) awaitUnlocked(ctx context.Context, v *wire.Verdict, c *Call, s
 	if len(steps) == 0 {
 		return nil
 	}
-	service := steps[0].Tool.Service
+	service := cmp.Or(c, steps[0]).Tool.Service
 	if !v.AwaitsShare && t.verdicts.blocked >= service.RetryTimeout {
 		waiter := "the commit"
 		if c != nil {

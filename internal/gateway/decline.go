@@ -98,7 +98,7 @@ func (t *Attempt) addDeclineDecider(seal *wire.Seal) (calls []*Call) {
 			steps.Steps, calls = append(steps.Steps, step), append(calls, first)
 		}
 	}
-	nameDecider(seal, calls, &steps)
+	t.nameDecider(seal, calls, &steps)
 	return calls
 }
 
@@ -117,7 +117,10 @@ func (t *Attempt) addRehearsal(seal *wire.Seal) []*Call {
 		return nil
 	}
 	last := calls[len(calls)-1]
-	if _, wrote := t.history(last); !wrote || !last.Tool.Service.HasLane {
+	followsAWrite := func(c *Call) bool {
+		return answered(c) && slices.ContainsFunc(t.calls[:c.index], func(earlier *Call) bool { return earlier.writesToDeciderOf(c) })
+	}
+	if !last.Tool.Service.HasLane || !slices.ContainsFunc(calls, followsAWrite) {
 		return nil
 	}
 	steps := t.steps(seal, calls)
@@ -126,7 +129,7 @@ func (t *Attempt) addRehearsal(seal *wire.Seal) []*Call {
 	}
 	never := &wire.Op{Kind: wire.Op_CHECK, Field: last.Op.Field, Min: new(int64(1)), Max: new(int64(0))}
 	steps.Steps = append(steps.Steps, &wire.Step{Resource: last.Resources[0], Op: never})
-	nameDecider(seal, calls, steps)
+	t.nameDecider(seal, calls, steps)
 	seal.Decider.Stop = uint32(len(steps.Steps))
 	return calls
 }

@@ -95,7 +95,7 @@ func (t *Attempt) lead() time.Duration {
 		switch {
 		case !c.counts():
 		case c.Tool.Decider() != "":
-			decider = c.Tool.Service.Timeout
+			decider = max(decider, c.Tool.Service.Timeout)
 		case c.Tool.Refusable() && !c.isPurchase():
 			writes = max(writes, c.Tool.Service.Timeout)
 		}

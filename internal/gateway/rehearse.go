@@ -34,7 +34,7 @@ func (t *Attempt) restsOnAGuess(c *Call) bool {
 // a lane may alter only such a value: it stores the sum of an add, and changes no other record.
 func (t *Attempt) followsAPut(c *Call) bool {
 	return slices.ContainsFunc(t.calls[:c.index], func(earlier *Call) bool {
-		return earlier.writesToDecider() && earlier.Op.GetKind() == wire.Op_PUT && earlier.Resources[0] == c.Resources[0]
+		return earlier.writesToDeciderOf(c) && earlier.Op.GetKind() == wire.Op_PUT && earlier.Resources[0] == c.Resources[0]
 	})
 }
 
@@ -59,7 +59,7 @@ func (t *Attempt) keepsMisguessing(c *Call) bool {
 func (t *Attempt) rehearsalOf(c *Call) (steps []*wire.Step) {
 	for _, earlier := range t.calls[:c.index] {
 		switch {
-		case !earlier.writesToDecider():
+		case !earlier.writesToDeciderOf(c):
 		case earlier.Op == nil:
 			steps = append(steps, &wire.Step{Payload: t.payload(earlier)})
 		default:
@@ -98,6 +98,11 @@ func (t *Attempt) rehearse(ctx context.Context, c *Call) error {
 
 func (c *Call) writesToDecider() bool {
 	return c.stands() && c.Tool.Tier == catalog.Bufferable && c.Tool.Decider() != ""
+}
+
+// writesToDeciderOf reports whether c is a write that other may see. No write reaches from one database into another.
+func (c *Call) writesToDeciderOf(other *Call) bool {
+	return c.writesToDecider() && c.Tool.Service.Name == other.Tool.Service.Name
 }
 
 func (v *verdicts) keep(history [sha256.Size]byte, found finding) {

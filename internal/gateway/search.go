@@ -112,7 +112,7 @@ func (t *Attempt) statementBefore(c *Call) *Call {
 		return nil
 	}
 	for _, earlier := range t.calls[:c.index] {
-		if earlier.writesToDecider() && earlier.Op == nil && earlier.Tool.InLane() && !earlier.Tool.OnlyNotifies() {
+		if earlier.writesToDeciderOf(c) && earlier.Op == nil && earlier.Tool.InLane() && !earlier.Tool.OnlyNotifies() {
 			return earlier
 		}
 	}
@@ -308,7 +308,7 @@ func (t *Attempt) searchStep(c *Call) *wire.Step {
 // A write to any collection counts, since only the lane knows what that table's triggers do.
 func (t *Attempt) searchesAfterAWrite(c *Call) bool {
 	return c.Search != nil && slices.ContainsFunc(t.calls[:c.index], func(earlier *Call) bool {
-		return earlier.writesToDecider() && earlier.Op != nil
+		return earlier.writesToDeciderOf(c) && earlier.Op != nil
 	})
 }
 

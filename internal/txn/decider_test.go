@@ -15,18 +15,32 @@ import (
 // A resource's first segment is its service. These are the ones that can refuse a write.
 const (
 	database        = "db"   // decides, through a lane
+	otherDatabase   = "pg"   // likewise, and a run may use both
 	decidingStore   = "kv"   // decides, one intent at a time
 	refusingService = "shop" // does not decide
 )
 
 func decides(resource string) bool {
-	return resources.Root(resource) == database || resources.Root(resource) == decidingStore
+	return slices.Contains([]string{database, otherDatabase, decidingStore}, resources.Root(resource))
 }
 
-// pretendDatabase is the database's side of a lane, and what each gateway's relay holds of it.
+// pretendDatabase stands for both databases.
 type pretendDatabase struct {
-	most     map[string]int64 // its constraints
-	locked   map[string]bool  // by another program
+	most   map[string]int64 // its constraints
+	locked map[string]bool  // by another program
+	pretendLane
+	other pretendLane
+}
+
+func (w *world) laneOf(service string) *pretendLane {
+	if service == otherDatabase {
+		return &w.db.other
+	}
+	return &w.db.pretendLane
+}
+
+// pretendLane is a database's side of a lane, and what each gateway's relay holds of it.
+type pretendLane struct {
 	verdicts map[uint64]*wire.Verdict
 	lane     uint64 // the incarnation that those belong to
 	relays   map[uint64]*wire.Job
@@ -52,8 +66,15 @@ func (f *flow) decider(seal *wire.Seal) *wire.Decider {
 		service = database
 	}
 	encoded, _ := steps.MarshalVT()
+	if slices.ContainsFunc(steps.Records, func(a *wire.Access) bool { return (a.Service == otherDatabase) != (service == otherDatabase) }) {
+		both := []string{database, otherDatabase}
+		written := slices.DeleteFunc(slices.Clone(both), func(name string) bool {
+			return !slices.ContainsFunc(steps.Records, func(a *wire.Access) bool { return a.Service == name && slices.ContainsFunc(a.Ops, record.Writes) })
+		})
+		return &wire.Decider{Service: append(written, database)[0], Databases: both, Coordinators: written, Steps: encoded}
+	}
 	switch service {
-	case database:
+	case database, otherDatabase:
 		return &wire.Decider{Service: service, Steps: encoded}
 	case decidingStore:
 		return &wire.Decider{Kind: wire.Decider_STORE, Service: service, Steps: encoded}
@@ -74,6 +95,7 @@ func (w *world) stepDatabase(verb string, a arguments) bool {
 		w.db.most, w.db.locked = map[string]int64{}, map[string]bool{}
 	}
 	gateway := uint64(w.number(cmp.Or(a.named["gateway"], "1")))
+	lane := cmp.Or(a.named["lane"], database)
 	switch verb {
 	case "constrain":
 		for resource, most := range a.named {
@@ -86,18 +108,26 @@ func (w *world) stepDatabase(verb string, a arguments) bool {
 	case "other-locks", "other-unlocks":
 		w.db.locked[a.words[0]] = verb == "other-locks"
 	case "apply":
-		for _, v := range w.applyIntents(gateway) {
+		for _, v := range w.applyIntents(lane, gateway) {
 			w.printf("the database has %d as %s", v.Number, v.Kind)
 		}
 	case "verdicts":
-		verdicts := w.applyIntents(gateway)
-		w.reportVerdicts(gateway, &wire.Verdicts{Verdicts: verdicts[min(len(verdicts), int(w.number(a.named["skip"]))):]})
+		verdicts := w.applyIntents(lane, gateway)
+		for _, v := range verdicts {
+			if slices.Contains(strings.Split(a.named["unfinished"], ","), fmt.Sprint(v.Number)) {
+				v.Awaited = []string{otherDatabase}
+			}
+		}
+		w.reportVerdicts(lane, gateway, &wire.Verdicts{Verdicts: verdicts[min(len(verdicts), int(w.number(a.named["skip"]))):]})
 	case "forget-verdicts": // after which the database takes each of those intents for accepted
 		for _, v := range w.db.verdicts {
 			*v = wire.Verdict{Kind: wire.Verdict_ACCEPTED, Number: v.Number}
 		}
+	case "finishes", "has-lost":
+		mark := &wire.ParticipantMark{Service: otherDatabase, Number: uint64(w.number(a.words[0]))}
+		w.reportVerdicts(lane, gateway, &wire.Verdicts{Finished: mark, Trouble: "the script says so", Diverged: verb == "has-lost"})
 	case "fails", "diverges":
-		w.reportVerdicts(gateway, &wire.Verdicts{Trouble: "the script says so", Diverged: verb == "diverges"})
+		w.reportVerdicts(lane, gateway, &wire.Verdicts{Trouble: "the script says so", Diverged: verb == "diverges"})
 	default:
 		return false
 	}
@@ -106,13 +136,14 @@ func (w *world) stepDatabase(verb string, a arguments) bool {
 
 // takeIntents prints what is news to a relay.
 func (w *world) takeIntents(gateway uint64, job *wire.Job) {
-	if w.db.relays == nil {
-		w.db.relays = map[uint64]*wire.Job{}
+	l := w.laneOf(job.Intents.Service)
+	if l.relays == nil {
+		l.relays = map[uint64]*wire.Job{}
 	}
-	had := w.db.relays[gateway]
+	had := l.relays[gateway]
 	if had.GetGrant() != job.Grant {
 		had = &wire.Job{Grant: job.Grant, Intents: &wire.Intents{Incarnation: job.Intents.Incarnation}}
-		w.db.relays[gateway] = had
+		l.relays[gateway] = had
 	}
 	var news []string
 	for _, intent := range job.Intents.Intents {
@@ -126,6 +157,9 @@ func (w *world) takeIntents(gateway uint64, job *wire.Job) {
 		default:
 			had.Intents.Intents[i] = intent
 		}
+		if job.Intents.Service == otherDatabase {
+			text += ", in the lane of " + otherDatabase
+		}
 		if intent.Revoked {
 			text += ", revoked"
 		}
@@ -137,20 +171,21 @@ func (w *world) takeIntents(gateway uint64, job *wire.Job) {
 }
 
 // applyIntents has the database decide what a relay holds, and returns the verdicts that it has not reported.
-func (w *world) applyIntents(gateway uint64) (verdicts []*wire.Verdict) {
-	held := w.db.relays[gateway].GetIntents()
-	if held.GetIncarnation() > w.db.lane {
-		w.db.lane, w.db.verdicts = held.Incarnation, map[uint64]*wire.Verdict{}
+func (w *world) applyIntents(service string, gateway uint64) (verdicts []*wire.Verdict) {
+	l := w.laneOf(service)
+	held := l.relays[gateway].GetIntents()
+	if held.GetIncarnation() > l.lane {
+		l.lane, l.verdicts = held.Incarnation, map[uint64]*wire.Verdict{}
 	}
 	for _, intent := range held.GetIntents() {
-		if w.db.verdicts[intent.Number] == nil {
+		if l.verdicts[intent.Number] == nil {
 			v := &wire.Verdict{Kind: wire.Verdict_REVOKED}
 			if !intent.Revoked {
 				v = w.decide(intent.Steps)
 			}
-			v.Number, w.db.verdicts[intent.Number] = intent.Number, v
+			v.Number, l.verdicts[intent.Number] = intent.Number, v
 		}
-		verdicts = append(verdicts, w.db.verdicts[intent.Number])
+		verdicts = append(verdicts, l.verdicts[intent.Number])
 	}
 	return verdicts
 }
@@ -185,18 +220,20 @@ func (w *world) decide(encoded []byte) *wire.Verdict {
 	return verdict
 }
 
-func (w *world) reportVerdicts(gateway uint64, report *wire.Verdicts) {
-	job := w.db.relays[gateway]
-	report.Service, report.Incarnation, report.Grant = database, job.GetIntents().GetIncarnation(), job.GetGrant()
+func (w *world) reportVerdicts(service string, gateway uint64, report *wire.Verdicts) {
+	l := w.laneOf(service)
+	job := l.relays[gateway]
+	report.Service, report.Incarnation, report.Grant = service, job.GetIntents().GetIncarnation(), job.GetGrant()
 	w.log(gateway, &wire.Command{Body: &wire.Command_Verdicts{Verdicts: report}}, nil)
 }
 
-// drainLane reports whether the lane's relay had verdicts to fetch.
+// drainLane reports whether a lane's relay had verdicts to fetch.
 func (w *world) drainLane() bool {
-	gateway := w.machine.intents.AwaitedRelay(database)
-	if !w.gateways[gateway] {
-		return false
+	for _, lane := range []string{database, otherDatabase} {
+		if gateway := w.machine.intents.AwaitedRelay(lane); w.gateways[gateway] {
+			w.reportVerdicts(lane, gateway, &wire.Verdicts{Verdicts: w.applyIntents(lane, gateway)})
+			return true
+		}
 	}
-	w.reportVerdicts(gateway, &wire.Verdicts{Verdicts: w.applyIntents(gateway)})
-	return true
+	return false
 }

@@ -17,7 +17,7 @@ import (
 // See package intents.
 func (m *Machine) intend(t *attempts.Attempt, gateway uint64, seal *wire.Seal) *claims.Blocker {
 	if seal.Decider.Kind == wire.Decider_LANE {
-		queue, reason := m.intents.AwaitLane(seal.Decider.Service)
+		queue, reason := m.intents.AwaitLanes(seal.Decider)
 		if reason != nil {
 			m.abort(t, reason)
 		}

@@ -51,14 +51,23 @@ type LaneCloser interface {
 }
 
 // Joiner is a Decider whose lanes take joint intents, which have steps in several databases. The lane's own
-// database is the coordinator, whose commit decides. Each other is a participant, and applies its steps in a branch.
+// database is the coordinator, whose commit decides. Each other is a participant, and applies its steps in a subordinate.
 type Joiner interface {
 	Decider
-	// Hindrance says why the database could not prepare a branch that has a write, as far as it can find out.
+	// Hindrance says why the database could not prepare a subordinate that has a write, as far as it can find out.
 	Hindrance(ctx context.Context, deadline time.Time, write *Step) Hindrance
-	// Finish answers Done once a participant has committed every branch that the lane had accepted
+	// Finish answers Done once a participant has committed every subordinate that the lane had accepted
 	// when it was called, and Mismatch if one of the two databases has lost its half of a batch.
 	Finish(ctx context.Context, deadline time.Time, lane string, participant Joiner) Answer
+	// Prepared lists the subordinates that are prepared in this database, oldest first.
+	Prepared(ctx context.Context, deadline time.Time) ([]Subordinate, Answer)
+}
+
+// Subordinate is a prepared transaction. It keeps its rows locked until its coordinator's Finish, or its lane, ends it.
+type Subordinate struct {
+	Name              string // in its database
+	Coordinator, Lane string
+	Age               time.Duration
 }
 
 // Hindrance is a reason for a database to be a joint intent's coordinator, which prepares nothing. Its zero value is none.

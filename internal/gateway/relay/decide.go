@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"sluice/api"
@@ -61,29 +62,31 @@ func (e *retryLoop) askDecider(ctx context.Context, deadline time.Time, writeSet
 	return verdicts, answer
 }
 
-func (e *retryLoop) stepsOf(encoded []byte) ([]driver.Step, error) {
+// stepsOf is given the databases of a joint intent, any of which a step may use.
+func (e *retryLoop) stepsOf(encoded []byte, databases ...string) ([]driver.Step, error) {
 	var decoded wire.Steps
 	if err := decoded.UnmarshalVT(encoded); err != nil {
 		return nil, fmt.Errorf("its steps cannot be read: %w", err)
 	}
-	return e.bind(decoded.Steps)
+	return e.bind(decoded.Steps, databases...)
 }
 
-func (e *retryLoop) bind(unbound []*wire.Step) ([]driver.Step, error) {
+func (e *retryLoop) bind(unbound []*wire.Step, databases ...string) ([]driver.Step, error) {
 	steps := make([]driver.Step, len(unbound))
 	for i, step := range unbound {
 		var err error
-		if steps[i], err = e.stepOf(step); err != nil {
+		if steps[i], err = e.stepOf(step, databases...); err != nil {
 			return nil, err
 		}
 	}
 	return steps, nil
 }
 
-func (e *retryLoop) stepOf(step *wire.Step) (driver.Step, error) {
+func (e *retryLoop) stepOf(step *wire.Step, databases ...string) (driver.Step, error) {
+	foreign := func(s *catalog.Service) bool { return s != e.service && !slices.Contains(databases, s.Name) }
 	if step.Op != nil {
 		records, key := e.config.Catalog.RecordsOf(step.Resource)
-		if records == nil || records.Account || records.Service != e.service {
+		if records == nil || records.Account || foreign(records.Service) {
 			return driver.Step{}, fmt.Errorf("service %s has no collection of records for %s", e.service.Name, step.Resource)
 		}
 		return driver.Step{Records: records, Key: key, Op: step.Op, Exact: step.Exact, Before: step.Before}, nil
@@ -93,11 +96,11 @@ func (e *retryLoop) stepOf(step *wire.Step) (driver.Step, error) {
 		return driver.Step{}, fmt.Errorf("its payload cannot be read: %w", err)
 	}
 	tool := e.config.Catalog.Tools[payload.Tool]
-	if tool == nil || tool.Request == nil || tool.Service != e.service {
+	if tool == nil || tool.Request == nil || foreign(tool.Service) {
 		return driver.Step{}, fmt.Errorf("service %s has no tool %q", e.service.Name, payload.Tool)
 	}
 	searched := e.config.Catalog.Records[step.Searched]
-	if step.Searched != "" && (searched == nil || searched.Service != e.service) {
+	if step.Searched != "" && (searched == nil || foreign(searched.Service)) {
 		return driver.Step{}, fmt.Errorf("service %s has no collection of records called %s", e.service.Name, step.Searched)
 	}
 	call := &driver.Call{Tool: tool, Arguments: payload.Arguments, Hold: payload.Hold, Strings: payload.Strings}

@@ -28,6 +28,7 @@ type lane struct {
 	lastID      uint64 // that intent's id
 	intents     map[uint64]*wire.Intent
 	dispatching bool
+	finishing   map[string]*wire.ParticipantMark // by the participants that are being asked (joint.go)
 }
 
 // takeIntents adds to a lane, or replaces it if the grant is newer. The pool is locked.
@@ -51,6 +52,7 @@ func (p *Pool) takeIntents(grant uint64, news *wire.Intents) {
 			l.intents[intent.Number] = intent
 		}
 	}
+	p.takeAwaited(l, news.Awaited)
 	if !l.dispatching && l.intents[l.last+1] != nil {
 		l.dispatching = true
 		p.spawn(func() { p.dispatch(l) })
@@ -140,16 +142,19 @@ func (e *retryLoop) askLane(ctx context.Context, name string, writeSet *driver.B
 	e.Relay = e.latest.Load()
 	service := e.config.Catalog.Services[name]
 	if service == nil || !service.HasLane {
-		// Nobody can fetch these verdicts any more, so the lane must stop, which parks its intents.
-		return nil, driver.Answer{Kind: driver.Mismatch, Reason: fmt.Sprintf("the configuration no longer has a database %q", name)}
+		return nil, noSuchDatabase(name)
 	}
 	e.aim(service)
 	for _, intent := range intents {
-		steps, err := e.stepsOf(intent.Steps)
+		steps, err := e.stepsOf(intent.Steps, intent.Databases...)
+		participants, missing := e.addParticipants(writeSet, intent)
+		if missing != "" {
+			return nil, noSuchDatabase(missing)
+		}
 		// An intent that was sealed under another configuration is withdrawn, and its gateway seals it anew.
 		outdated := err != nil || intent.ConfigurationVersion != e.config.Catalog.Version
 		writeSet.Intents = append(writeSet.Intents, driver.Intent{
-			Number: intent.Number, ID: intent.Id, Revoked: intent.Revoked || outdated, Steps: steps,
+			Number: intent.Number, ID: intent.Id, Revoked: intent.Revoked || outdated, Steps: steps, Participants: participants,
 		})
 	}
 	verdicts, answer := e.driver.(driver.Decider).Decide(ctx, e.deadline(), writeSet)
@@ -157,6 +162,11 @@ func (e *retryLoop) askLane(ctx context.Context, name string, writeSet *driver.B
 		return nil, answer
 	}
 	return verdicts, answer
+}
+
+// noSuchDatabase stops a lane, which parks its intents, since nobody can fetch their verdicts any more.
+func noSuchDatabase(name string) driver.Answer {
+	return driver.Answer{Kind: driver.Mismatch, Reason: fmt.Sprintf("the configuration no longer has a database %q", name)}
 }
 
 // CloseLane must succeed before an operator's word ends an intent of a stopped lane. It reports

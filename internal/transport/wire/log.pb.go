@@ -5525,8 +5525,8 @@ type Intents struct {
 	Decided       uint64                 `protobuf:"varint,3,opt,name=decided,proto3" json:"decided,omitempty"`                       // the last number whose verdict the log has applied, and
 	DecidedId     uint64                 `protobuf:"fixed64,4,opt,name=decided_id,json=decidedId,proto3" json:"decided_id,omitempty"` // that intent's id
 	Intents       []*Intent              `protobuf:"bytes,5,rep,name=intents,proto3" json:"intents,omitempty"`
-	Issued        uint64                 `protobuf:"varint,6,opt,name=issued,proto3" json:"issued,omitempty"`           // the last number that has been given out
-	Unfinished    []*BranchMark          `protobuf:"bytes,1100,rep,name=unfinished,proto3" json:"unfinished,omitempty"` // the participants for which the log holds verdicts back
+	Issued        uint64                 `protobuf:"varint,6,opt,name=issued,proto3" json:"issued,omitempty"`     // the last number that has been given out
+	Awaited       []*ParticipantMark     `protobuf:"bytes,1100,rep,name=awaited,proto3" json:"awaited,omitempty"` // the participants that the relay must ask until they answer
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5603,36 +5603,37 @@ func (x *Intents) GetIssued() uint64 {
 	return 0
 }
 
-func (x *Intents) GetUnfinished() []*BranchMark {
+func (x *Intents) GetAwaited() []*ParticipantMark {
 	if x != nil {
-		return x.Unfinished
+		return x.Awaited
 	}
 	return nil
 }
 
-// BranchMark stands for a lane's branches in one participant, up to an intent's.
-type BranchMark struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+// ParticipantMark stands for a lane's subordinates in one participant, up to an intent's.
+type ParticipantMark struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Service              string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Number               uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	ConfigurationVersion uint64                 `protobuf:"varint,3,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"` // of that intent
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
-func (x *BranchMark) Reset() {
-	*x = BranchMark{}
+func (x *ParticipantMark) Reset() {
+	*x = ParticipantMark{}
 	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *BranchMark) String() string {
+func (x *ParticipantMark) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*BranchMark) ProtoMessage() {}
+func (*ParticipantMark) ProtoMessage() {}
 
-func (x *BranchMark) ProtoReflect() protoreflect.Message {
+func (x *ParticipantMark) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -5644,21 +5645,28 @@ func (x *BranchMark) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use BranchMark.ProtoReflect.Descriptor instead.
-func (*BranchMark) Descriptor() ([]byte, []int) {
+// Deprecated: Use ParticipantMark.ProtoReflect.Descriptor instead.
+func (*ParticipantMark) Descriptor() ([]byte, []int) {
 	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{47}
 }
 
-func (x *BranchMark) GetService() string {
+func (x *ParticipantMark) GetService() string {
 	if x != nil {
 		return x.Service
 	}
 	return ""
 }
 
-func (x *BranchMark) GetNumber() uint64 {
+func (x *ParticipantMark) GetNumber() uint64 {
 	if x != nil {
 		return x.Number
+	}
+	return 0
+}
+
+func (x *ParticipantMark) GetConfigurationVersion() uint64 {
+	if x != nil {
+		return x.ConfigurationVersion
 	}
 	return 0
 }
@@ -5834,7 +5842,7 @@ type Verdicts struct {
 	Verdicts      []*Verdict             `protobuf:"bytes,4,rep,name=verdicts,proto3" json:"verdicts,omitempty"`    // consecutive; none if the request failed
 	Trouble       string                 `protobuf:"bytes,5,opt,name=trouble,proto3" json:"trouble,omitempty"`      // why it failed, or why the service is slow
 	Diverged      bool                   `protobuf:"varint,6,opt,name=diverged,proto3" json:"diverged,omitempty"`   // the service's history of the lane is not the log's
-	Finished      *BranchMark            `protobuf:"bytes,1100,opt,name=finished,proto3" json:"finished,omitempty"` // in place of verdicts: these have committed
+	Finished      *ParticipantMark       `protobuf:"bytes,1100,opt,name=finished,proto3" json:"finished,omitempty"` // in place of verdicts: these have committed, or with `diverged` never will
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5911,7 +5919,7 @@ func (x *Verdicts) GetDiverged() bool {
 	return false
 }
 
-func (x *Verdicts) GetFinished() *BranchMark {
+func (x *Verdicts) GetFinished() *ParticipantMark {
 	if x != nil {
 		return x.Finished
 	}
@@ -6073,7 +6081,7 @@ type Verdict struct {
 	Found       []byte `protobuf:"bytes,6,opt,name=found,proto3" json:"found,omitempty"`                                   // what a stale step found in its record, after the earlier steps
 	Retryable   bool   `protobuf:"varint,210,opt,name=retryable,proto3" json:"retryable,omitempty"`                        // it was refused for failures that the network or the server may have caused
 	AwaitsShare bool   `protobuf:"varint,870,opt,name=awaits_share,json=awaitsShare,proto3" json:"awaits_share,omitempty"` // it is busy only because slow intents have used up their share of the lane
-	// If accepted, the participants in which its branch may not have committed yet. If busy, those that cannot be reached.
+	// If accepted, the participants in which its subordinate may not have committed yet. If busy, those that cannot be reached.
 	Awaited       []string `protobuf:"bytes,1100,rep,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -10603,7 +10611,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04Kind\x12\b\n" +
 	"\x04LANE\x10\x00\x12\t\n" +
 	"\x05STORE\x10\x01\x12\b\n" +
-	"\x04CALL\x10\x02\"\xff\x01\n" +
+	"\x04CALL\x10\x02\"\xfe\x01\n" +
 	"\aIntents\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -10611,14 +10619,12 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"decided_id\x18\x04 \x01(\x06R\tdecidedId\x12-\n" +
 	"\aintents\x18\x05 \x03(\v2\x13.sluice.wire.IntentR\aintents\x12\x16\n" +
-	"\x06issued\x18\x06 \x01(\x04R\x06issued\x128\n" +
-	"\n" +
-	"unfinished\x18\xcc\b \x03(\v2\x17.sluice.wire.BranchMarkR\n" +
-	"unfinished\">\n" +
-	"\n" +
-	"BranchMark\x12\x18\n" +
+	"\x06issued\x18\x06 \x01(\x04R\x06issued\x127\n" +
+	"\aawaited\x18\xcc\b \x03(\v2\x1c.sluice.wire.ParticipantMarkR\aawaited\"x\n" +
+	"\x0fParticipantMark\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"\xb4\x01\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x123\n" +
+	"\x15configuration_version\x18\x03 \x01(\x04R\x14configurationVersion\"\xb4\x01\n" +
 	"\x06Intent\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
@@ -10631,15 +10637,15 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\adecided\x18\x03 \x01(\x04R\adecided\x12\x10\n" +
 	"\x03ids\x18\x04 \x03(\x06R\x03ids\x12\x16\n" +
-	"\x06number\x18\x05 \x01(\x04R\x06number\"\xfa\x01\n" +
+	"\x06number\x18\x05 \x01(\x04R\x06number\"\xff\x01\n" +
 	"\bVerdicts\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05grant\x18\x03 \x01(\x04R\x05grant\x120\n" +
 	"\bverdicts\x18\x04 \x03(\v2\x14.sluice.wire.VerdictR\bverdicts\x12\x18\n" +
 	"\atrouble\x18\x05 \x01(\tR\atrouble\x12\x1a\n" +
-	"\bdiverged\x18\x06 \x01(\bR\bdiverged\x124\n" +
-	"\bfinished\x18\xcc\b \x01(\v2\x17.sluice.wire.BranchMarkR\bfinished\"0\n" +
+	"\bdiverged\x18\x06 \x01(\bR\bdiverged\x129\n" +
+	"\bfinished\x18\xcc\b \x01(\v2\x1c.sluice.wire.ParticipantMarkR\bfinished\"0\n" +
 	"\x05Steps\x12'\n" +
 	"\x05steps\x18\x01 \x03(\v2\x11.sluice.wire.StepR\x05steps\"\xd4\x01\n" +
 	"\x04Step\x12\x1a\n" +
@@ -11143,7 +11149,7 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*Take)(nil),                        // 52: sluice.wire.Take
 	(*Decider)(nil),                     // 53: sluice.wire.Decider
 	(*Intents)(nil),                     // 54: sluice.wire.Intents
-	(*BranchMark)(nil),                  // 55: sluice.wire.BranchMark
+	(*ParticipantMark)(nil),             // 55: sluice.wire.ParticipantMark
 	(*Intent)(nil),                      // 56: sluice.wire.Intent
 	(*StoppedIntent)(nil),               // 57: sluice.wire.StoppedIntent
 	(*Verdicts)(nil),                    // 58: sluice.wire.Verdicts
@@ -11365,9 +11371,9 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	133, // 133: sluice.wire.Take.request:type_name -> sluice.v1.Take
 	2,   // 134: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
 	56,  // 135: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	55,  // 136: sluice.wire.Intents.unfinished:type_name -> sluice.wire.BranchMark
+	55,  // 136: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
 	61,  // 137: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	55,  // 138: sluice.wire.Verdicts.finished:type_name -> sluice.wire.BranchMark
+	55,  // 138: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
 	60,  // 139: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
 	42,  // 140: sluice.wire.Step.op:type_name -> sluice.wire.Op
 	99,  // 141: sluice.wire.Step.result:type_name -> sluice.wire.Result

@@ -6057,9 +6057,9 @@ func (m *Intents) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Unfinished) > 0 {
-		for iNdEx := len(m.Unfinished) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Unfinished[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Awaited) > 0 {
+		for iNdEx := len(m.Awaited) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Awaited[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -6114,7 +6114,7 @@ func (m *Intents) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *BranchMark) MarshalVT() (dAtA []byte, err error) {
+func (m *ParticipantMark) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -6127,12 +6127,12 @@ func (m *BranchMark) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *BranchMark) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ParticipantMark) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *BranchMark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ParticipantMark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -6143,6 +6143,11 @@ func (m *BranchMark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ConfigurationVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigurationVersion))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Number != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Number))
@@ -13198,8 +13203,8 @@ func (m *Intents) SizeVT() (n int) {
 	if m.Issued != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Issued))
 	}
-	if len(m.Unfinished) > 0 {
-		for _, e := range m.Unfinished {
+	if len(m.Awaited) > 0 {
+		for _, e := range m.Awaited {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -13208,7 +13213,7 @@ func (m *Intents) SizeVT() (n int) {
 	return n
 }
 
-func (m *BranchMark) SizeVT() (n int) {
+func (m *ParticipantMark) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -13220,6 +13225,9 @@ func (m *BranchMark) SizeVT() (n int) {
 	}
 	if m.Number != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Number))
+	}
+	if m.ConfigurationVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigurationVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -28848,7 +28856,7 @@ func (m *Intents) UnmarshalVT(dAtA []byte) error {
 			}
 		case 1100:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Unfinished", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Awaited", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -28875,8 +28883,8 @@ func (m *Intents) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Unfinished = append(m.Unfinished, &BranchMark{})
-			if err := m.Unfinished[len(m.Unfinished)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Awaited = append(m.Awaited, &ParticipantMark{})
+			if err := m.Awaited[len(m.Awaited)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -28902,7 +28910,7 @@ func (m *Intents) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *BranchMark) UnmarshalVT(dAtA []byte) error {
+func (m *ParticipantMark) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -28925,10 +28933,10 @@ func (m *BranchMark) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: BranchMark: wiretype end group for non-group")
+			return fmt.Errorf("proto: ParticipantMark: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: BranchMark: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ParticipantMark: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -28978,6 +28986,25 @@ func (m *BranchMark) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Number |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfigurationVersion", wireType)
+			}
+			m.ConfigurationVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfigurationVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -29596,7 +29623,7 @@ func (m *Verdicts) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Finished == nil {
-				m.Finished = &BranchMark{}
+				m.Finished = &ParticipantMark{}
 			}
 			if err := m.Finished.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err

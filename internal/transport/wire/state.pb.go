@@ -2598,12 +2598,13 @@ func (x *LaneRow) GetAwaited() []*AwaitedParticipant {
 
 // AwaitedParticipant is a database that a lane's relay has failed to reach.
 type AwaitedParticipant struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	SinceUs       int64                  `protobuf:"varint,2,opt,name=since_us,json=sinceUs,proto3" json:"since_us,omitempty"` // under the present grant
-	Unfinished    uint64                 `protobuf:"varint,3,opt,name=unfinished,proto3" json:"unfinished,omitempty"`          // the last number whose verdict is held for it, or 0
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Service              string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	SinceUs              int64                  `protobuf:"varint,2,opt,name=since_us,json=sinceUs,proto3" json:"since_us,omitempty"`                                        // under the present grant
+	Number               uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`                                                         // of the last verdict that named it
+	ConfigurationVersion uint64                 `protobuf:"varint,4,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"` // of that intent
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *AwaitedParticipant) Reset() {
@@ -2650,9 +2651,16 @@ func (x *AwaitedParticipant) GetSinceUs() int64 {
 	return 0
 }
 
-func (x *AwaitedParticipant) GetUnfinished() uint64 {
+func (x *AwaitedParticipant) GetNumber() uint64 {
 	if x != nil {
-		return x.Unfinished
+		return x.Number
+	}
+	return 0
+}
+
+func (x *AwaitedParticipant) GetConfigurationVersion() uint64 {
+	if x != nil {
+		return x.ConfigurationVersion
 	}
 	return 0
 }
@@ -5039,13 +5047,12 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"turn_asked\x18\xcd\b \x01(\x04R\tturnAsked\x12&\n" +
 	"\x0eturn_databases\x18\xce\b \x03(\tR\rturnDatabases\x12:\n" +
-	"\aawaited\x18\xcf\b \x03(\v2\x1f.sluice.wire.AwaitedParticipantR\aawaited\"i\n" +
+	"\aawaited\x18\xcf\b \x03(\v2\x1f.sluice.wire.AwaitedParticipantR\aawaited\"\x96\x01\n" +
 	"\x12AwaitedParticipant\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x19\n" +
-	"\bsince_us\x18\x02 \x01(\x03R\asinceUs\x12\x1e\n" +
-	"\n" +
-	"unfinished\x18\x03 \x01(\x04R\n" +
-	"unfinished\"\x8b\x01\n" +
+	"\bsince_us\x18\x02 \x01(\x03R\asinceUs\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\x123\n" +
+	"\x15configuration_version\x18\x04 \x01(\x04R\x14configurationVersion\"\x8b\x01\n" +
 	"\n" +
 	"RetryState\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x1a\n" +

@@ -56,6 +56,7 @@ type Table struct {
 	// Indexes.
 	locks       frontier.Table
 	orderLocks  frontier.Table     // see orderLocksOf
+	aside       footprints         // of the intents that are set aside
 	escrow      map[string]*escrow // by record
 	purchases   map[string]int64   // by service
 	children    map[string]child   // by id
@@ -85,8 +86,13 @@ func Load(set *table.Set, log *cluster.State, owner Owner, parts Parts) *Table {
 			continue
 		}
 		in.lock(t, t.Seal())
-		if intent.Number != 0 {
-			in.lanes.Get(t.Seal().Decider.Service).add(t)
+		if intent.SetAside {
+			in.aside.add(t)
+		}
+		if l := in.lanes.Get(t.Seal().Decider.Service); intent.Held != nil {
+			l.hold(t)
+		} else if intent.Number != 0 {
+			in.add(l, t)
 		}
 	}
 	slices.SortFunc(in.unsealed, attempts.ByBirth)
@@ -140,6 +146,9 @@ func (in *Table) End(t *attempts.Attempt) *wire.PendingIntent {
 	intent := in.rows.Get(t.Born)
 	in.rows.Delete(t.Born)
 	in.unlock(t, t.Seal())
+	if intent.SetAside {
+		in.aside.remove(t)
+	}
 	t.Edit()
 	t.HasIntent = false
 	in.claims.WakeWaitersFor(t)
@@ -386,7 +395,7 @@ func RowsOf(v *wire.Verdict) map[string]*wire.Row {
 
 // Empty reports whether no intent is pending.
 func (in *Table) Empty() bool {
-	return in.rows.Len()+len(in.byTimestamp)+len(in.escrow)+len(in.byLaneKey) == 0 && in.locks.Empty()
+	return in.rows.Len()+len(in.byTimestamp)+len(in.escrow)+len(in.byLaneKey) == 0 && in.locks.Empty() && in.aside.Empty()
 }
 
 // SealedBefore names the oldest few workflows whose intents were sealed under a configuration before a version.

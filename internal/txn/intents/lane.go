@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
 	"sluice/api"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/attempts"
-	"sluice/internal/txn/claims"
 )
 
 // A database has one lane: its intents are numbered, one relay takes them to it in that order, and
@@ -34,21 +32,31 @@ const (
 // lane is a row, and an index of its attempts.
 type lane struct {
 	wire.LaneRow
-	intents []*attempts.Attempt // by number
+	intents []*attempts.Attempt // that have no verdict, by number
 	bytes   int
+	aside   int            // how many of them are set aside
+	uses    map[string]int // how many of the others use each database
+
+	held           []*attempts.Attempt // whose verdicts are held, by number
+	heldFootprints footprints
 }
 
-func (l *lane) hasRoom() bool { return len(l.intents) < LaneIntents && l.bytes < laneBytes }
+func (l *lane) hasRoom() bool {
+	return len(l.intents) < LaneIntents && l.bytes < laneBytes && l.aside == 0
+}
 
-func (l *lane) add(t *attempts.Attempt) {
+// idle reports whether the lane's relay has nothing to do.
+func (l *lane) idle() bool { return len(l.intents)+len(l.Awaited) == 0 }
+
+func (in *Table) add(l *lane, t *attempts.Attempt) {
 	l.intents = append(l.intents, t)
-	l.bytes += len(t.Seal().Decider.Steps)
+	in.count(l, t, +1)
 }
 
-func (l *lane) remove(t *attempts.Attempt) {
+func (in *Table) remove(l *lane, t *attempts.Attempt) {
 	i := slices.Index(l.intents, t)
 	l.intents = slices.Delete(l.intents, i, i+1)
-	l.bytes -= len(t.Seal().Decider.Steps)
+	in.count(l, t, -1)
 }
 
 // intentID tells an intent from the one that a copy of this log would give the same number.
@@ -86,36 +94,12 @@ func (in *Table) Shed(service string) *api.Error {
 		l.Service, (in.log.ClockUs-sinceUs)/1000, cmp.Or(l.Trouble, "it does not keep up"))
 }
 
-// AwaitLane returns the queue that a seal must join if its lane is full, or why it must abort if the lane has stopped.
-func (in *Table) AwaitLane(service string) (*claims.Blocker, *api.Error) {
-	l := in.lane(service)
-	switch {
-	case l.Stopped:
-		return nil, api.Errorf(api.Error_SERVICE_FAILED, "commits on service %s have stopped; see the parked effects: %s", service, l.Trouble)
-	case l.hasRoom():
-		return nil, nil
-	case !in.claims.HasServiceQueue(laneQueue + service):
-		l.FullUs = in.log.ClockUs
-	}
-	return &claims.Blocker{Resource: laneQueue + service, InServiceQueue: true}, nil
-}
-
-// QueueMoves reports whether a queue is one that AwaitLane named, and if so whether its first seal may go on.
-func (in *Table) QueueMoves(queue string) (moves, isLane bool) {
-	service, isLane := strings.CutPrefix(queue, laneQueue)
-	if !isLane {
-		return false, false
-	}
-	l := in.lanes.Get(service)
-	return l.Stopped || l.hasRoom(), true
-}
-
 func (in *Table) joinLane(t *attempts.Attempt, service string) {
 	l := in.lane(service)
 	if len(l.intents) == 0 {
 		l.ProgressUs = in.log.ClockUs
 	}
-	l.add(t)
+	in.add(l, t)
 	in.rows.Edit(t.Born).Number = l.Decided + uint64(len(l.intents))
 	if in.outbox.Stays(l.Gateway) {
 		in.pushIntents(l, t)
@@ -130,11 +114,14 @@ func (in *Table) pushIntents(l *lane, attempts ...*attempts.Attempt) {
 	}
 	intents := &wire.Intents{Service: l.Service, Incarnation: l.Incarnation, Decided: l.Decided, DecidedId: l.DecidedId}
 	intents.Issued = l.Decided + uint64(len(l.intents))
+	for _, p := range l.Awaited {
+		intents.Awaited = append(intents.Awaited, &wire.ParticipantMark{Service: p.Service, Number: p.Number, ConfigurationVersion: p.ConfigurationVersion})
+	}
 	for _, t := range attempts {
 		intent := in.rows.Get(t.Born)
 		intents.Intents = append(intents.Intents, &wire.Intent{
 			Number: intent.Number, Id: intentID(t), Steps: t.Seal().Decider.Steps, Revoked: intent.Revoked != nil,
-			ConfigurationVersion: t.Seal().ConfigurationVersion,
+			ConfigurationVersion: t.Seal().ConfigurationVersion, Databases: t.Seal().Decider.Databases,
 		})
 	}
 	in.owner.PushIntents(l.Gateway, &wire.Job{Grant: l.Grant, Intents: intents})
@@ -144,17 +131,24 @@ func (in *Table) pushIntents(l *lane, attempts ...*attempts.Attempt) {
 func (in *Table) moveLane(l *lane) {
 	l.Gateway, l.Grant = in.outbox.RelayAfter(l.Gateway), in.log.Next()
 	l.ProgressUs, l.FailingUs = in.log.ClockUs, 0
+	for _, p := range l.Awaited {
+		p.SinceUs = in.log.ClockUs
+	}
 	in.pushIntents(l, l.intents...)
 }
 
 // TendLanes looks after the lanes that are getting no verdicts.
 func (in *Table) TendLanes() {
 	for _, l := range in.allLanes() {
-		if len(l.intents) == 0 || l.Stopped {
+		if l.idle() || l.Stopped {
 			continue
 		}
 		in.lanes.Edit(l.Service)
+		in.endLongTurn(l)
 		failing := l.FailingUs != 0 && in.log.ClockUs-l.FailingUs >= in.log.Settings.RelayLeaseUs
+		for _, p := range l.Awaited {
+			failing = failing || in.log.ClockUs-p.SinceUs >= in.log.Settings.RelayLeaseUs
+		}
 		switch {
 		case failing || !in.outbox.Stays(l.Gateway): // it may be only this gateway that cannot reach the database
 			in.moveLane(l)
@@ -179,14 +173,24 @@ func (in *Table) TakeVerdicts(report *wire.Verdicts) {
 	if l == nil || l.Stopped || l.Incarnation != report.Incarnation {
 		return
 	}
+	if report.Finished != nil {
+		in.finishSubordinates(l, report)
+		return
+	}
+	awaited := len(l.Awaited)
 	for _, v := range report.Verdicts {
 		if v.Number != l.Decided+1 || len(l.intents) == 0 || v.Kind == wire.Verdict_UNSPECIFIED {
 			continue
 		}
 		t := l.intents[0]
 		l.Decided, l.DecidedId, l.ProgressUs, l.FailingUs = v.Number, intentID(t), in.log.ClockUs, 0
-		l.remove(t)
-		in.owner.Conclude(t, v, nil)
+		in.remove(l, t)
+		in.spendTurn(l)
+		in.noteAwaited(l, t, v)
+		in.concludeOrHold(l, t, v)
+	}
+	if len(l.Awaited) > awaited {
+		in.pushIntents(l)
 	}
 	if report.Grant != l.Grant {
 		return
@@ -208,6 +212,7 @@ func (in *Table) stopLane(l *lane) {
 	for _, t := range l.intents {
 		l.StoppedIds = append(l.StoppedIds, intentID(t))
 	}
+	in.dropHeldVerdicts(l)
 	reason := fmt.Sprintf("the database and the log disagree, so it is not known whether this commit was applied: %s", l.Trouble)
 	for _, t := range l.intents {
 		in.outbox.Park(in.Effect(t), &wire.Result{Kind: wire.Result_IN_DOUBT, Reason: reason})
@@ -239,7 +244,7 @@ func (in *Table) RetryStopped(e *wire.Effect) bool {
 // leaveStoppedLane takes out an intent that an operator has resolved. After the last, the lane starts afresh.
 func (in *Table) leaveStoppedLane(t *attempts.Attempt) {
 	l := in.lane(t.Seal().Decider.Service)
-	l.remove(t)
+	in.remove(l, t)
 	if len(l.intents) == 0 {
 		in.restartLane(l)
 	}
@@ -252,11 +257,11 @@ func (in *Table) restartLane(l *lane) {
 	l.Service, l.Incarnation = service, in.log.Next()
 }
 
-// BusyLanes returns the databases whose lanes have intents.
+// BusyLanes returns the databases that the lanes' intents use. One may come several times.
 func (in *Table) BusyLanes() (services []string) {
 	for _, l := range in.allLanes() {
-		if len(l.intents) > 0 {
-			services = append(services, l.Service)
+		for _, t := range slices.Concat(l.held, l.intents) {
+			services = append(services, databasesOf(t.Seal().Decider)...)
 		}
 	}
 	return services
@@ -265,7 +270,7 @@ func (in *Table) BusyLanes() (services []string) {
 // AwaitedRelay returns the gateway from which a database's lane awaits verdicts, or 0 if it awaits none.
 func (in *Table) AwaitedRelay(service string) uint64 {
 	l := in.lanes.Get(service)
-	if l == nil || l.Stopped || len(l.intents) == 0 {
+	if l == nil || l.Stopped || l.idle() {
 		return 0
 	}
 	return l.Gateway

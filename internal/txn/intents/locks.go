@@ -246,6 +246,9 @@ func (in *Table) Blocker(t *attempts.Attempt, seal *wire.Seal) *claims.Blocker {
 	if holder := in.underOtherIndexes(seal); holder != nil {
 		return &claims.Blocker{Resource: "(a change of indexes)", Holder: holder, AtGate: true}
 	}
+	if o := in.awaitAside(seal); o != nil {
+		return o
+	}
 	wait := func(holder *attempts.Attempt, resource string, claim frontier.Mode) *claims.Blocker {
 		in.claims.Claim(t, resource, claim)
 		return &claims.Blocker{Resource: resource, Holder: holder, AtGate: true}

@@ -42,7 +42,8 @@ func (d *Driver) CloseLane(ctx context.Context, deadline time.Time, lane string,
 	}
 	// The numbers mean something only if the last intent that the database has decided is the log's.
 	passed := at.forgotten < intent.Number && intent.Number <= at.decided && at.decided-intent.Decided <= uint64(len(intent.Ids))
-	applied := passed && intent.Ids[at.decided-intent.Decided-1] == at.intentID && hasVerdict == "f"
+	held := intent.Number <= intent.Decided // the log had its verdict, and waited for a participant
+	applied := passed && (held || intent.Ids[at.decided-intent.Decided-1] == at.intentID) && hasVerdict == "f"
 	return applied, driver.Answer{Kind: driver.Done}
 }
 

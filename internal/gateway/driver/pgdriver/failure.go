@@ -13,16 +13,19 @@ import (
 
 // SQLSTATEs.
 const (
-	guardFailed          = "SL001" // raised by sluice_unexpected, in schema.sql
-	protocolViolation    = "08P01" // as when a statement is given the wrong number of parameters
-	checkViolation       = "23514"
-	uniqueViolation      = "23505"
-	readOnlyTransaction  = "25006"
-	serializationFailure = "40001"
-	datatypeMismatch     = "42804"
-	lockNotAvailable     = "55P03"
-	deadlockDetected     = "40P01"
-	queryCanceled        = "57014"
+	guardFailed            = "SL001" // raised by sluice_unexpected, in schema.sql
+	protocolViolation      = "08P01" // as when a statement is given the wrong number of parameters
+	checkViolation         = "23514"
+	uniqueViolation        = "23505"
+	readOnlyTransaction    = "25006"
+	serializationFailure   = "40001"
+	datatypeMismatch       = "42804"
+	undefinedTable         = "42P01"
+	undefinedObject        = "42704"
+	notInPrerequisiteState = "55000"
+	lockNotAvailable       = "55P03"
+	deadlockDetected       = "40P01"
+	queryCanceled          = "57014"
 )
 
 // The functions of the server that errors come from.

@@ -100,6 +100,7 @@ func (r *foldRun) failed(ctx context.Context, err error) error {
 
 func (r *foldRun) decide(ctx context.Context) error {
 	p, fence := r.parts[0], r.session.fence(r.batch)
+	fence = append(fence, r.session.lookAroundFolded(p.driver, r.batch.Intents[:len(r.intents)])...)
 	queries := slices.Concat(fence, p.lockAndRead(r.fold))
 	reads, atOnce := len(queries), r.certain && len(r.intents) <= maxAtOnce
 	if atOnce { // The savepoint keeps the locks if the forecast is wrong. It writes nothing, so it takes no transaction id.

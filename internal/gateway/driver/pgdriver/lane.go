@@ -67,6 +67,8 @@ type laneSession struct {
 	fingerprints []string // and the tables that they all started from
 	lastUsed     time.Time
 	notifiers    notifiers
+	subordinates map[*Driver]*laneSession // its sessions in its participants
+	replaced     int                      // of a subordinate's session: how many before it have aged, with no transaction between them
 }
 
 // maxRedescribed tells a migration from an intent whose own statement alters a table.
@@ -93,8 +95,14 @@ func (d *Driver) Decide(ctx context.Context, deadline time.Time, batch *driver.B
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
+	decideOnce := d.decideOnce
+	if len(batch.Participants) > 0 {
+		decideOnce = d.decideJointly
+	}
 	for _, intent := range batch.Intents {
-		d.settingReaders.note(intent.Steps...)
+		for _, step := range intent.Steps {
+			d.driverOf(batch, &step).settingReaders.note(step)
+		}
 	}
 	session, err := d.takeSession(ctx, batch)
 	if err != nil {
@@ -102,7 +110,7 @@ func (d *Driver) Decide(ctx context.Context, deadline time.Time, batch *driver.B
 	}
 	for replaced := 0; ; {
 		began := time.Now()
-		verdicts, answer, err := d.decideOnce(ctx, session, batch, replaced < maxReplaced)
+		verdicts, answer, err := decideOnce(ctx, session, batch, replaced < maxReplaced)
 		if answer.Kind == driver.Done && answer.Reason == "" {
 			answer.Reason = d.explainDelay(ctx, session.conn, time.Since(began), len(batch.Intents)-len(verdicts))
 		}
@@ -151,7 +159,7 @@ func (d *Driver) decideOnce(ctx context.Context, s *laneSession, batch *driver.B
 	} else if !errors.Is(err, errUnfoldable) {
 		return nil, driver.Answer{}, err
 	}
-	t := &transaction{driver: d, conn: s.conn, began: time.Now(), tables: map[*catalog.Records]*table{}, guesses: map[*usage]*stored{}}
+	t := d.newTransaction(s)
 	at, unnamable, err := s.begin(ctx, t, len(batch.Intents) > 1)
 	if err != nil {
 		return nil, driver.Answer{}, err
@@ -184,13 +192,8 @@ func (d *Driver) decideOnce(ctx context.Context, s *laneSession, batch *driver.B
 	if attempts[0].foregone == nil {
 		attempts[0].foregone = suspicion.verdict
 	}
-	if slices.ContainsFunc(attempts, (*attempt).mayRunUserCode) {
-		if attempts, err = t.watchSettings(ctx, attempts); err != nil {
-			return nil, driver.Answer{}, err
-		}
-		if mayAge {
-			t.typeChecks = []query{sameTypes(s.conn)}
-		}
+	if attempts, err = t.guardSession(ctx, attempts, mayAge); err != nil {
+		return nil, driver.Answer{}, err
 	}
 	if err := t.decide(ctx, attempts); err != nil {
 		if errors.Is(err, errCancelUnseen) && !s.conn.IsClosed() {
@@ -218,9 +221,24 @@ func (d *Driver) decideOnce(ctx context.Context, s *laneSession, batch *driver.B
 	return t.verdicts, answer, nil
 }
 
+// guardSession precedes attempts that may run the user's code, and returns those that may share the session.
+func (t *transaction) guardSession(ctx context.Context, attempts []*attempt, mayAge bool) ([]*attempt, error) {
+	if !slices.ContainsFunc(attempts, (*attempt).mayRunUserCode) {
+		return attempts, nil
+	}
+	if mayAge {
+		t.typeChecks = []query{sameTypes(t.conn)}
+	}
+	return t.watchSettings(ctx, attempts)
+}
+
+func (d *Driver) newTransaction(s *laneSession) *transaction {
+	return &transaction{driver: d, conn: s.conn, began: time.Now(), tables: map[*catalog.Records]*table{}, guesses: map[*usage]*stored{}}
+}
+
 // begin starts a transaction and locks the lane's row. It also returns a constraint
 // whose declared mode could not be restored after an intent, if there is one. shared says that several intents are waiting.
-func (s *laneSession) begin(ctx context.Context, t *transaction, shared bool) (at *progress, unnamable string, err error) {
+func (s *laneSession) begin(ctx context.Context, t *transaction, shared bool, also ...query) (at *progress, unnamable string, err error) {
 	var immediate []string
 	queries := append([]query{{sql: "BEGIN"}}, t.driver.renewPlans(s.conn)...)
 	if !s.rowCreated {
@@ -240,7 +258,8 @@ func (s *laneSession) begin(ctx context.Context, t *transaction, shared bool) (a
 	if shared {
 		queries = append(queries, s.notifiers.refresh())
 	}
-	_, err = exchange(ctx, s.conn, queries...)
+	queries = append(queries, s.lookAround(t.driver, &t.accompanied)...)
+	_, err = exchange(ctx, s.conn, append(queries, also...)...)
 	switch {
 	case hasCode(err, lockNotAvailable):
 		return nil, "", s.terminatePredecessors(ctx)
@@ -341,8 +360,8 @@ func storedKind(v *wire.Verdict) string {
 	return v.Kind.String()
 }
 
-// commit stores the verdicts with the changes that they describe.
-func (s *laneSession) commit(ctx context.Context, t *transaction, batch *driver.Batch, at *progress, suspicion suspicion) error {
+// lastChecks returns the statements that follow a transaction's last intent. They fail with guardFailed if a table has been altered.
+func (t *transaction) lastChecks() []query {
 	queries := []query{{sql: "RELEASE intent"}, {sql: "SET LOCAL lock_timeout = " + milliseconds(laneLockTimeout)},
 		limitStatements(t.driver.longLimit())}
 	// The statements were made from descriptions, and so was any refusal. A table that an intent
@@ -350,7 +369,12 @@ func (s *laneSession) commit(ctx context.Context, t *transaction, batch *driver.
 	for _, table := range t.tables {
 		queries = append(queries, table.unaltered())
 	}
-	queries = append(queries, t.typeChecks...)
+	return append(queries, t.typeChecks...)
+}
+
+// commit stores the verdicts with the changes that they describe.
+func (s *laneSession) commit(ctx context.Context, t *transaction, batch *driver.Batch, at *progress, suspicion suspicion, also ...query) error {
+	queries := append(t.lastChecks(), also...)
 	queries = append(queries, s.record(batch, at.forgotten, t.verdicts)...)
 	// A COMMIT that notifies waits for every other one that does, in any database of the server.
 	// Those wait for no lock of the lane's, so there is no deadlock to give way in.
@@ -360,8 +384,7 @@ func (s *laneSession) commit(ctx context.Context, t *transaction, batch *driver.
 	switch {
 	case hasCode(err, guardFailed) && succeeded < len(queries)-1:
 		if s.altersItsTables(t) {
-			reason := "a table that holds records was altered each time that it was applied"
-			t.driver.suspects.commitFailed(batch, len(t.verdicts), &wire.Verdict{Kind: wire.Verdict_REFUSED, Reason: reason})
+			t.driver.suspects.commitFailed(batch, len(t.verdicts), alteredEachTime())
 		}
 		return errRedo
 	case err == nil:
@@ -375,6 +398,10 @@ func (s *laneSession) commit(ctx context.Context, t *transaction, batch *driver.
 		return errRedo
 	}
 	return err
+}
+
+func alteredEachTime() *wire.Verdict {
+	return &wire.Verdict{Kind: wire.Verdict_REFUSED, Reason: "a table that holds records was altered each time that it was applied"}
 }
 
 // altersItsTables follows a transaction in which a table was altered, and forgets its descriptions. It reports whether the
@@ -460,6 +487,7 @@ func (d *Driver) openSession(ctx context.Context, batch *driver.Batch) (*laneSes
 // that both defines a setting and alters its table would be applied for ever. So would a batch that must
 // be made again because of its notifications, if the new session did not know of those.
 func (d *Driver) replaceSession(ctx context.Context, old *laneSession, batch *driver.Batch) (*laneSession, error) {
+	defer old.close()
 	if err := retire(ctx, old.conn); err != nil {
 		return nil, err
 	}
@@ -474,6 +502,7 @@ func (d *Driver) replaceSession(ctx context.Context, old *laneSession, batch *dr
 func (d *Driver) returnSession(s *laneSession) {
 	s.lastUsed = time.Now()
 	if s.conn.IsClosed() {
+		s.close()
 		return
 	}
 	d.idleSession.Swap(s).close()
@@ -487,5 +516,8 @@ func (s *laneSession) close() {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 		defer cancel()
 		_ = s.conn.Close(ctx) // the socket is closed in any case
+		for _, subordinate := range s.subordinates {
+			subordinate.close()
+		}
 	}
 }

@@ -68,6 +68,9 @@ type Driver struct {
 	foldLost   atomic.Uint64 // the first intent of the last fold whose session was lost. The other path looks for a suspect
 	neverFolds bool          // for tests of the other path
 
+	absence atomic.Pointer[absence] // as a participant (part.go)
+	ability ability                 // to prepare (hindrance.go)
+
 	background context.Context // ends at Close
 	stop       context.CancelFunc
 }

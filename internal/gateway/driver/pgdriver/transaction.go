@@ -1,6 +1,7 @@
 package pgdriver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -41,6 +42,7 @@ type transaction struct {
 	undefined    string     // the names of the settings that it watches, with spaces between them (settings.go)
 	unwatched    bool       // the user's code may define one that it cannot watch
 	plain        bool       // all its intents are, so none needs a reset (plain.go)
+	accompanied  bool       // another lane has a transaction in the database (beside.go)
 	// lockLimit is set while the user's code may run, and says how long that may wait for a lock (cancel.go).
 	lockLimit func() time.Duration
 	waiting   *turn    // of the attempt that is being applied, or nil
@@ -206,7 +208,7 @@ func (t *transaction) admit(ctx context.Context, intents []driver.Intent) (attem
 		}
 		a.classify()
 		if a.foregone == nil {
-			a.foregone = t.admitSlow(a)
+			a.foregone = cmp.Or(t.admitBeside(a), t.admitSlow(a))
 		}
 		subtransactions += a.subtransactions()
 		if (subtransactions > maxSubtransactions || a.readsTwice) && len(attempts) > 0 {

@@ -26,7 +26,7 @@ const (
 	longestHold = 5 * poolLockTimeout
 
 	// A waiter that has its row says so with an advisory lock, since the workflows may be waiting on any gateway.
-	announceSQL    = `SELECT pg_advisory_xact_lock(hashtext('sluice'), hashtext($1))`
+	announceSQL = `SELECT pg_advisory_xact_lock(hashtext('sluice'), hashtext($1))`
 )
 
 // unannounced returns a condition that is false while a waiter has the row.

@@ -1,0 +1,334 @@
+package pgdriver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"sluice/internal/gateway/driver"
+	"sluice/internal/transport/wire"
+)
+
+// Each database applies its steps of a joint batch by itself. Where one turns an intent down that another has accepted, the other
+// applies the batch again without it. That may change its later verdicts, so this goes on until they agree on every intent:
+//
+//	the first takes A's debit, and finds too little left for B's     the second refuses A, and accepts B
+//	without A, the first takes B's debit                             the second, which has left B out meanwhile, applies it again
+//
+// In the end each verdict has been reached after exactly the accepted intents before it.
+
+// patientPasses is how often a whole batch is applied. After that each pass halves it, and on one intent they agree at once.
+const patientPasses = 4
+
+func (j *joint) agree(ctx context.Context) error {
+	if err := j.fit(ctx); err != nil {
+		return err
+	}
+	if err := j.applyUntilAgreed(ctx); err != nil || !isJointRehearsal(j.batch.Intents[0]) || j.foregone[0] != nil {
+		return err
+	}
+	failed := func(p *part) bool { return p.turnsDown(0) && precedence(p.verdicts[0]) != afterEveryStep }
+	if !slices.ContainsFunc(j.parts, failed) {
+		j.foregone[0] = &wire.Verdict{Kind: wire.Verdict_STALE, Step: uint32(len(j.batch.Intents[0].Steps))}
+	}
+	return j.applyUntilAgreed(ctx)
+}
+
+// isJointRehearsal reports whether a joint intent ends with a check that no value passes, and so asks only if its other steps hold
+// together. That check would free one database's locks before another had its own. So it is left out, and the intent is undone afterwards.
+func isJointRehearsal(intent driver.Intent) bool {
+	if len(intent.Participants) == 0 || len(intent.Steps) == 0 {
+		return false
+	}
+	last := intent.Steps[len(intent.Steps)-1].Op
+	return last.GetKind() == wire.Op_CHECK && last.Min != nil && last.Max != nil && *last.Min > *last.Max && !last.Refused
+}
+
+func (j *joint) applyUntilAgreed(ctx context.Context) error {
+	for pass := 1; ; pass++ {
+		if pass > patientPasses && slices.ContainsFunc(j.parts, (*part).disagrees) {
+			j.size = (j.size + 1) / 2
+		}
+		if !slices.ContainsFunc(j.parts, (*part).disagrees) {
+			j.size = j.wellFounded()
+		}
+		chosen := map[*part][]int{}
+		behind := slices.DeleteFunc(slices.Clone(j.parts), func(p *part) bool { return !p.disagrees() })
+		if len(behind) == 0 {
+			break
+		}
+		for _, p := range behind {
+			chosen[p] = p.choose()
+		}
+		inEach(behind, func(p *part) error {
+			return p.within(ctx, 2, func(ctx context.Context) error { return p.apply(ctx, chosen[p]) })
+		})
+		if err := j.failure(ctx); err != nil {
+			return err
+		}
+		for _, p := range behind {
+			j.cut(chosen[p], len(p.t.verdicts))
+		}
+	}
+	inEach(j.parts, func(p *part) error { return p.within(ctx, 2, p.confirm) })
+	return j.failure(ctx)
+}
+
+// fit cuts the batch to what every part's transaction can take.
+func (j *joint) fit(ctx context.Context) error {
+	if first := slices.IndexFunc(j.batch.Intents[:j.size], isJointRehearsal); first >= 0 {
+		j.size = max(1, first)
+	}
+	for _, p := range j.parts {
+		if p.singly {
+			j.size = 1
+		}
+		p.err = p.within(ctx, 1, func(ctx context.Context) error {
+			chosen := p.choose()
+			attempts, err := p.t.admit(ctx, p.intentsAt(chosen))
+			if err == nil {
+				j.cut(chosen, min(len(attempts), p.confirmable(chosen)))
+			}
+			return err
+		})
+	}
+	return j.failure(ctx)
+}
+
+// cut ends the batch before the first of a part's chosen intents that it has not taken.
+func (j *joint) cut(chosen []int, taken int) {
+	if taken < len(chosen) {
+		j.size = min(j.size, chosen[taken])
+	}
+}
+
+// turnedDown reports whether an intent cannot be accepted, as the parts stand.
+func (j *joint) turnedDown(i int) bool {
+	return i >= j.size || j.foregone[i] != nil || slices.ContainsFunc(j.parts, func(p *part) bool { return p.turnsDown(i) })
+}
+
+func (p *part) turnsDown(i int) bool { return p.verdicts[i] != nil && !p.accepted(i) }
+
+// disagrees reports whether the part has applied an intent that cannot be accepted, or has left out one that can.
+func (p *part) disagrees() bool {
+	for i, intent := range p.intents {
+		if len(intent.Steps) > 0 && p.accepted(i) == p.joint.turnedDown(i) {
+			return true
+		}
+	}
+	return !p.applied
+}
+
+// choose returns the intents that the part must apply next. It judges again those that it has turned down itself.
+func (p *part) choose() (chosen []int) {
+	for i, intent := range p.intents[:p.joint.size] {
+		if len(intent.Steps) > 0 && (!p.joint.turnedDown(i) || p.turnsDown(i)) {
+			chosen = append(chosen, i)
+		}
+	}
+	return chosen
+}
+
+func (p *part) intentsAt(chosen []int) (intents []driver.Intent) {
+	for _, i := range chosen {
+		intents = append(intents, p.intents[i])
+	}
+	return intents
+}
+
+// apply undoes the part's last pass, and decides as many of the chosen intents as it can.
+func (p *part) apply(ctx context.Context, chosen []int) error {
+	t, again := p.t, p.applied
+	if again {
+		t.pending = slices.Concat(t.pending, []query{{sql: "ROLLBACK TO pass"}}, t.reset(false))
+	} else {
+		t.pending = append(t.pending, query{sql: "SAVEPOINT pass"})
+	}
+	p.applied, t.verdicts, t.reported, t.began = true, nil, 0, time.Now()
+	clear(p.verdicts)
+	if len(chosen) == 0 {
+		t.pending = append(t.pending, query{sql: "SAVEPOINT intent"})
+		return nil
+	}
+	attempts, err := t.admit(ctx, p.intentsAt(chosen))
+	if err == nil && (!again || t.undefined != "" || t.unwatched) {
+		attempts, err = t.guardSession(ctx, attempts, p.joint.mayAge && p.session.replaced < maxReplaced)
+	}
+	if err == nil {
+		err = t.decide(ctx, attempts)
+	}
+	switch {
+	case errors.Is(err, errSettingDefined) && again: // by its own last pass, so a new session would fare no better
+		return failedBatch{}
+	case errors.Is(err, errCancelUnseen) && !p.session.conn.IsClosed():
+		if len(attempts) == 1 {
+			p.driver.noteBlocked(attempts[0].Steps, -1)
+		}
+		return failedBatch{p.driver.verdictFor(wire.Verdict_BUSY, -1, lockError{})}
+	case err != nil:
+		return err
+	}
+	var accepted []int
+	for n, v := range t.verdicts {
+		i := chosen[n]
+		p.attempts[i], p.verdicts[i], p.judgedAfter[i] = attempts[n], v, accepted
+		if p.accepted(i) {
+			accepted = append(accepted, i)
+		} else if v.Step > 0 {
+			v.Step = uint32(p.places[i][v.Step-1] + 1)
+		}
+	}
+	return nil
+}
+
+// wellFounded returns how many of the agreed verdicts can stand. One that turns an intent down at some
+// step says that the earlier steps hold. A part that has left the intent out may not have checked that in its present state:
+//
+//	the first accepts A's credit, and then B's debit     the second refuses A, and B for a reason of its own
+//	the first leaves both out                            B is refused for good, though its repair would have been told "too little"
+func (j *joint) wellFounded() int {
+	for i := 1; i < j.size; i++ {
+		if j.foregone[i] != nil || !j.turnedDown(i) {
+			continue
+		}
+		v := j.firstFailure(i)
+		unchecked := func(p *part) bool {
+			return p.verdicts[i] == nil && len(p.places[i]) > 0 && uint32(p.places[i][0]) < precedence(v) && !p.stillHolds(i, v)
+		}
+		if slices.ContainsFunc(j.parts, unchecked) {
+			return i
+		}
+	}
+	return j.size
+}
+
+// stillHolds reports whether an earlier pass has accepted an intent after the same intents as now, of all that bear on it.
+// The user's code may connect any two. That is left aside for a stale verdict, since the repair is judged afresh.
+func (p *part) stillHolds(i int, v *wire.Verdict) bool {
+	own := p.attempts[i]
+	if own == nil {
+		return false
+	}
+	shared := func(u *usage) bool {
+		return slices.ContainsFunc(own.distinct, func(other *usage) bool { return other.resource() == u.resource() })
+	}
+	for n, earlier := range p.attempts[:i] {
+		if _, was := slices.BinarySearch(p.judgedAfter[i], n); was == p.accepted(n) {
+			continue
+		}
+		if slices.ContainsFunc(earlier.distinct, shared) || v.Kind == wire.Verdict_REFUSED && earlier.userSteps+own.userSteps > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func isUnlockedRead(step driver.Step) bool { return step.Result != nil && step.Searched == nil }
+
+// confirmable returns how many of the chosen intents can share a transaction, for the reason of stepper.readCommitted.
+func (p *part) confirmable(chosen []int) int {
+	wrote := false
+	for n, i := range chosen {
+		intent := p.intents[i]
+		if wrote && len(intent.Participants) > 0 && slices.ContainsFunc(intent.Steps, isUnlockedRead) {
+			return n
+		}
+		wrote = wrote || slices.ContainsFunc(intent.Steps, writes)
+	}
+	return len(chosen)
+}
+
+// confirm repeats what the accepted joint intents have read without a lock, now that every database holds their locks. Otherwise:
+//
+//	the catalogue repeats a SQL read of a price     another program changes that price, and then the quote in the shop's database
+//	the shop's database locks the quote             the intent overwrites it with the old price
+func (p *part) confirm(ctx context.Context) error {
+	var absent []query
+	var reads []*driver.Step
+	for i, a := range p.attempts {
+		if !p.accepted(i) || len(a.Participants) == 0 {
+			continue
+		}
+		for _, n := range absences(a.Steps) {
+			u := a.uses[n]
+			absent = append(absent, u.build().query("SELECT sluice_unexpected() FROM "+u.Qualified+" t WHERE "+u.hasKey))
+		}
+		for n, step := range a.Steps {
+			if isUnlockedRead(step) {
+				reads = append(reads, &a.Steps[n])
+			}
+		}
+	}
+	switch err := p.readAgain(ctx, absent, reads); {
+	case err != nil && ctx.Err() == nil:
+		return failedBatch{&wire.Verdict{Kind: wire.Verdict_BUSY, Reason: "what it read in service " + p.driver.service.Name + " could not be confirmed"}}
+	case err != nil:
+		return err
+	case !p.driver.primary.has(p.session.conn):
+		return errOldServer
+	case p.session.notifiers.mayHaveMerged():
+		return errRedo
+	}
+	return nil
+}
+
+// readAgain uses another session, which sees none of the batch's own writes.
+func (p *part) readAgain(ctx context.Context, absent []query, reads []*driver.Step) error {
+	if len(absent) > 0 {
+		if err := p.driver.borrow(ctx, func(conn *pgconn.PgConn) error { return exchangeAndReset(ctx, conn, absent...) }); err != nil {
+			return err
+		}
+	}
+	if len(reads) == 0 {
+		return nil
+	}
+	return p.driver.readApart(ctx, p.driver.longLimit(), func(other *transaction) error {
+		for _, step := range reads {
+			if err := other.repeatRead(ctx, step); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// verdicts merges those of the parts, which agree.
+func (j *joint) verdicts() []*wire.Verdict {
+	verdicts := make([]*wire.Verdict, j.size)
+	for i := range verdicts {
+		v := cmp.Or(j.foregone[i], j.firstFailure(i), &wire.Verdict{Kind: wire.Verdict_ACCEPTED})
+		for _, p := range j.parts {
+			if p.accepted(i) {
+				v.Rows = append(v.Rows, p.verdicts[i].Rows...)
+			}
+		}
+		v.Number, verdicts[i] = j.batch.Intents[i].Number, v
+	}
+	return verdicts
+}
+
+// firstFailure returns nil if no part turns an intent down.
+func (j *joint) firstFailure(i int) (first *wire.Verdict) {
+	for _, p := range j.parts {
+		if p.turnsDown(i) && (first == nil || precedence(p.verdicts[i]) < precedence(first)) {
+			first = p.verdicts[i]
+		}
+	}
+	return first
+}
+
+// precedence is least for the verdict that one database with all the steps would have given: that of the
+// first step to fail, with deferred constraints last. One that says nothing of the earlier steps comes before all.
+func precedence(v *wire.Verdict) uint32 {
+	if v.Kind == wire.Verdict_ACCEPTED || v.Kind == wire.Verdict_BUSY || v.Retryable {
+		return 0
+	}
+	return cmp.Or(v.Step, afterEveryStep)
+}
+
+const afterEveryStep = math.MaxUint32

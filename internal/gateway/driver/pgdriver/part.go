@@ -1,0 +1,215 @@
+package pgdriver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"sluice/internal/gateway/driver"
+	"sluice/internal/transport/wire"
+)
+
+// part is what one database does for a joint batch. A participant's part is a subordinate.
+type part struct {
+	joint   *joint
+	driver  *Driver
+	session *laneSession // a subordinate has none until it has connected
+	t       *transaction
+	at      *progress // the lane's row, or a subordinate's vote
+	err     error     // of the last phase
+
+	// By an intent's place in the batch.
+	intents     []driver.Intent // with only this database's steps, which may be none
+	places      [][]int         // of those steps in the whole intent
+	attempts    []*attempt
+	verdicts    []*wire.Verdict // this database's own, or nil if the intent is left out
+	judgedAfter [][]int         // the intents that it had accepted when it last judged this one
+
+	singly  bool // each intent needs a transaction of its own here
+	applied bool // it has a savepoint to go back to
+
+	// Of a subordinate.
+	decision *progress // the coordinator's last, or nil if it has no such row
+	opened   bool      // its session is new
+	timedOut bool
+	prepared bool // and no COMMIT has been sent to the coordinator
+	finished bool // see joint.recall
+}
+
+func (j *joint) newPart(d *Driver, s *laneSession) *part {
+	p := &part{joint: j, driver: d, session: s, intents: slices.Clone(j.batch.Intents[:j.size]), places: make([][]int, j.size)}
+	p.attempts, p.verdicts, p.judgedAfter = make([]*attempt, j.size), make([]*wire.Verdict, j.size), make([][]int, j.size)
+	for i, whole := range j.batch.Intents[:j.size] {
+		p.intents[i].Steps = nil
+		if isJointRehearsal(whole) {
+			whole.Steps = whole.Steps[:len(whole.Steps)-1]
+		}
+		for place, step := range whole.Steps {
+			if step.Service().Name == d.service.Name {
+				p.intents[i].Steps, p.places[i] = append(p.intents[i].Steps, step), append(p.places[i], place)
+			}
+		}
+	}
+	return p
+}
+
+func (p *part) voteName() string     { return voteName(p.driver.service.Name, p.joint.batch.Lane) }
+func (p *part) decisionName() string { return decisionName(p.driver.service.Name, p.joint.batch.Lane) }
+
+func (p *part) accepted(i int) bool { return p.verdicts[i].GetKind() == wire.Verdict_ACCEPTED }
+func (p *part) wrote(i int) bool {
+	return p.accepted(i) && slices.ContainsFunc(p.intents[i].Steps, writes)
+}
+
+// within limits the lane's wait for a participant to so many quarters of its time-out. It leaves
+// the coordinator half of the request's time, in which to decide the intents that do not use that participant.
+func (p *part) within(ctx context.Context, quarters time.Duration, request func(context.Context) error) error {
+	if p == p.joint.parts[0] {
+		return request(ctx)
+	}
+	deadline, _ := ctx.Deadline()
+	ctx, cancel := context.WithTimeout(ctx, min(quarters*p.driver.longLimit(), time.Until(deadline)/2))
+	defer cancel()
+	err := request(ctx)
+	p.timedOut = p.timedOut || errors.Is(ctx.Err(), context.DeadlineExceeded)
+	return err
+}
+
+func (p *part) begin(ctx context.Context, also ...query) (err error) {
+	var unnamable string
+	p.t = p.driver.newTransaction(p.session)
+	p.at, unnamable, err = p.session.begin(ctx, p.t, p.joint.size > 1, also...)
+	p.singly = unnamable != ""
+	return err
+}
+
+// asLane describes a subordinate to the code that opens a lane's session. Its row is the vote, and it follows no earlier lane.
+func (p *part) asLane() *driver.Batch {
+	return &driver.Batch{Lane: p.voteName(), Grant: p.joint.batch.Grant, After: 1}
+}
+
+func (p *part) beginSubordinate(ctx context.Context) error {
+	return p.within(ctx, 1, func(ctx context.Context) (err error) {
+		if p.opened = p.session == nil || !p.driver.primary.has(p.session.conn); p.opened {
+			p.session.close()
+			if p.session, err = p.driver.openSession(ctx, p.asLane()); err != nil {
+				return err
+			}
+		}
+		if !p.session.rowCreated {
+			if err := createRow(ctx, p.session.conn, p.voteName()); err != nil {
+				return err
+			}
+			p.session.rowCreated = true
+		}
+		return p.begin(ctx)
+	})
+}
+
+// prepare ends a subordinate that has written nothing instead. Its answer shows that it still held its locks when every other part had theirs.
+func (p *part) prepare(ctx context.Context) error {
+	wrote := false
+	for i := range p.joint.size {
+		wrote = wrote || p.wrote(i)
+	}
+	queries := append(p.t.lastChecks(), query{sql: "ROLLBACK"})
+	if wrote {
+		queries = append(queries[:len(queries)-1], p.joint.mark(p.voteName()), query{sql: durableSessionSQL},
+			query{sql: "PREPARE TRANSACTION " + subordinateLiteral(p.voteName(), p.joint.token), parseAgain: true})
+	}
+	return p.within(ctx, 1, func(ctx context.Context) error {
+		succeeded, err := p.t.send(ctx, queries...)
+		switch {
+		case err == nil:
+			p.prepared, p.session.redescribed, p.session.replaced = wrote, 0, 0
+		case hasCode(err, guardFailed) && p.session.altersItsTables(p.t):
+			return failedBatch{alteredEachTime()}
+		case hasCode(err, guardFailed):
+			return errRedo
+		case succeeded == len(queries)-1 && causeOf(err) != causeSession:
+			return failedBatch{p.driver.unprepared(err)}
+		}
+		return err
+	})
+}
+
+// unprepared returns the verdict on an intent whose subordinate the server would not prepare.
+func (d *Driver) unprepared(err error) *wire.Verdict {
+	if causeOf(err) != causeIntent { // as when other programs have used up max_prepared_transactions
+		return d.verdictFor(wire.Verdict_BUSY, -1, err)
+	}
+	v := d.verdictFor(wire.Verdict_REFUSED, -1, err)
+	v.Reason += `; see "Several databases" in docs/services.md`
+	v.Retryable = hasCode(err, notInPrerequisiteState) // preparing is turned off, so a later attempt may make this database the coordinator
+	return v
+}
+
+// endPrepared is given COMMIT or ROLLBACK.
+func (p *part) endPrepared(ctx context.Context, how string) error {
+	return p.within(ctx, 1, func(ctx context.Context) error {
+		return endPrepared(ctx, p.session.conn, how, p.voteName(), p.joint.token)
+	})
+}
+
+// finish is Driver.Finish for the subordinate's lane and participant.
+func (p *part) finish(ctx context.Context) (answer driver.Answer) {
+	_ = p.within(ctx, 1, func(ctx context.Context) error {
+		deadline, _ := ctx.Deadline()
+		answer = p.joint.parts[0].driver.Finish(ctx, deadline, p.joint.batch.Lane, p.driver)
+		return nil
+	})
+	return answer
+}
+
+// end rolls a subordinate back, unless the coordinator may have committed. It leaves no session that is unfit for the next.
+func (p *part) end(ctx context.Context) {
+	if p.session == nil {
+		return
+	}
+	err := p.err
+	_, failed := errors.AsType[failedBatch](err)
+	switch {
+	case p.prepared:
+		err = p.endPrepared(ctx, "ROLLBACK")
+	case err == nil, failed, errors.Is(err, errRedo):
+		err = p.within(ctx, 1, p.session.rollBack)
+	case errors.Is(err, errSettingDefined), errors.Is(err, errAgedSession):
+		err = p.within(ctx, 1, p.replaceSession)
+	}
+	if err != nil {
+		p.session.close()
+		p.session = nil
+	}
+}
+
+func (p *part) replaceSession(ctx context.Context) (err error) {
+	old := p.session
+	if err := old.rollBack(ctx); err != nil {
+		return err
+	}
+	if p.session, err = p.driver.replaceSession(ctx, old, p.asLane()); err == nil && errors.Is(p.err, errAgedSession) {
+		p.session.replaced = old.replaced + 1
+	}
+	return err
+}
+
+// absence is a participant's failure to begin a subordinate. For a while, or until Finish reaches it, no lane waits for it again.
+type absence struct {
+	reason string
+	noted  time.Time
+}
+
+const absenceLasts = time.Second
+
+func (d *Driver) noteAbsence(reason string) {
+	d.absence.Store(&absence{fmt.Sprintf("service %s cannot be reached: %s", d.service.Name, reason), time.Now()})
+}
+
+func (d *Driver) whyAbsent() string {
+	if a := d.absence.Load(); a != nil && time.Since(a.noted) < absenceLasts {
+		return a.reason
+	}
+	return ""
+}

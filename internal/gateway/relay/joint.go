@@ -1,0 +1,101 @@
+package relay
+
+import (
+	"context"
+
+	"sluice/internal/catalog"
+	"sluice/internal/gateway/driver"
+	"sluice/internal/transport/wire"
+)
+
+// joiner returns a database's driver, or nil if the configuration has no such database.
+func (c *Relay) joiner(name string) driver.Joiner {
+	if service := c.config.Catalog.Services[name]; service == nil || !service.HasLane {
+		return nil
+	}
+	joiner, _ := c.config.Drivers[name].(driver.Joiner)
+	return joiner
+}
+
+// addParticipants gives a batch the other databases of an intent. It returns their names, or else that of one which is missing.
+func (e *retryLoop) addParticipants(batch *driver.Batch, intent *wire.Intent) (names []string, missing string) {
+	for _, name := range intent.Databases {
+		if name == e.service.Name {
+			continue
+		}
+		if batch.Participants == nil {
+			batch.Participants = map[string]driver.Joiner{}
+		}
+		batch.Participants[name], names = e.joiner(name), append(names, name)
+		if batch.Participants[name] == nil {
+			return nil, name
+		}
+	}
+	return names, ""
+}
+
+// takeAwaited starts to ask the participants that the log awaits, beside the lane's own requests. The pool is locked.
+func (p *Pool) takeAwaited(l *lane, awaited []*wire.ParticipantMark) {
+	for _, mark := range awaited {
+		if l.finishing == nil {
+			l.finishing = map[string]*wire.ParticipantMark{}
+		}
+		if l.finishing[mark.Service] == nil {
+			p.spawn(func() { p.finish(l, mark.Service) })
+		}
+		l.finishing[mark.Service] = mark
+	}
+}
+
+// finish asks until a participant has committed the lane's accepted subordinates. If its report is lost, the log asks again.
+func (p *Pool) finish(l *lane, participant string) {
+	report := &wire.Verdicts{Service: l.service, Incarnation: l.incarnation, Grant: l.grant}
+	e := &retryLoop{Relay: p.relay, seed: l.grant}
+	for report.Finished == nil {
+		p.mu.Lock()
+		mark := l.finishing[participant] // before the request, whose answer says nothing of later numbers
+		p.mu.Unlock()
+		switch answer := e.askParticipant(l, mark); {
+		case answer.Kind == driver.Done:
+			report.Finished = mark
+		case answer.Kind == driver.Mismatch:
+			report.Finished, report.Diverged, report.Trouble = mark, true, answer.Reason
+		case e.config.Clock.Sleep(l.life, e.jitter(firstBackoff*2)) != nil:
+			return
+		}
+	}
+	p.relay.config.Log.Send(&wire.Command{Body: &wire.Command_Verdicts{Verdicts: report}})
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(l.finishing, participant)
+}
+
+func (e *retryLoop) askParticipant(l *lane, mark *wire.ParticipantMark) driver.Answer {
+	if err := e.awaitVersion(l.life, mark.ConfigurationVersion); err != nil {
+		return driver.Answer{Kind: driver.Retry, Reason: err.Error()}
+	}
+	e.Relay = e.latest.Load()
+	coordinator, participant := e.joiner(l.service), e.joiner(mark.Service)
+	switch {
+	case coordinator == nil:
+		return noSuchDatabase(l.service)
+	case participant == nil:
+		return noSuchDatabase(mark.Service)
+	}
+	e.aim(e.config.Catalog.Services[l.service])
+	return coordinator.Finish(l.life, e.deadline(), e.laneName(l.service, l.incarnation), participant)
+}
+
+// Hindrance says why a write could not be part of a subordinate. It asks nothing if the configuration has only one database.
+func (c *Relay) Hindrance(ctx context.Context, tool *catalog.Tool, step *wire.Step) driver.Hindrance {
+	if !tool.InLane() || !tool.Service.Joins {
+		return driver.Hindrance{}
+	}
+	e := c.newRead(tool.Service)
+	joiner := e.joiner(tool.Service.Name)
+	write, err := e.stepOf(step)
+	if joiner == nil || err != nil {
+		return driver.Hindrance{} // the configuration has just changed
+	}
+	return joiner.Hindrance(ctx, e.deadline(), &write)
+}
