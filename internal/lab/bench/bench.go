@@ -247,6 +247,10 @@ func (r *run) play(ctx context.Context) (history.Manifest, error) {
 	watching.Go(func() { samples = r.sample(watch, r.sampleProcesses) })
 	var counters []history.Counters
 	watching.Go(func() { counters = r.count(watch, r.countProcesses) })
+	var probed []string
+	if r.workload.RTT > 0 {
+		watching.Go(func() { probed = r.probeNetwork(watch) })
+	}
 	if r.Profile {
 		watching.Go(func() { r.profile(watch) })
 	}
@@ -255,6 +259,7 @@ func (r *run) play(ctx context.Context) (history.Manifest, error) {
 	watching.Wait()
 	r.display.say("")
 	manifest.Samples, manifest.Counters = samples, counters
+	manifest.Notes = append(manifest.Notes, probed...)
 	if err == nil {
 		err = r.stubs.Finish(ctx)
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"text/tabwriter"
 	"time"
 
@@ -57,6 +58,7 @@ func (r *run) sampleProcesses() history.Sample {
 		usage := p.Usage()
 		addProcess(&sample, history.ProcessSample{Name: p.Name, Role: string(p.Role), CPU: usage.CPU, RSSBytes: uint64(usage.RSSBytes)})
 	}
+	addProcess(&sample, history.ProcessSample{Name: "bench", Role: "bench", CPU: ownCPU()})
 	for _, service := range r.workload.Databases() {
 		database := history.ProcessSample{Name: service, Role: "database"}
 		for _, server := range r.databases[service].Servers() {
@@ -65,6 +67,26 @@ func (r *run) sampleProcesses() history.Sample {
 		addProcess(&sample, database)
 	}
 	return sample
+}
+
+// ownCPU is mostly the network's and the outsiders'.
+func ownCPU() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for other arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// probeNetwork returns a note of the round trip that the links really had during the load.
+func (r *run) probeNetwork(ctx context.Context) []string {
+	ctx, cancel := context.WithDeadline(ctx, r.start.Add(r.workload.Duration()))
+	defer cancel()
+	_ = cluster.Sleep(ctx, time.Until(r.start)) // Probe returns at once if ctx has ended.
+	times, err := r.network.Probe(ctx)
+	if err != nil || len(times) == 0 {
+		return []string{fmt.Sprint("the links were not timed: ", err)}
+	}
+	at := func(percent int) float64 { return times[len(times)*percent/100].Seconds() * 1000 }
+	return []string{fmt.Sprintf("a link's round trip was %.2f ms at the median, and %.2f ms at p99", at(50), at(99))}
 }
 
 func addProcess(sample *history.Sample, p history.ProcessSample) {

@@ -104,7 +104,7 @@ type MachineSample struct {
 // ProcessSample is one process's part of a [Sample].
 type ProcessSample struct {
 	Name     string        `json:"name"`
-	Role     string        `json:"role"`   // replica, gateway, stub, database or worker
+	Role     string        `json:"role"`   // replica, gateway, stub, database, worker or bench
 	CPU      time.Duration `json:"cpu_ns"` // so far, summed over its restarts
 	RSSBytes uint64        `json:"rss_bytes"`
 }
