@@ -1,7 +1,9 @@
 package cluster
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
 	"net"
@@ -52,11 +54,11 @@ func TestKillsAndFinishedWorkersAreNotDeaths(t *testing.T) {
 }
 
 // connected returns both ends of a connection from a to b.
-func connected(t *testing.T) (network *Network, near, far net.Conn) {
+func connected(t *testing.T, rtt time.Duration) (network *Network, near, far net.Conn) {
 	server, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	defer server.Close()
-	network = NewNetwork(0)
+	network = NewNetwork(rtt)
 	t.Cleanup(network.Close)
 	addr, err := network.Route("a", "b", server.Addr().String())
 	must(t, err)
@@ -69,7 +71,7 @@ func connected(t *testing.T) (network *Network, near, far net.Conn) {
 }
 
 func TestADelayHoldsUpOnlyWhatItsProcessSends(t *testing.T) {
-	network, near, far := connected(t)
+	network, near, far := connected(t, 0)
 	cross := func(from, to net.Conn) time.Duration {
 		sent := time.Now()
 		_, err := from.Write([]byte{0})
@@ -88,7 +90,7 @@ func TestADelayHoldsUpOnlyWhatItsProcessSends(t *testing.T) {
 }
 
 func TestACutRouteHoldsBytesUntilItHeals(t *testing.T) {
-	network, near, far := connected(t)
+	network, near, far := connected(t, 0)
 	for _, name := range []string{"a", "b", "h"} {
 		heal := func() { network.Heal(name) }
 		if name == "h" {
@@ -107,6 +109,35 @@ func TestACutRouteHoldsBytesUntilItHeals(t *testing.T) {
 		must(t, far.SetReadDeadline(time.Time{}))
 		if _, err := io.ReadFull(far, got); err != nil || string(got) != name {
 			t.Fatalf("after the heal, a read gave %q, %v", got, err)
+		}
+	}
+}
+
+func TestARouteCarriesMoreThanItsWindowWholeAndThenItsEnd(t *testing.T) {
+	network, near, far := connected(t, time.Millisecond)
+	network.Delay("a", 50*time.Millisecond)
+	sent := make([]byte, 5*window)
+	rand.Read(sent)
+	go func() {
+		_, _ = near.Write(sent) // The reader sees any error.
+		near.Close()
+	}()
+	if got, err := io.ReadAll(far); err != nil || !bytes.Equal(got, sent) {
+		t.Errorf("%d bytes were sent, and %d others arrived: %v", len(sent), len(got), err)
+	}
+}
+
+func TestARouteAddsTheRoundTrip(t *testing.T) {
+	const rtt = 4 * time.Millisecond
+	_, near, far := connected(t, rtt)
+	go io.Copy(far, far)
+	for range 20 {
+		sent := time.Now()
+		_, err := near.Write([]byte{0})
+		must(t, err)
+		_, err = near.Read([]byte{0})
+		if took := time.Since(sent); err != nil || took < rtt-2*tick {
+			t.Fatalf("it took %v: %v", took, err)
 		}
 	}
 }

@@ -1,14 +1,12 @@
 package cluster
 
 import (
-	"bytes"
 	"context"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
-
-	"sluice/internal/lab/cluster/delay"
 )
 
 // Network carries connections between processes through TCP proxies, so that one
@@ -17,13 +15,15 @@ import (
 type Network struct {
 	ctx   context.Context
 	close context.CancelFunc
-	delay *delay.Line
+	rtt   time.Duration
 
-	mu       sync.Mutex
-	isolated map[string]int // by process name; faults may overlap
-	parted   map[ends]int
-	late     map[string]time.Duration // by the name of the sender
-	healed   chan struct{}            // closed and replaced at every heal
+	mu          sync.Mutex
+	carriers    []*carrier     // each is started for its first connection
+	connections int            // so far
+	isolated    map[string]int // by process name; faults may overlap
+	parted      map[ends]int
+	late        map[string]time.Duration // by the name of the sender
+	healed      chan struct{}            // closed and replaced at every heal
 }
 
 // ends names the process that dials a route, and the one that listens.
@@ -33,7 +33,7 @@ type ends struct{ from, to string }
 func NewNetwork(rtt time.Duration) *Network {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Network{
-		ctx: ctx, close: cancel, delay: delay.NewLine(ctx, rtt/2), healed: make(chan struct{}),
+		ctx: ctx, close: cancel, rtt: rtt, carriers: make([]*carrier, max(1, runtime.NumCPU()/8)), healed: make(chan struct{}),
 		isolated: map[string]int{}, parted: map[ends]int{}, late: map[string]time.Duration{},
 	}
 }
@@ -108,11 +108,23 @@ func (n *Network) change(add func(sign int)) (undo func()) {
 	return func() { locked(-1) }
 }
 
-// due is the earliest that something may arrive which the named process sends now.
-func (n *Network) due(sender string) time.Time {
+// latency is how long it takes for something to arrive that the named process sends now.
+func (n *Network) latency(sender string) time.Duration {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return time.Now().Add(n.late[sender])
+	return n.rtt/2 + n.late[sender]
+}
+
+// nextCarrier deals out the connections.
+func (n *Network) nextCarrier() (_ *carrier, err error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.connections++
+	next := &n.carriers[n.connections%len(n.carriers)]
+	if *next == nil {
+		*next, err = startCarrier(n.ctx)
+	}
+	return *next, err
 }
 
 type route struct {
@@ -142,65 +154,22 @@ func (r route) carry(near net.Conn) {
 		return
 	}
 	defer far.Close()
-
-	ended := make(chan struct{}, 2)
-	go func() { r.forward(far, near, r.from); ended <- struct{}{} }()
-	go func() { r.forward(near, far, r.to); ended <- struct{}{} }()
-	select {
-	case <-ended:
-	case <-r.ctx.Done():
+	if carrier, err := r.nextCarrier(); err == nil {
+		carrier.add(r, near, far)
 	}
 }
 
-// A segment is what one read returned, on its way to the other end.
-type segment struct {
-	data    []byte
-	last    bool
-	arrived <-chan struct{}
-	due     time.Time
-}
-
-// forward copies until either side fails. The end of src is news too, so it also waits for the heal.
-func (r route) forward(dst, src net.Conn, sender string) {
-	const window = 4096 // segments in flight
-	segments, stopped := make(chan *segment, window), make(chan struct{})
-	defer close(stopped)
-	go r.read(src, sender, segments, stopped)
-	for s := range segments {
-		<-s.arrived
-		time.Sleep(time.Until(s.due))
-		if !r.awaitWhole() {
-			return
-		}
-		if _, err := dst.Write(s.data); err != nil || s.last {
-			return
-		}
-	}
-}
-
-func (r route) read(src net.Conn, sender string, segments chan<- *segment, stopped <-chan struct{}) {
-	defer close(segments)
-	buffer := make([]byte, 64<<10)
-	for r.awaitWhole() {
-		size, err := src.Read(buffer)
-		select {
-		case segments <- &segment{bytes.Clone(buffer[:size]), err != nil, r.delay.Enter(), r.due(sender)}:
-		case <-stopped:
-			return
-		}
-		if err != nil {
-			return
-		}
-	}
+// cut says whether the route is cut now. If so, it stays cut at least until healed is closed.
+func (r route) cut() (cut bool, healed <-chan struct{}) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.parted[r.ends] > 0 || slices.ContainsFunc(r.cutBy, func(name string) bool { return r.isolated[name] > 0 }), r.healed
 }
 
 // awaitWhole waits until the route is not cut. It returns false if the network closes first.
 func (r route) awaitWhole() bool {
 	for {
-		r.mu.Lock()
-		cut := r.parted[r.ends] > 0 || slices.ContainsFunc(r.cutBy, func(name string) bool { return r.isolated[name] > 0 })
-		healed := r.healed
-		r.mu.Unlock()
+		cut, healed := r.cut()
 		if !cut {
 			return true
 		}

@@ -47,7 +47,7 @@ func (l *Line) deliver(ctx context.Context) {
 		select {
 		case m := <-l.inFlight:
 			for left := time.Until(m.due); left > 0; left = time.Until(m.due) {
-				sleep(left)
+				Sleep(left)
 			}
 			close(m.arrived)
 		case <-ctx.Done():

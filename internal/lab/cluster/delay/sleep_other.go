@@ -4,4 +4,5 @@ package delay
 
 import "time"
 
-func sleep(d time.Duration) { time.Sleep(d) }
+// Sleep is time.Sleep for less than a millisecond.
+func Sleep(d time.Duration) { time.Sleep(d) }
