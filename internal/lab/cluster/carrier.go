@@ -7,27 +7,26 @@ import (
 	"net"
 	"slices"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"sluice/internal/lab/cluster/delay"
 )
 
-const (
-	// tick is how long a carrier sleeps between two looks at its sockets, while it has something to deliver. The kernel adds as much again.
-	tick = 50 * time.Microsecond
-	// window is how many bytes a pipe holds before it stops reading.
-	window = 4 << 20
-)
+// window is how many bytes a pipe holds before it stops reading.
+const window = 4 << 20
 
 // A carrier copies between many pairs of sockets, in one goroutine. A run sends over 100,000 segments a second, and waking
-// a thread costs more than copying one. So a busy carrier is woken by no socket: it looks at them all once a tick.
+// a thread costs more than copying one. So a busy carrier is woken by no socket: it sleeps until its next
+// segment is due, and then looks at them all. The kernel says when data came, so reading it late does not delay it.
 type carrier struct {
-	poller  *poller
-	added   chan *pipe    // one of each new pair
-	pipes   map[int]*pipe // by src
-	holding []*pipe       // those that have segments
-	buffer  []byte
+	poller        *poller
+	added         chan *pipe    // one of each new pair
+	pipes         map[int]*pipe // by src
+	holding       []*pipe       // those that have segments
+	buffer, stamp []byte
+	least         time.Duration // of all latencies
 }
 
 // A pipe is one direction of a connection. Its sockets do not block.
@@ -50,12 +49,12 @@ type segment struct {
 }
 
 // startCarrier returns a carrier that runs until ctx ends.
-func startCarrier(ctx context.Context) (*carrier, error) {
+func startCarrier(ctx context.Context, least time.Duration) (*carrier, error) {
 	poller, err := newPoller()
 	if err != nil {
 		return nil, err
 	}
-	c := &carrier{poller: poller, added: make(chan *pipe), pipes: map[int]*pipe{}, buffer: make([]byte, 256<<10)}
+	c := &carrier{poller: poller, added: make(chan *pipe), pipes: map[int]*pipe{}, buffer: make([]byte, 256<<10), stamp: make([]byte, 64), least: least}
 	go c.run(ctx)
 	return c, nil
 }
@@ -86,20 +85,22 @@ func duplicate(conn net.Conn) (socket int, err error) {
 	if failed == nil {
 		failed = raw.Control(func(fd uintptr) { socket, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
 	}
-	return socket, cmp.Or(failed, err)
+	if err = cmp.Or(failed, err); err == nil {
+		_ = unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1) // See arrival.
+	}
+	return socket, err
 }
 
 func (c *carrier) run(ctx context.Context) {
+	bePunctual()
 	for ctx.Err() == nil {
 		c.admit()
-		switch next := c.deliver(); {
-		case next < time.Millisecond:
-			slept := min(max(next, 0), tick)
-			delay.Sleep(slept)
-			c.receive(c.poller.readable(0), slept)
-		default:
-			c.receive(c.poller.readable(time.Millisecond), 0)
+		patience := time.Millisecond
+		if next := c.deliver(); next < patience {
+			delay.Sleep(min(next, c.least))
+			patience = 0
 		}
+		c.receive(c.poller.readable(patience))
 	}
 	for _, p := range c.pipes {
 		c.close(p)
@@ -130,11 +131,9 @@ func (c *carrier) watch(p *pipe) {
 	}
 }
 
-// receive reads sockets whose data has lain there for about so long, which counts towards its delay.
-func (c *carrier) receive(sockets []int, age time.Duration) {
-	sent := time.Now().Add(-age)
+func (c *carrier) receive(sockets []int) {
 	for _, socket := range sockets {
-		size, err := unix.Read(socket, c.buffer)
+		size, stamped, _, _, err := unix.Recvmsg(socket, c.buffer, c.stamp, 0)
 		if err == unix.EAGAIN {
 			continue
 		}
@@ -142,9 +141,19 @@ func (c *carrier) receive(sockets []int, age time.Duration) {
 		if len(p.segments) == 0 {
 			c.holding = append(c.holding, p)
 		}
-		p.segments, p.size = append(p.segments, segment{data, sent.Add(p.route.latency(p.sender))}), p.size+len(data)
+		p.segments, p.size = append(p.segments, segment{data, arrival(c.stamp[:stamped]).Add(p.route.latency(p.sender))}), p.size+len(data)
 		c.watch(p)
 	}
+}
+
+// arrival is when the last byte of a read had come. The end of a stream has no stamp, and nor has TCP on some systems.
+func arrival(stamp []byte) time.Time {
+	now := time.Now()
+	if len(stamp) == 0 {
+		return now
+	}
+	age := now.Sub(time.Unix((*unix.Timeval)(unsafe.Pointer(&stamp[unix.CmsgLen(0)])).Unix()))
+	return now.Add(-max(age, 0)) // on the monotonic clock
 }
 
 // deliver writes all that is due, and returns how soon more will be.

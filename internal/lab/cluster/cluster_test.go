@@ -136,7 +136,7 @@ func TestARouteAddsTheRoundTrip(t *testing.T) {
 		_, err := near.Write([]byte{0})
 		must(t, err)
 		_, err = near.Read([]byte{0})
-		if took := time.Since(sent); err != nil || took < rtt-2*tick {
+		if took := time.Since(sent); err != nil || took < rtt {
 			t.Fatalf("it took %v: %v", took, err)
 		}
 	}

@@ -122,7 +122,7 @@ func (n *Network) nextCarrier() (_ *carrier, err error) {
 	n.connections++
 	next := &n.carriers[n.connections%len(n.carriers)]
 	if *next == nil {
-		*next, err = startCarrier(n.ctx)
+		*next, err = startCarrier(n.ctx, n.rtt/2)
 	}
 	return *next, err
 }

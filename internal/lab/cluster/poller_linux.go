@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -38,4 +39,12 @@ func (p *poller) readable(patience time.Duration) []int {
 		p.ready = append(p.ready, int(p.events[i].Fd))
 	}
 	return p.ready
+}
+
+// bePunctual gives the goroutine a thread that wakes on time, and that the receivers which it wakes do not push aside.
+// The second needs a privilege. A run's report says what round trip came of it.
+func bePunctual() {
+	runtime.LockOSThread() // and so the thread ends with the goroutine
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(20*time.Microsecond), 0, 0, 0)
+	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), -20)
 }

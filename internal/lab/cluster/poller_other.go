@@ -33,3 +33,5 @@ func (p *poller) readable(patience time.Duration) (ready []int) {
 	}
 	return ready
 }
+
+func bePunctual() {}
