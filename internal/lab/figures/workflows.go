@@ -111,13 +111,10 @@ func (t *tally) add(w *history.Workflow, delivery check.Delivery) {
 }
 
 // span says when a workflow stopped being open, and whether a fault hit its worker
-// meanwhile. A lost one was open until its worker was killed.
+// meanwhile. A lost one was open until its worker was killed. A submitted one is its caller's, whom no fault hits.
 func (t *tally) span(w *history.Workflow) (closed history.Time, faulted bool) {
 	closed, faulted = w.End.At, w.End.Faulted
 	for _, f := range t.manifest.Faults {
-		faulted = faulted || slices.ContainsFunc(w.Stints, func(s history.Stint) bool {
-			return f.Hits(s.Log) && f.At <= w.End.At && (f.Undone == 0 || f.Undone >= w.Scheduled)
-		}) || f.Target == string(workload.Worker) && missedAGrant(w, f)
 		switch {
 		case !f.Hits(w.Log) || f.Undone != 0 && f.Undone < w.Scheduled:
 		case w.End.Status != history.Lost:
@@ -127,12 +124,6 @@ func (t *tally) span(w *history.Workflow) (closed history.Time, faulted bool) {
 		}
 	}
 	return max(closed, w.Scheduled), faulted
-}
-
-// missedAGrant reports whether a submitted workflow went to a worker that a fault had just stopped, and which never began it.
-func missedAGrant(w *history.Workflow, f history.Fault) bool {
-	const leaseLimit = 5 * time.Second
-	return len(w.Stints) > 0 && w.Stints[0].Attempt > 1 && f.At <= w.Stints[0].Started && w.Scheduled <= f.At.Add(leaseLimit)
 }
 
 // added is one workflow's added wait, by both definitions.
