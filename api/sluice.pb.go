@@ -657,7 +657,7 @@ func (x Event_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Kind.Descriptor instead.
 func (Event_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{66, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{67, 0}
 }
 
 type ResolveRequest_Action int32
@@ -722,7 +722,7 @@ func (x ResolveRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ResolveRequest_Action.Descriptor instead.
 func (ResolveRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{76, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{77, 0}
 }
 
 type ApprovalDecision_Kind int32
@@ -771,7 +771,7 @@ func (x ApprovalDecision_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ApprovalDecision_Kind.Descriptor instead.
 func (ApprovalDecision_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{91, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{92, 0}
 }
 
 type ListHistoryRequest_State int32
@@ -826,7 +826,7 @@ func (x ListHistoryRequest_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ListHistoryRequest_State.Descriptor instead.
 func (ListHistoryRequest_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{93, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{94, 0}
 }
 
 type HistoryDelivery_Result int32
@@ -881,7 +881,7 @@ func (x HistoryDelivery_Result) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HistoryDelivery_Result.Descriptor instead.
 func (HistoryDelivery_Result) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{101, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{102, 0}
 }
 
 // Welcome tells a worker what it may call.
@@ -1834,8 +1834,11 @@ type Heartbeat struct {
 	ClockUs int64                  `protobuf:"varint,3,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"` // the newest Lease.clock_us seen, which dates this heartbeat
 	// The first Lease.cluster seen. A gateway of a cluster with another name ends the stream,
 	// since a workflow that has committed in one cluster would commit again in the other.
-	Cluster       string `protobuf:"bytes,240,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Level         uint32 `protobuf:"varint,1040,opt,name=level,proto3" json:"level,omitempty"` // the protocol level that the worker was written for, which is 4. With 0 it is served as one of 0.2.0
+	Cluster string `protobuf:"bytes,240,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Level   uint32 `protobuf:"varint,1040,opt,name=level,proto3" json:"level,omitempty"` // the protocol level that the worker was written for, which is 4. With 0 it is served as one of 0.2.0
+	// New attempts begin on another stream, and this one is kept for those that began on it. A sick gateway
+	// ends it as soon as they can safely be resumed.
+	Moved         bool `protobuf:"varint,1150,opt,name=moved,proto3" json:"moved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1905,6 +1908,13 @@ func (x *Heartbeat) GetLevel() uint32 {
 	return 0
 }
 
+func (x *Heartbeat) GetMoved() bool {
+	if x != nil {
+		return x.Moved
+	}
+	return false
+}
+
 type Lease struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Id         uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1913,7 +1923,10 @@ type Lease struct {
 	Backlogged bool                   `protobuf:"varint,4,opt,name=backlogged,proto3" json:"backlogged,omitempty"` // some service refuses new effects, so take no Shortcut
 	// The gateway is overloaded, so give it twice as long to answer a heartbeat.
 	// Workers that left it would resume their attempts, which is more work still.
-	Busy         bool `protobuf:"varint,5,opt,name=busy,proto3" json:"busy,omitempty"`
+	Busy bool `protobuf:"varint,5,opt,name=busy,proto3" json:"busy,omitempty"`
+	// Other gateways would serve this worker much better. Keep this stream until one of them has confirmed a
+	// heartbeat without saying the same, and from then on send `moved` here.
+	Move         bool `protobuf:"varint,1150,opt,name=move,proto3" json:"move,omitempty"`
 	CarriesUnset bool `protobuf:"varint,6,opt,name=carries_unset,json=carriesUnset,proto3" json:"carries_unset,omitempty"` // always true; for SDKs of 0.2.0
 	// The protocol level in force, or 0 from a gateway of 0.2.0. Until the latest Lease has 4 or more,
 	// run only branch 0 of a submitted workflow, and send no `expect`. Nothing else depends on it.
@@ -1984,6 +1997,13 @@ func (x *Lease) GetBacklogged() bool {
 func (x *Lease) GetBusy() bool {
 	if x != nil {
 		return x.Busy
+	}
+	return false
+}
+
+func (x *Lease) GetMove() bool {
+	if x != nil {
+		return x.Move
 	}
 	return false
 }
@@ -5965,6 +5985,7 @@ type Replica struct {
 	Term          uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	Applied       uint64                 `protobuf:"varint,6,opt,name=applied,proto3" json:"applied,omitempty"` // the index of a log entry
 	Level         uint32                 `protobuf:"varint,700,opt,name=level,proto3" json:"level,omitempty"`   // the newest that its build knows
+	Health        *ReplicaHealth         `protobuf:"bytes,1150,opt,name=health,proto3" json:"health,omitempty"` // unset if it cannot be reached
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6048,6 +6069,106 @@ func (x *Replica) GetLevel() uint32 {
 	return 0
 }
 
+func (x *Replica) GetHealth() *ReplicaHealth {
+	if x != nil {
+		return x.Health
+	}
+	return nil
+}
+
+// ReplicaHealth is how well a replica would lead. Its times are typical of the last second.
+type ReplicaHealth struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Sick            bool                   `protobuf:"varint,1,opt,name=sick,proto3" json:"sick,omitempty"`                      // it is much slower than another, or far fewer gateways reach it
+	Gateways        uint32                 `protobuf:"varint,2,opt,name=gateways,proto3" json:"gateways,omitempty"`              // the central ones that reach it
+	PingUs          int64                  `protobuf:"varint,3,opt,name=ping_us,json=pingUs,proto3" json:"ping_us,omitempty"`    // from those
+	WriteUs         int64                  `protobuf:"varint,4,opt,name=write_us,json=writeUs,proto3" json:"write_us,omitempty"` // of its log, to within 10 ms
+	ApplyUs         int64                  `protobuf:"varint,5,opt,name=apply_us,json=applyUs,proto3" json:"apply_us,omitempty"` // of a batch of entries, likewise
+	Handovers       uint64                 `protobuf:"varint,6,opt,name=handovers,proto3" json:"handovers,omitempty"`            // how often it has given up the lead for being sick, since it started
+	SinceHandoverMs int64                  `protobuf:"varint,7,opt,name=since_handover_ms,json=sinceHandoverMs,proto3" json:"since_handover_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ReplicaHealth) Reset() {
+	*x = ReplicaHealth{}
+	mi := &file_api_sluice_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaHealth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaHealth) ProtoMessage() {}
+
+func (x *ReplicaHealth) ProtoReflect() protoreflect.Message {
+	mi := &file_api_sluice_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaHealth.ProtoReflect.Descriptor instead.
+func (*ReplicaHealth) Descriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *ReplicaHealth) GetSick() bool {
+	if x != nil {
+		return x.Sick
+	}
+	return false
+}
+
+func (x *ReplicaHealth) GetGateways() uint32 {
+	if x != nil {
+		return x.Gateways
+	}
+	return 0
+}
+
+func (x *ReplicaHealth) GetPingUs() int64 {
+	if x != nil {
+		return x.PingUs
+	}
+	return 0
+}
+
+func (x *ReplicaHealth) GetWriteUs() int64 {
+	if x != nil {
+		return x.WriteUs
+	}
+	return 0
+}
+
+func (x *ReplicaHealth) GetApplyUs() int64 {
+	if x != nil {
+		return x.ApplyUs
+	}
+	return 0
+}
+
+func (x *ReplicaHealth) GetHandovers() uint64 {
+	if x != nil {
+		return x.Handovers
+	}
+	return 0
+}
+
+func (x *ReplicaHealth) GetSinceHandoverMs() int64 {
+	if x != nil {
+		return x.SinceHandoverMs
+	}
+	return 0
+}
+
 type UpgradeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -6056,7 +6177,7 @@ type UpgradeRequest struct {
 
 func (x *UpgradeRequest) Reset() {
 	*x = UpgradeRequest{}
-	mi := &file_api_sluice_proto_msgTypes[57]
+	mi := &file_api_sluice_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6068,7 +6189,7 @@ func (x *UpgradeRequest) String() string {
 func (*UpgradeRequest) ProtoMessage() {}
 
 func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[57]
+	mi := &file_api_sluice_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6081,7 +6202,7 @@ func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeRequest.ProtoReflect.Descriptor instead.
 func (*UpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{57}
+	return file_api_sluice_proto_rawDescGZIP(), []int{58}
 }
 
 type UpgradeResponse struct {
@@ -6093,7 +6214,7 @@ type UpgradeResponse struct {
 
 func (x *UpgradeResponse) Reset() {
 	*x = UpgradeResponse{}
-	mi := &file_api_sluice_proto_msgTypes[58]
+	mi := &file_api_sluice_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6105,7 +6226,7 @@ func (x *UpgradeResponse) String() string {
 func (*UpgradeResponse) ProtoMessage() {}
 
 func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[58]
+	mi := &file_api_sluice_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6118,7 +6239,7 @@ func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeResponse.ProtoReflect.Descriptor instead.
 func (*UpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{58}
+	return file_api_sluice_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *UpgradeResponse) GetLevel() uint32 {
@@ -6132,14 +6253,16 @@ type Gateway struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // its host's, and the address that it listens on
 	ConnectedMs   int64                  `protobuf:"varint,2,opt,name=connected_ms,json=connectedMs,proto3" json:"connected_ms,omitempty"`
-	Level         uint32                 `protobuf:"varint,700,opt,name=level,proto3" json:"level,omitempty"` // as in Replica
+	Level         uint32                 `protobuf:"varint,700,opt,name=level,proto3" json:"level,omitempty"`                  // as in Replica
+	PingUs        int64                  `protobuf:"varint,1150,opt,name=ping_us,json=pingUs,proto3" json:"ping_us,omitempty"` // of the leader
+	Sick          bool                   `protobuf:"varint,1151,opt,name=sick,proto3" json:"sick,omitempty"`                   // it is much slower than the other gateways, and sends them its workers and its deliveries
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Gateway) Reset() {
 	*x = Gateway{}
-	mi := &file_api_sluice_proto_msgTypes[59]
+	mi := &file_api_sluice_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6151,7 +6274,7 @@ func (x *Gateway) String() string {
 func (*Gateway) ProtoMessage() {}
 
 func (x *Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[59]
+	mi := &file_api_sluice_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6164,7 +6287,7 @@ func (x *Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
 func (*Gateway) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{59}
+	return file_api_sluice_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Gateway) GetName() string {
@@ -6188,6 +6311,20 @@ func (x *Gateway) GetLevel() uint32 {
 	return 0
 }
 
+func (x *Gateway) GetPingUs() int64 {
+	if x != nil {
+		return x.PingUs
+	}
+	return 0
+}
+
+func (x *Gateway) GetSick() bool {
+	if x != nil {
+		return x.Sick
+	}
+	return false
+}
+
 type ServiceStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -6203,7 +6340,7 @@ type ServiceStatus struct {
 
 func (x *ServiceStatus) Reset() {
 	*x = ServiceStatus{}
-	mi := &file_api_sluice_proto_msgTypes[60]
+	mi := &file_api_sluice_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6215,7 +6352,7 @@ func (x *ServiceStatus) String() string {
 func (*ServiceStatus) ProtoMessage() {}
 
 func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[60]
+	mi := &file_api_sluice_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6228,7 +6365,7 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{60}
+	return file_api_sluice_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ServiceStatus) GetName() string {
@@ -6290,7 +6427,7 @@ type GetActivityRequest struct {
 
 func (x *GetActivityRequest) Reset() {
 	*x = GetActivityRequest{}
-	mi := &file_api_sluice_proto_msgTypes[61]
+	mi := &file_api_sluice_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6302,7 +6439,7 @@ func (x *GetActivityRequest) String() string {
 func (*GetActivityRequest) ProtoMessage() {}
 
 func (x *GetActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[61]
+	mi := &file_api_sluice_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6315,7 +6452,7 @@ func (x *GetActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetActivityRequest.ProtoReflect.Descriptor instead.
 func (*GetActivityRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{61}
+	return file_api_sluice_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *GetActivityRequest) GetWindowMs() uint32 {
@@ -6348,7 +6485,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_api_sluice_proto_msgTypes[62]
+	mi := &file_api_sluice_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6360,7 +6497,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[62]
+	mi := &file_api_sluice_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6373,7 +6510,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{62}
+	return file_api_sluice_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Activity) GetWindowMs() int64 {
@@ -6431,7 +6568,7 @@ type HotResource struct {
 
 func (x *HotResource) Reset() {
 	*x = HotResource{}
-	mi := &file_api_sluice_proto_msgTypes[63]
+	mi := &file_api_sluice_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6443,7 +6580,7 @@ func (x *HotResource) String() string {
 func (*HotResource) ProtoMessage() {}
 
 func (x *HotResource) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[63]
+	mi := &file_api_sluice_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6456,7 +6593,7 @@ func (x *HotResource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotResource.ProtoReflect.Descriptor instead.
 func (*HotResource) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{63}
+	return file_api_sluice_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *HotResource) GetResource() string {
@@ -6503,7 +6640,7 @@ type GetTimelineRequest struct {
 
 func (x *GetTimelineRequest) Reset() {
 	*x = GetTimelineRequest{}
-	mi := &file_api_sluice_proto_msgTypes[64]
+	mi := &file_api_sluice_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6515,7 +6652,7 @@ func (x *GetTimelineRequest) String() string {
 func (*GetTimelineRequest) ProtoMessage() {}
 
 func (x *GetTimelineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[64]
+	mi := &file_api_sluice_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6528,7 +6665,7 @@ func (x *GetTimelineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimelineRequest.ProtoReflect.Descriptor instead.
 func (*GetTimelineRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{64}
+	return file_api_sluice_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *GetTimelineRequest) GetWorkflow() string {
@@ -6549,7 +6686,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_api_sluice_proto_msgTypes[65]
+	mi := &file_api_sluice_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6561,7 +6698,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[65]
+	mi := &file_api_sluice_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6574,7 +6711,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{65}
+	return file_api_sluice_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Timeline) GetEvents() []*Event {
@@ -6609,7 +6746,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_sluice_proto_msgTypes[66]
+	mi := &file_api_sluice_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6621,7 +6758,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[66]
+	mi := &file_api_sluice_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6634,7 +6771,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{66}
+	return file_api_sluice_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Event) GetKind() Event_Kind {
@@ -6708,7 +6845,7 @@ type ListLeasesRequest struct {
 
 func (x *ListLeasesRequest) Reset() {
 	*x = ListLeasesRequest{}
-	mi := &file_api_sluice_proto_msgTypes[67]
+	mi := &file_api_sluice_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6720,7 +6857,7 @@ func (x *ListLeasesRequest) String() string {
 func (*ListLeasesRequest) ProtoMessage() {}
 
 func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[67]
+	mi := &file_api_sluice_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6733,7 +6870,7 @@ func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesRequest.ProtoReflect.Descriptor instead.
 func (*ListLeasesRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{67}
+	return file_api_sluice_proto_rawDescGZIP(), []int{68}
 }
 
 type ListLeasesResponse struct {
@@ -6745,7 +6882,7 @@ type ListLeasesResponse struct {
 
 func (x *ListLeasesResponse) Reset() {
 	*x = ListLeasesResponse{}
-	mi := &file_api_sluice_proto_msgTypes[68]
+	mi := &file_api_sluice_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6757,7 +6894,7 @@ func (x *ListLeasesResponse) String() string {
 func (*ListLeasesResponse) ProtoMessage() {}
 
 func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[68]
+	mi := &file_api_sluice_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6770,7 +6907,7 @@ func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesResponse.ProtoReflect.Descriptor instead.
 func (*ListLeasesResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{68}
+	return file_api_sluice_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ListLeasesResponse) GetLeases() []*Lease {
@@ -6791,7 +6928,7 @@ type ListWorkflowsRequest struct {
 
 func (x *ListWorkflowsRequest) Reset() {
 	*x = ListWorkflowsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[69]
+	mi := &file_api_sluice_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6803,7 +6940,7 @@ func (x *ListWorkflowsRequest) String() string {
 func (*ListWorkflowsRequest) ProtoMessage() {}
 
 func (x *ListWorkflowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[69]
+	mi := &file_api_sluice_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6816,7 +6953,7 @@ func (x *ListWorkflowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkflowsRequest.ProtoReflect.Descriptor instead.
 func (*ListWorkflowsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{69}
+	return file_api_sluice_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ListWorkflowsRequest) GetWorkflow() string {
@@ -6849,7 +6986,7 @@ type ListWorkflowsResponse struct {
 
 func (x *ListWorkflowsResponse) Reset() {
 	*x = ListWorkflowsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[70]
+	mi := &file_api_sluice_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6861,7 +6998,7 @@ func (x *ListWorkflowsResponse) String() string {
 func (*ListWorkflowsResponse) ProtoMessage() {}
 
 func (x *ListWorkflowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[70]
+	mi := &file_api_sluice_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6874,7 +7011,7 @@ func (x *ListWorkflowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkflowsResponse.ProtoReflect.Descriptor instead.
 func (*ListWorkflowsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{70}
+	return file_api_sluice_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ListWorkflowsResponse) GetWorkflows() []*Workflow {
@@ -6904,7 +7041,7 @@ type Workflow struct {
 
 func (x *Workflow) Reset() {
 	*x = Workflow{}
-	mi := &file_api_sluice_proto_msgTypes[71]
+	mi := &file_api_sluice_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6916,7 +7053,7 @@ func (x *Workflow) String() string {
 func (*Workflow) ProtoMessage() {}
 
 func (x *Workflow) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[71]
+	mi := &file_api_sluice_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6929,7 +7066,7 @@ func (x *Workflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Workflow.ProtoReflect.Descriptor instead.
 func (*Workflow) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{71}
+	return file_api_sluice_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Workflow) GetWorkflow() string {
@@ -7021,7 +7158,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_api_sluice_proto_msgTypes[72]
+	mi := &file_api_sluice_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7033,7 +7170,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[72]
+	mi := &file_api_sluice_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7046,7 +7183,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{72}
+	return file_api_sluice_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Wait) GetResource() string {
@@ -7091,7 +7228,7 @@ type ListParkedRequest struct {
 
 func (x *ListParkedRequest) Reset() {
 	*x = ListParkedRequest{}
-	mi := &file_api_sluice_proto_msgTypes[73]
+	mi := &file_api_sluice_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7103,7 +7240,7 @@ func (x *ListParkedRequest) String() string {
 func (*ListParkedRequest) ProtoMessage() {}
 
 func (x *ListParkedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[73]
+	mi := &file_api_sluice_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7116,7 +7253,7 @@ func (x *ListParkedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListParkedRequest.ProtoReflect.Descriptor instead.
 func (*ListParkedRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{73}
+	return file_api_sluice_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ListParkedRequest) GetAfter() uint64 {
@@ -7156,7 +7293,7 @@ type ListParkedResponse struct {
 
 func (x *ListParkedResponse) Reset() {
 	*x = ListParkedResponse{}
-	mi := &file_api_sluice_proto_msgTypes[74]
+	mi := &file_api_sluice_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7168,7 +7305,7 @@ func (x *ListParkedResponse) String() string {
 func (*ListParkedResponse) ProtoMessage() {}
 
 func (x *ListParkedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[74]
+	mi := &file_api_sluice_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7181,7 +7318,7 @@ func (x *ListParkedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListParkedResponse.ProtoReflect.Descriptor instead.
 func (*ListParkedResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{74}
+	return file_api_sluice_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ListParkedResponse) GetParked() []*Parked {
@@ -7212,7 +7349,7 @@ type Parked struct {
 
 func (x *Parked) Reset() {
 	*x = Parked{}
-	mi := &file_api_sluice_proto_msgTypes[75]
+	mi := &file_api_sluice_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7224,7 +7361,7 @@ func (x *Parked) String() string {
 func (*Parked) ProtoMessage() {}
 
 func (x *Parked) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[75]
+	mi := &file_api_sluice_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7237,7 +7374,7 @@ func (x *Parked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parked.ProtoReflect.Descriptor instead.
 func (*Parked) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{75}
+	return file_api_sluice_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Parked) GetEffect() uint64 {
@@ -7347,7 +7484,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_api_sluice_proto_msgTypes[76]
+	mi := &file_api_sluice_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7359,7 +7496,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[76]
+	mi := &file_api_sluice_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7372,7 +7509,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{76}
+	return file_api_sluice_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ResolveRequest) GetService() string {
@@ -7425,7 +7562,7 @@ type ResolveResponse struct {
 
 func (x *ResolveResponse) Reset() {
 	*x = ResolveResponse{}
-	mi := &file_api_sluice_proto_msgTypes[77]
+	mi := &file_api_sluice_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7437,7 +7574,7 @@ func (x *ResolveResponse) String() string {
 func (*ResolveResponse) ProtoMessage() {}
 
 func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[77]
+	mi := &file_api_sluice_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7450,7 +7587,7 @@ func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveResponse.ProtoReflect.Descriptor instead.
 func (*ResolveResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{77}
+	return file_api_sluice_proto_rawDescGZIP(), []int{78}
 }
 
 type GetConfigurationRequest struct {
@@ -7461,7 +7598,7 @@ type GetConfigurationRequest struct {
 
 func (x *GetConfigurationRequest) Reset() {
 	*x = GetConfigurationRequest{}
-	mi := &file_api_sluice_proto_msgTypes[78]
+	mi := &file_api_sluice_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7473,7 +7610,7 @@ func (x *GetConfigurationRequest) String() string {
 func (*GetConfigurationRequest) ProtoMessage() {}
 
 func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[78]
+	mi := &file_api_sluice_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7486,7 +7623,7 @@ func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConfigurationRequest.ProtoReflect.Descriptor instead.
 func (*GetConfigurationRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{78}
+	return file_api_sluice_proto_rawDescGZIP(), []int{79}
 }
 
 // Configuration is the sluice.toml that every gateway of the cluster uses.
@@ -7502,7 +7639,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_api_sluice_proto_msgTypes[79]
+	mi := &file_api_sluice_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7514,7 +7651,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[79]
+	mi := &file_api_sluice_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7527,7 +7664,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{79}
+	return file_api_sluice_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Configuration) GetVersion() uint64 {
@@ -7568,7 +7705,7 @@ type ForgetRequest struct {
 
 func (x *ForgetRequest) Reset() {
 	*x = ForgetRequest{}
-	mi := &file_api_sluice_proto_msgTypes[80]
+	mi := &file_api_sluice_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7580,7 +7717,7 @@ func (x *ForgetRequest) String() string {
 func (*ForgetRequest) ProtoMessage() {}
 
 func (x *ForgetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[80]
+	mi := &file_api_sluice_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7593,7 +7730,7 @@ func (x *ForgetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetRequest.ProtoReflect.Descriptor instead.
 func (*ForgetRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{80}
+	return file_api_sluice_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ForgetRequest) GetTool() string {
@@ -7622,7 +7759,7 @@ type Revision struct {
 
 func (x *Revision) Reset() {
 	*x = Revision{}
-	mi := &file_api_sluice_proto_msgTypes[81]
+	mi := &file_api_sluice_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7634,7 +7771,7 @@ func (x *Revision) String() string {
 func (*Revision) ProtoMessage() {}
 
 func (x *Revision) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[81]
+	mi := &file_api_sluice_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7647,7 +7784,7 @@ func (x *Revision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revision.ProtoReflect.Descriptor instead.
 func (*Revision) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{81}
+	return file_api_sluice_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Revision) GetVersion() uint64 {
@@ -7693,7 +7830,7 @@ type ConfigureRequest struct {
 
 func (x *ConfigureRequest) Reset() {
 	*x = ConfigureRequest{}
-	mi := &file_api_sluice_proto_msgTypes[82]
+	mi := &file_api_sluice_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7705,7 +7842,7 @@ func (x *ConfigureRequest) String() string {
 func (*ConfigureRequest) ProtoMessage() {}
 
 func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[82]
+	mi := &file_api_sluice_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7718,7 +7855,7 @@ func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{82}
+	return file_api_sluice_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ConfigureRequest) GetText() string {
@@ -7765,7 +7902,7 @@ type ListResolutionsRequest struct {
 
 func (x *ListResolutionsRequest) Reset() {
 	*x = ListResolutionsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[83]
+	mi := &file_api_sluice_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7777,7 +7914,7 @@ func (x *ListResolutionsRequest) String() string {
 func (*ListResolutionsRequest) ProtoMessage() {}
 
 func (x *ListResolutionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[83]
+	mi := &file_api_sluice_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7790,7 +7927,7 @@ func (x *ListResolutionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResolutionsRequest.ProtoReflect.Descriptor instead.
 func (*ListResolutionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{83}
+	return file_api_sluice_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ListResolutionsRequest) GetLimit() uint32 {
@@ -7809,7 +7946,7 @@ type ListResolutionsResponse struct {
 
 func (x *ListResolutionsResponse) Reset() {
 	*x = ListResolutionsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[84]
+	mi := &file_api_sluice_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7821,7 +7958,7 @@ func (x *ListResolutionsResponse) String() string {
 func (*ListResolutionsResponse) ProtoMessage() {}
 
 func (x *ListResolutionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[84]
+	mi := &file_api_sluice_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7834,7 +7971,7 @@ func (x *ListResolutionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResolutionsResponse.ProtoReflect.Descriptor instead.
 func (*ListResolutionsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{84}
+	return file_api_sluice_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ListResolutionsResponse) GetResolutions() []*Resolution {
@@ -7859,7 +7996,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_api_sluice_proto_msgTypes[85]
+	mi := &file_api_sluice_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7871,7 +8008,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[85]
+	mi := &file_api_sluice_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7884,7 +8021,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{85}
+	return file_api_sluice_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Resolution) GetEffect() uint64 {
@@ -7939,7 +8076,7 @@ type ListApprovalsRequest struct {
 
 func (x *ListApprovalsRequest) Reset() {
 	*x = ListApprovalsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[86]
+	mi := &file_api_sluice_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7951,7 +8088,7 @@ func (x *ListApprovalsRequest) String() string {
 func (*ListApprovalsRequest) ProtoMessage() {}
 
 func (x *ListApprovalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[86]
+	mi := &file_api_sluice_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7964,7 +8101,7 @@ func (x *ListApprovalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApprovalsRequest.ProtoReflect.Descriptor instead.
 func (*ListApprovalsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{86}
+	return file_api_sluice_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ListApprovalsRequest) GetAfter() uint64 {
@@ -7991,7 +8128,7 @@ type ListApprovalsResponse struct {
 
 func (x *ListApprovalsResponse) Reset() {
 	*x = ListApprovalsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[87]
+	mi := &file_api_sluice_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8003,7 +8140,7 @@ func (x *ListApprovalsResponse) String() string {
 func (*ListApprovalsResponse) ProtoMessage() {}
 
 func (x *ListApprovalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[87]
+	mi := &file_api_sluice_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8016,7 +8153,7 @@ func (x *ListApprovalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApprovalsResponse.ProtoReflect.Descriptor instead.
 func (*ListApprovalsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{87}
+	return file_api_sluice_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ListApprovalsResponse) GetPending() []*Approval {
@@ -8049,7 +8186,7 @@ type Approval struct {
 
 func (x *Approval) Reset() {
 	*x = Approval{}
-	mi := &file_api_sluice_proto_msgTypes[88]
+	mi := &file_api_sluice_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8061,7 +8198,7 @@ func (x *Approval) String() string {
 func (*Approval) ProtoMessage() {}
 
 func (x *Approval) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[88]
+	mi := &file_api_sluice_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8074,7 +8211,7 @@ func (x *Approval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Approval.ProtoReflect.Descriptor instead.
 func (*Approval) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{88}
+	return file_api_sluice_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Approval) GetWorkflow() string {
@@ -8136,7 +8273,7 @@ type Preview struct {
 
 func (x *Preview) Reset() {
 	*x = Preview{}
-	mi := &file_api_sluice_proto_msgTypes[89]
+	mi := &file_api_sluice_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8148,7 +8285,7 @@ func (x *Preview) String() string {
 func (*Preview) ProtoMessage() {}
 
 func (x *Preview) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[89]
+	mi := &file_api_sluice_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8161,7 +8298,7 @@ func (x *Preview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preview.ProtoReflect.Descriptor instead.
 func (*Preview) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{89}
+	return file_api_sluice_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Preview) GetEffects() []*Effect {
@@ -8185,7 +8322,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_api_sluice_proto_msgTypes[90]
+	mi := &file_api_sluice_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8197,7 +8334,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[90]
+	mi := &file_api_sluice_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8210,7 +8347,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{90}
+	return file_api_sluice_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Effect) GetTool() string {
@@ -8271,7 +8408,7 @@ type ApprovalDecision struct {
 
 func (x *ApprovalDecision) Reset() {
 	*x = ApprovalDecision{}
-	mi := &file_api_sluice_proto_msgTypes[91]
+	mi := &file_api_sluice_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8283,7 +8420,7 @@ func (x *ApprovalDecision) String() string {
 func (*ApprovalDecision) ProtoMessage() {}
 
 func (x *ApprovalDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[91]
+	mi := &file_api_sluice_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8296,7 +8433,7 @@ func (x *ApprovalDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalDecision.ProtoReflect.Descriptor instead.
 func (*ApprovalDecision) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{91}
+	return file_api_sluice_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *ApprovalDecision) GetWorkflow() string {
@@ -8350,7 +8487,7 @@ type JudgeResponse struct {
 
 func (x *JudgeResponse) Reset() {
 	*x = JudgeResponse{}
-	mi := &file_api_sluice_proto_msgTypes[92]
+	mi := &file_api_sluice_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8362,7 +8499,7 @@ func (x *JudgeResponse) String() string {
 func (*JudgeResponse) ProtoMessage() {}
 
 func (x *JudgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[92]
+	mi := &file_api_sluice_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8375,7 +8512,7 @@ func (x *JudgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeResponse.ProtoReflect.Descriptor instead.
 func (*JudgeResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{92}
+	return file_api_sluice_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *JudgeResponse) GetLate() bool {
@@ -8400,7 +8537,7 @@ type ListHistoryRequest struct {
 
 func (x *ListHistoryRequest) Reset() {
 	*x = ListHistoryRequest{}
-	mi := &file_api_sluice_proto_msgTypes[93]
+	mi := &file_api_sluice_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8412,7 +8549,7 @@ func (x *ListHistoryRequest) String() string {
 func (*ListHistoryRequest) ProtoMessage() {}
 
 func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[93]
+	mi := &file_api_sluice_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8425,7 +8562,7 @@ func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ListHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{93}
+	return file_api_sluice_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *ListHistoryRequest) GetPrefix() string {
@@ -8490,7 +8627,7 @@ type ListHistoryResponse struct {
 
 func (x *ListHistoryResponse) Reset() {
 	*x = ListHistoryResponse{}
-	mi := &file_api_sluice_proto_msgTypes[94]
+	mi := &file_api_sluice_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8502,7 +8639,7 @@ func (x *ListHistoryResponse) String() string {
 func (*ListHistoryResponse) ProtoMessage() {}
 
 func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[94]
+	mi := &file_api_sluice_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8515,7 +8652,7 @@ func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryResponse.ProtoReflect.Descriptor instead.
 func (*ListHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{94}
+	return file_api_sluice_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *ListHistoryResponse) GetFinished() []*Finished {
@@ -8562,7 +8699,7 @@ type Finished struct {
 
 func (x *Finished) Reset() {
 	*x = Finished{}
-	mi := &file_api_sluice_proto_msgTypes[95]
+	mi := &file_api_sluice_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8574,7 +8711,7 @@ func (x *Finished) String() string {
 func (*Finished) ProtoMessage() {}
 
 func (x *Finished) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[95]
+	mi := &file_api_sluice_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8587,7 +8724,7 @@ func (x *Finished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finished.ProtoReflect.Descriptor instead.
 func (*Finished) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{95}
+	return file_api_sluice_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *Finished) GetWorkflow() string {
@@ -8634,7 +8771,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_api_sluice_proto_msgTypes[96]
+	mi := &file_api_sluice_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8646,7 +8783,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[96]
+	mi := &file_api_sluice_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8659,7 +8796,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{96}
+	return file_api_sluice_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *GetHistoryRequest) GetWorkflow() string {
@@ -8686,7 +8823,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_api_sluice_proto_msgTypes[97]
+	mi := &file_api_sluice_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8698,7 +8835,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[97]
+	mi := &file_api_sluice_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8711,7 +8848,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{97}
+	return file_api_sluice_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *History) GetOutcome() *Outcome {
@@ -8775,7 +8912,7 @@ type HistoryRun struct {
 
 func (x *HistoryRun) Reset() {
 	*x = HistoryRun{}
-	mi := &file_api_sluice_proto_msgTypes[98]
+	mi := &file_api_sluice_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8787,7 +8924,7 @@ func (x *HistoryRun) String() string {
 func (*HistoryRun) ProtoMessage() {}
 
 func (x *HistoryRun) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[98]
+	mi := &file_api_sluice_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8800,7 +8937,7 @@ func (x *HistoryRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRun.ProtoReflect.Descriptor instead.
 func (*HistoryRun) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{98}
+	return file_api_sluice_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *HistoryRun) GetAttempt() uint32 {
@@ -8888,7 +9025,7 @@ type HistoryCall struct {
 
 func (x *HistoryCall) Reset() {
 	*x = HistoryCall{}
-	mi := &file_api_sluice_proto_msgTypes[99]
+	mi := &file_api_sluice_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8900,7 +9037,7 @@ func (x *HistoryCall) String() string {
 func (*HistoryCall) ProtoMessage() {}
 
 func (x *HistoryCall) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[99]
+	mi := &file_api_sluice_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8913,7 +9050,7 @@ func (x *HistoryCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryCall.ProtoReflect.Descriptor instead.
 func (*HistoryCall) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{99}
+	return file_api_sluice_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *HistoryCall) GetIndex() uint32 {
@@ -8979,7 +9116,7 @@ type HistoryStep struct {
 
 func (x *HistoryStep) Reset() {
 	*x = HistoryStep{}
-	mi := &file_api_sluice_proto_msgTypes[100]
+	mi := &file_api_sluice_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8991,7 +9128,7 @@ func (x *HistoryStep) String() string {
 func (*HistoryStep) ProtoMessage() {}
 
 func (x *HistoryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[100]
+	mi := &file_api_sluice_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9004,7 +9141,7 @@ func (x *HistoryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryStep.ProtoReflect.Descriptor instead.
 func (*HistoryStep) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{100}
+	return file_api_sluice_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *HistoryStep) GetName() string {
@@ -9070,7 +9207,7 @@ type HistoryDelivery struct {
 
 func (x *HistoryDelivery) Reset() {
 	*x = HistoryDelivery{}
-	mi := &file_api_sluice_proto_msgTypes[101]
+	mi := &file_api_sluice_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9082,7 +9219,7 @@ func (x *HistoryDelivery) String() string {
 func (*HistoryDelivery) ProtoMessage() {}
 
 func (x *HistoryDelivery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[101]
+	mi := &file_api_sluice_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9095,7 +9232,7 @@ func (x *HistoryDelivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryDelivery.ProtoReflect.Descriptor instead.
 func (*HistoryDelivery) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{101}
+	return file_api_sluice_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *HistoryDelivery) GetEffect() uint64 {
@@ -9260,13 +9397,14 @@ const file_api_sluice_proto_rawDesc = "" +
 	"registered\x122\n" +
 	"\breturned\x18\x85\x02 \x01(\v2\x13.sluice.v1.ReturnedH\x00R\breturned\x120\n" +
 	"\x06invoke\x18\x86\x02 \x01(\v2\x15.sluice.v1.InvocationH\x00R\x06invokeB\x06\n" +
-	"\x04body\"\x86\x01\n" +
+	"\x04body\"\x9d\x01\n" +
 	"\tHeartbeat\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x19\n" +
 	"\bclock_us\x18\x03 \x01(\x03R\aclockUs\x12\x19\n" +
 	"\acluster\x18\xf0\x01 \x01(\tR\acluster\x12\x15\n" +
-	"\x05level\x18\x90\b \x01(\rR\x05level\"\xd5\x01\n" +
+	"\x05level\x18\x90\b \x01(\rR\x05level\x12\x15\n" +
+	"\x05moved\x18\xfe\b \x01(\bR\x05moved\"\xea\x01\n" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bclock_us\x18\x02 \x01(\x03R\aclockUs\x12\x16\n" +
@@ -9274,7 +9412,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\n" +
 	"backlogged\x18\x04 \x01(\bR\n" +
 	"backlogged\x12\x12\n" +
-	"\x04busy\x18\x05 \x01(\bR\x04busy\x12#\n" +
+	"\x04busy\x18\x05 \x01(\bR\x04busy\x12\x13\n" +
+	"\x04move\x18\xfe\b \x01(\bR\x04move\x12#\n" +
 	"\rcarries_unset\x18\x06 \x01(\bR\fcarriesUnset\x12\x15\n" +
 	"\x05level\x18\x90\b \x01(\rR\x05level\x12\x19\n" +
 	"\acluster\x18\xf0\x01 \x01(\tR\acluster\"\xb1\x01\n" +
@@ -9717,7 +9856,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x0eAddHomeRequest\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x1a\n" +
 	"\breplicas\x18\x02 \x03(\tR\breplicas\"\x11\n" +
-	"\x0fAddHomeResponse\"\x93\x02\n" +
+	"\x0fAddHomeResponse\"\xc6\x02\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12.\n" +
@@ -9725,7 +9864,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x18\n" +
 	"\aapplied\x18\x06 \x01(\x04R\aapplied\x12\x15\n" +
-	"\x05level\x18\xbc\x05 \x01(\rR\x05level\"Q\n" +
+	"\x05level\x18\xbc\x05 \x01(\rR\x05level\x121\n" +
+	"\x06health\x18\xfe\b \x01(\v2\x18.sluice.v1.ReplicaHealthR\x06health\"Q\n" +
 	"\x05State\x12\x0f\n" +
 	"\vUNREACHABLE\x10\x00\x12\n" +
 	"\n" +
@@ -9733,14 +9873,24 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\bFOLLOWER\x10\x02\x12\n" +
 	"\n" +
 	"\x06LEADER\x10\x03\x12\x11\n" +
-	"\rWRONG_CLUSTER\x10d\"\x10\n" +
+	"\rWRONG_CLUSTER\x10d\"\xd8\x01\n" +
+	"\rReplicaHealth\x12\x12\n" +
+	"\x04sick\x18\x01 \x01(\bR\x04sick\x12\x1a\n" +
+	"\bgateways\x18\x02 \x01(\rR\bgateways\x12\x17\n" +
+	"\aping_us\x18\x03 \x01(\x03R\x06pingUs\x12\x19\n" +
+	"\bwrite_us\x18\x04 \x01(\x03R\awriteUs\x12\x19\n" +
+	"\bapply_us\x18\x05 \x01(\x03R\aapplyUs\x12\x1c\n" +
+	"\thandovers\x18\x06 \x01(\x04R\thandovers\x12*\n" +
+	"\x11since_handover_ms\x18\a \x01(\x03R\x0fsinceHandoverMs\"\x10\n" +
 	"\x0eUpgradeRequest\"'\n" +
 	"\x0fUpgradeResponse\x12\x14\n" +
-	"\x05level\x18\x01 \x01(\rR\x05level\"W\n" +
+	"\x05level\x18\x01 \x01(\rR\x05level\"\x86\x01\n" +
 	"\aGateway\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fconnected_ms\x18\x02 \x01(\x03R\vconnectedMs\x12\x15\n" +
-	"\x05level\x18\xbc\x05 \x01(\rR\x05level\"\xca\x01\n" +
+	"\x05level\x18\xbc\x05 \x01(\rR\x05level\x12\x18\n" +
+	"\aping_us\x18\xfe\b \x01(\x03R\x06pingUs\x12\x13\n" +
+	"\x04sick\x18\xff\b \x01(\bR\x04sick\"\xca\x01\n" +
 	"\rServiceStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04owed\x18\x02 \x01(\x04R\x04owed\x12\x1b\n" +
@@ -10068,7 +10218,7 @@ func file_api_sluice_proto_rawDescGZIP() []byte {
 }
 
 var file_api_sluice_proto_enumTypes = make([]protoimpl.EnumInfo, 14)
-var file_api_sluice_proto_msgTypes = make([]protoimpl.MessageInfo, 103)
+var file_api_sluice_proto_msgTypes = make([]protoimpl.MessageInfo, 104)
 var file_api_sluice_proto_goTypes = []any{
 	(Return_Kind)(0),                // 0: sluice.v1.Return.Kind
 	(Answer_Kind)(0),                // 1: sluice.v1.Answer.Kind
@@ -10141,56 +10291,57 @@ var file_api_sluice_proto_goTypes = []any{
 	(*AddHomeRequest)(nil),          // 68: sluice.v1.AddHomeRequest
 	(*AddHomeResponse)(nil),         // 69: sluice.v1.AddHomeResponse
 	(*Replica)(nil),                 // 70: sluice.v1.Replica
-	(*UpgradeRequest)(nil),          // 71: sluice.v1.UpgradeRequest
-	(*UpgradeResponse)(nil),         // 72: sluice.v1.UpgradeResponse
-	(*Gateway)(nil),                 // 73: sluice.v1.Gateway
-	(*ServiceStatus)(nil),           // 74: sluice.v1.ServiceStatus
-	(*GetActivityRequest)(nil),      // 75: sluice.v1.GetActivityRequest
-	(*Activity)(nil),                // 76: sluice.v1.Activity
-	(*HotResource)(nil),             // 77: sluice.v1.HotResource
-	(*GetTimelineRequest)(nil),      // 78: sluice.v1.GetTimelineRequest
-	(*Timeline)(nil),                // 79: sluice.v1.Timeline
-	(*Event)(nil),                   // 80: sluice.v1.Event
-	(*ListLeasesRequest)(nil),       // 81: sluice.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),      // 82: sluice.v1.ListLeasesResponse
-	(*ListWorkflowsRequest)(nil),    // 83: sluice.v1.ListWorkflowsRequest
-	(*ListWorkflowsResponse)(nil),   // 84: sluice.v1.ListWorkflowsResponse
-	(*Workflow)(nil),                // 85: sluice.v1.Workflow
-	(*Wait)(nil),                    // 86: sluice.v1.Wait
-	(*ListParkedRequest)(nil),       // 87: sluice.v1.ListParkedRequest
-	(*ListParkedResponse)(nil),      // 88: sluice.v1.ListParkedResponse
-	(*Parked)(nil),                  // 89: sluice.v1.Parked
-	(*ResolveRequest)(nil),          // 90: sluice.v1.ResolveRequest
-	(*ResolveResponse)(nil),         // 91: sluice.v1.ResolveResponse
-	(*GetConfigurationRequest)(nil), // 92: sluice.v1.GetConfigurationRequest
-	(*Configuration)(nil),           // 93: sluice.v1.Configuration
-	(*ForgetRequest)(nil),           // 94: sluice.v1.ForgetRequest
-	(*Revision)(nil),                // 95: sluice.v1.Revision
-	(*ConfigureRequest)(nil),        // 96: sluice.v1.ConfigureRequest
-	(*ListResolutionsRequest)(nil),  // 97: sluice.v1.ListResolutionsRequest
-	(*ListResolutionsResponse)(nil), // 98: sluice.v1.ListResolutionsResponse
-	(*Resolution)(nil),              // 99: sluice.v1.Resolution
-	(*ListApprovalsRequest)(nil),    // 100: sluice.v1.ListApprovalsRequest
-	(*ListApprovalsResponse)(nil),   // 101: sluice.v1.ListApprovalsResponse
-	(*Approval)(nil),                // 102: sluice.v1.Approval
-	(*Preview)(nil),                 // 103: sluice.v1.Preview
-	(*Effect)(nil),                  // 104: sluice.v1.Effect
-	(*ApprovalDecision)(nil),        // 105: sluice.v1.ApprovalDecision
-	(*JudgeResponse)(nil),           // 106: sluice.v1.JudgeResponse
-	(*ListHistoryRequest)(nil),      // 107: sluice.v1.ListHistoryRequest
-	(*ListHistoryResponse)(nil),     // 108: sluice.v1.ListHistoryResponse
-	(*Finished)(nil),                // 109: sluice.v1.Finished
-	(*GetHistoryRequest)(nil),       // 110: sluice.v1.GetHistoryRequest
-	(*History)(nil),                 // 111: sluice.v1.History
-	(*HistoryRun)(nil),              // 112: sluice.v1.HistoryRun
-	(*HistoryCall)(nil),             // 113: sluice.v1.HistoryCall
-	(*HistoryStep)(nil),             // 114: sluice.v1.HistoryStep
-	(*HistoryDelivery)(nil),         // 115: sluice.v1.HistoryDelivery
-	nil,                             // 116: sluice.v1.Welcome.ShortcutsEntry
+	(*ReplicaHealth)(nil),           // 71: sluice.v1.ReplicaHealth
+	(*UpgradeRequest)(nil),          // 72: sluice.v1.UpgradeRequest
+	(*UpgradeResponse)(nil),         // 73: sluice.v1.UpgradeResponse
+	(*Gateway)(nil),                 // 74: sluice.v1.Gateway
+	(*ServiceStatus)(nil),           // 75: sluice.v1.ServiceStatus
+	(*GetActivityRequest)(nil),      // 76: sluice.v1.GetActivityRequest
+	(*Activity)(nil),                // 77: sluice.v1.Activity
+	(*HotResource)(nil),             // 78: sluice.v1.HotResource
+	(*GetTimelineRequest)(nil),      // 79: sluice.v1.GetTimelineRequest
+	(*Timeline)(nil),                // 80: sluice.v1.Timeline
+	(*Event)(nil),                   // 81: sluice.v1.Event
+	(*ListLeasesRequest)(nil),       // 82: sluice.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),      // 83: sluice.v1.ListLeasesResponse
+	(*ListWorkflowsRequest)(nil),    // 84: sluice.v1.ListWorkflowsRequest
+	(*ListWorkflowsResponse)(nil),   // 85: sluice.v1.ListWorkflowsResponse
+	(*Workflow)(nil),                // 86: sluice.v1.Workflow
+	(*Wait)(nil),                    // 87: sluice.v1.Wait
+	(*ListParkedRequest)(nil),       // 88: sluice.v1.ListParkedRequest
+	(*ListParkedResponse)(nil),      // 89: sluice.v1.ListParkedResponse
+	(*Parked)(nil),                  // 90: sluice.v1.Parked
+	(*ResolveRequest)(nil),          // 91: sluice.v1.ResolveRequest
+	(*ResolveResponse)(nil),         // 92: sluice.v1.ResolveResponse
+	(*GetConfigurationRequest)(nil), // 93: sluice.v1.GetConfigurationRequest
+	(*Configuration)(nil),           // 94: sluice.v1.Configuration
+	(*ForgetRequest)(nil),           // 95: sluice.v1.ForgetRequest
+	(*Revision)(nil),                // 96: sluice.v1.Revision
+	(*ConfigureRequest)(nil),        // 97: sluice.v1.ConfigureRequest
+	(*ListResolutionsRequest)(nil),  // 98: sluice.v1.ListResolutionsRequest
+	(*ListResolutionsResponse)(nil), // 99: sluice.v1.ListResolutionsResponse
+	(*Resolution)(nil),              // 100: sluice.v1.Resolution
+	(*ListApprovalsRequest)(nil),    // 101: sluice.v1.ListApprovalsRequest
+	(*ListApprovalsResponse)(nil),   // 102: sluice.v1.ListApprovalsResponse
+	(*Approval)(nil),                // 103: sluice.v1.Approval
+	(*Preview)(nil),                 // 104: sluice.v1.Preview
+	(*Effect)(nil),                  // 105: sluice.v1.Effect
+	(*ApprovalDecision)(nil),        // 106: sluice.v1.ApprovalDecision
+	(*JudgeResponse)(nil),           // 107: sluice.v1.JudgeResponse
+	(*ListHistoryRequest)(nil),      // 108: sluice.v1.ListHistoryRequest
+	(*ListHistoryResponse)(nil),     // 109: sluice.v1.ListHistoryResponse
+	(*Finished)(nil),                // 110: sluice.v1.Finished
+	(*GetHistoryRequest)(nil),       // 111: sluice.v1.GetHistoryRequest
+	(*History)(nil),                 // 112: sluice.v1.History
+	(*HistoryRun)(nil),              // 113: sluice.v1.HistoryRun
+	(*HistoryCall)(nil),             // 114: sluice.v1.HistoryCall
+	(*HistoryStep)(nil),             // 115: sluice.v1.HistoryStep
+	(*HistoryDelivery)(nil),         // 116: sluice.v1.HistoryDelivery
+	nil,                             // 117: sluice.v1.Welcome.ShortcutsEntry
 }
 var file_api_sluice_proto_depIdxs = []int32{
 	64,  // 0: sluice.v1.Welcome.tools:type_name -> sluice.v1.Tool
-	116, // 1: sluice.v1.Welcome.shortcuts:type_name -> sluice.v1.Welcome.ShortcutsEntry
+	117, // 1: sluice.v1.Welcome.shortcuts:type_name -> sluice.v1.Welcome.ShortcutsEntry
 	16,  // 2: sluice.v1.Shortcut.arguments:type_name -> sluice.v1.ArgumentRule
 	19,  // 3: sluice.v1.WorkRequest.requests:type_name -> sluice.v1.Request
 	20,  // 4: sluice.v1.WorkResponse.responses:type_name -> sluice.v1.Response
@@ -10238,7 +10389,7 @@ var file_api_sluice_proto_depIdxs = []int32{
 	37,  // 46: sluice.v1.Answer.headroom:type_name -> sluice.v1.Headroom
 	34,  // 47: sluice.v1.CommitRequest.made:type_name -> sluice.v1.MadeCall
 	46,  // 48: sluice.v1.CommitRequest.submissions:type_name -> sluice.v1.SubmitRequest
-	114, // 49: sluice.v1.CommitRequest.steps:type_name -> sluice.v1.HistoryStep
+	115, // 49: sluice.v1.CommitRequest.steps:type_name -> sluice.v1.HistoryStep
 	64,  // 50: sluice.v1.CommitRequest.relied_on:type_name -> sluice.v1.Tool
 	45,  // 51: sluice.v1.CommitResponse.outcome:type_name -> sluice.v1.Outcome
 	41,  // 52: sluice.v1.CommitResponse.repair:type_name -> sluice.v1.Repair
@@ -10261,106 +10412,107 @@ var file_api_sluice_proto_depIdxs = []int32{
 	48,  // 69: sluice.v1.ListSubmissionsResponse.submissions:type_name -> sluice.v1.Submission
 	7,   // 70: sluice.v1.Error.code:type_name -> sluice.v1.Error.Code
 	64,  // 71: sluice.v1.ListToolsResponse.tools:type_name -> sluice.v1.Tool
-	74,  // 72: sluice.v1.Status.services:type_name -> sluice.v1.ServiceStatus
+	75,  // 72: sluice.v1.Status.services:type_name -> sluice.v1.ServiceStatus
 	70,  // 73: sluice.v1.Status.replicas:type_name -> sluice.v1.Replica
-	73,  // 74: sluice.v1.Status.connected:type_name -> sluice.v1.Gateway
+	74,  // 74: sluice.v1.Status.connected:type_name -> sluice.v1.Gateway
 	67,  // 75: sluice.v1.Status.homes:type_name -> sluice.v1.Home
 	70,  // 76: sluice.v1.Home.replicas:type_name -> sluice.v1.Replica
-	74,  // 77: sluice.v1.Home.services:type_name -> sluice.v1.ServiceStatus
+	75,  // 77: sluice.v1.Home.services:type_name -> sluice.v1.ServiceStatus
 	8,   // 78: sluice.v1.Replica.state:type_name -> sluice.v1.Replica.State
-	77,  // 79: sluice.v1.Activity.resources:type_name -> sluice.v1.HotResource
-	80,  // 80: sluice.v1.Timeline.events:type_name -> sluice.v1.Event
-	9,   // 81: sluice.v1.Event.kind:type_name -> sluice.v1.Event.Kind
-	22,  // 82: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
-	85,  // 83: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
-	86,  // 84: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
-	102, // 85: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
-	89,  // 86: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
-	10,  // 87: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
-	95,  // 88: sluice.v1.Configuration.history:type_name -> sluice.v1.Revision
-	24,  // 89: sluice.v1.Configuration.declarations:type_name -> sluice.v1.Declaration
-	99,  // 90: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
-	10,  // 91: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
-	102, // 92: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
-	105, // 93: sluice.v1.ListApprovalsResponse.decisions:type_name -> sluice.v1.ApprovalDecision
-	103, // 94: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
-	104, // 95: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
-	11,  // 96: sluice.v1.ApprovalDecision.kind:type_name -> sluice.v1.ApprovalDecision.Kind
-	12,  // 97: sluice.v1.ListHistoryRequest.state:type_name -> sluice.v1.ListHistoryRequest.State
-	109, // 98: sluice.v1.ListHistoryResponse.finished:type_name -> sluice.v1.Finished
-	45,  // 99: sluice.v1.Finished.outcome:type_name -> sluice.v1.Outcome
-	45,  // 100: sluice.v1.History.outcome:type_name -> sluice.v1.Outcome
-	112, // 101: sluice.v1.History.runs:type_name -> sluice.v1.HistoryRun
-	115, // 102: sluice.v1.History.deliveries:type_name -> sluice.v1.HistoryDelivery
-	89,  // 103: sluice.v1.History.parked:type_name -> sluice.v1.Parked
-	99,  // 104: sluice.v1.History.resolutions:type_name -> sluice.v1.Resolution
-	113, // 105: sluice.v1.HistoryRun.calls:type_name -> sluice.v1.HistoryCall
-	114, // 106: sluice.v1.HistoryRun.steps:type_name -> sluice.v1.HistoryStep
-	113, // 107: sluice.v1.HistoryRun.changes:type_name -> sluice.v1.HistoryCall
-	45,  // 108: sluice.v1.HistoryRun.outcome:type_name -> sluice.v1.Outcome
-	1,   // 109: sluice.v1.HistoryCall.kind:type_name -> sluice.v1.Answer.Kind
-	61,  // 110: sluice.v1.HistoryCall.error:type_name -> sluice.v1.Error
-	13,  // 111: sluice.v1.HistoryDelivery.result:type_name -> sluice.v1.HistoryDelivery.Result
-	15,  // 112: sluice.v1.Welcome.ShortcutsEntry.value:type_name -> sluice.v1.Shortcut
-	30,  // 113: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
-	32,  // 114: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
-	39,  // 115: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
-	43,  // 116: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
-	46,  // 117: sluice.v1.Sluice.Submit:input_type -> sluice.v1.SubmitRequest
-	47,  // 118: sluice.v1.Sluice.GetSubmission:input_type -> sluice.v1.GetSubmissionRequest
-	50,  // 119: sluice.v1.Sluice.Steer:input_type -> sluice.v1.SteerRequest
-	44,  // 120: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
-	62,  // 121: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
-	65,  // 122: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
-	75,  // 123: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
-	78,  // 124: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
-	81,  // 125: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
-	83,  // 126: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
-	107, // 127: sluice.v1.Admin.ListHistory:input_type -> sluice.v1.ListHistoryRequest
-	110, // 128: sluice.v1.Admin.GetHistory:input_type -> sluice.v1.GetHistoryRequest
-	59,  // 129: sluice.v1.Admin.ListSubmissions:input_type -> sluice.v1.ListSubmissionsRequest
-	87,  // 130: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
-	90,  // 131: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
-	97,  // 132: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
-	100, // 133: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
-	105, // 134: sluice.v1.Admin.Judge:input_type -> sluice.v1.ApprovalDecision
-	92,  // 135: sluice.v1.Admin.GetConfiguration:input_type -> sluice.v1.GetConfigurationRequest
-	96,  // 136: sluice.v1.Admin.Configure:input_type -> sluice.v1.ConfigureRequest
-	94,  // 137: sluice.v1.Admin.Forget:input_type -> sluice.v1.ForgetRequest
-	68,  // 138: sluice.v1.Admin.AddHome:input_type -> sluice.v1.AddHomeRequest
-	71,  // 139: sluice.v1.Admin.Upgrade:input_type -> sluice.v1.UpgradeRequest
-	31,  // 140: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
-	35,  // 141: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
-	40,  // 142: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
-	45,  // 143: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
-	48,  // 144: sluice.v1.Sluice.Submit:output_type -> sluice.v1.Submission
-	48,  // 145: sluice.v1.Sluice.GetSubmission:output_type -> sluice.v1.Submission
-	48,  // 146: sluice.v1.Sluice.Steer:output_type -> sluice.v1.Submission
-	45,  // 147: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
-	63,  // 148: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
-	66,  // 149: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
-	76,  // 150: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
-	79,  // 151: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
-	82,  // 152: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
-	84,  // 153: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
-	108, // 154: sluice.v1.Admin.ListHistory:output_type -> sluice.v1.ListHistoryResponse
-	111, // 155: sluice.v1.Admin.GetHistory:output_type -> sluice.v1.History
-	60,  // 156: sluice.v1.Admin.ListSubmissions:output_type -> sluice.v1.ListSubmissionsResponse
-	88,  // 157: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
-	91,  // 158: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
-	98,  // 159: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
-	101, // 160: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
-	106, // 161: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
-	93,  // 162: sluice.v1.Admin.GetConfiguration:output_type -> sluice.v1.Configuration
-	93,  // 163: sluice.v1.Admin.Configure:output_type -> sluice.v1.Configuration
-	93,  // 164: sluice.v1.Admin.Forget:output_type -> sluice.v1.Configuration
-	69,  // 165: sluice.v1.Admin.AddHome:output_type -> sluice.v1.AddHomeResponse
-	72,  // 166: sluice.v1.Admin.Upgrade:output_type -> sluice.v1.UpgradeResponse
-	140, // [140:167] is the sub-list for method output_type
-	113, // [113:140] is the sub-list for method input_type
-	113, // [113:113] is the sub-list for extension type_name
-	113, // [113:113] is the sub-list for extension extendee
-	0,   // [0:113] is the sub-list for field type_name
+	71,  // 79: sluice.v1.Replica.health:type_name -> sluice.v1.ReplicaHealth
+	78,  // 80: sluice.v1.Activity.resources:type_name -> sluice.v1.HotResource
+	81,  // 81: sluice.v1.Timeline.events:type_name -> sluice.v1.Event
+	9,   // 82: sluice.v1.Event.kind:type_name -> sluice.v1.Event.Kind
+	22,  // 83: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
+	86,  // 84: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
+	87,  // 85: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
+	103, // 86: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
+	90,  // 87: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
+	10,  // 88: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
+	96,  // 89: sluice.v1.Configuration.history:type_name -> sluice.v1.Revision
+	24,  // 90: sluice.v1.Configuration.declarations:type_name -> sluice.v1.Declaration
+	100, // 91: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
+	10,  // 92: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
+	103, // 93: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
+	106, // 94: sluice.v1.ListApprovalsResponse.decisions:type_name -> sluice.v1.ApprovalDecision
+	104, // 95: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
+	105, // 96: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
+	11,  // 97: sluice.v1.ApprovalDecision.kind:type_name -> sluice.v1.ApprovalDecision.Kind
+	12,  // 98: sluice.v1.ListHistoryRequest.state:type_name -> sluice.v1.ListHistoryRequest.State
+	110, // 99: sluice.v1.ListHistoryResponse.finished:type_name -> sluice.v1.Finished
+	45,  // 100: sluice.v1.Finished.outcome:type_name -> sluice.v1.Outcome
+	45,  // 101: sluice.v1.History.outcome:type_name -> sluice.v1.Outcome
+	113, // 102: sluice.v1.History.runs:type_name -> sluice.v1.HistoryRun
+	116, // 103: sluice.v1.History.deliveries:type_name -> sluice.v1.HistoryDelivery
+	90,  // 104: sluice.v1.History.parked:type_name -> sluice.v1.Parked
+	100, // 105: sluice.v1.History.resolutions:type_name -> sluice.v1.Resolution
+	114, // 106: sluice.v1.HistoryRun.calls:type_name -> sluice.v1.HistoryCall
+	115, // 107: sluice.v1.HistoryRun.steps:type_name -> sluice.v1.HistoryStep
+	114, // 108: sluice.v1.HistoryRun.changes:type_name -> sluice.v1.HistoryCall
+	45,  // 109: sluice.v1.HistoryRun.outcome:type_name -> sluice.v1.Outcome
+	1,   // 110: sluice.v1.HistoryCall.kind:type_name -> sluice.v1.Answer.Kind
+	61,  // 111: sluice.v1.HistoryCall.error:type_name -> sluice.v1.Error
+	13,  // 112: sluice.v1.HistoryDelivery.result:type_name -> sluice.v1.HistoryDelivery.Result
+	15,  // 113: sluice.v1.Welcome.ShortcutsEntry.value:type_name -> sluice.v1.Shortcut
+	30,  // 114: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
+	32,  // 115: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
+	39,  // 116: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
+	43,  // 117: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
+	46,  // 118: sluice.v1.Sluice.Submit:input_type -> sluice.v1.SubmitRequest
+	47,  // 119: sluice.v1.Sluice.GetSubmission:input_type -> sluice.v1.GetSubmissionRequest
+	50,  // 120: sluice.v1.Sluice.Steer:input_type -> sluice.v1.SteerRequest
+	44,  // 121: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
+	62,  // 122: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
+	65,  // 123: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
+	76,  // 124: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
+	79,  // 125: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
+	82,  // 126: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
+	84,  // 127: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
+	108, // 128: sluice.v1.Admin.ListHistory:input_type -> sluice.v1.ListHistoryRequest
+	111, // 129: sluice.v1.Admin.GetHistory:input_type -> sluice.v1.GetHistoryRequest
+	59,  // 130: sluice.v1.Admin.ListSubmissions:input_type -> sluice.v1.ListSubmissionsRequest
+	88,  // 131: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
+	91,  // 132: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
+	98,  // 133: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
+	101, // 134: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
+	106, // 135: sluice.v1.Admin.Judge:input_type -> sluice.v1.ApprovalDecision
+	93,  // 136: sluice.v1.Admin.GetConfiguration:input_type -> sluice.v1.GetConfigurationRequest
+	97,  // 137: sluice.v1.Admin.Configure:input_type -> sluice.v1.ConfigureRequest
+	95,  // 138: sluice.v1.Admin.Forget:input_type -> sluice.v1.ForgetRequest
+	68,  // 139: sluice.v1.Admin.AddHome:input_type -> sluice.v1.AddHomeRequest
+	72,  // 140: sluice.v1.Admin.Upgrade:input_type -> sluice.v1.UpgradeRequest
+	31,  // 141: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
+	35,  // 142: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
+	40,  // 143: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
+	45,  // 144: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
+	48,  // 145: sluice.v1.Sluice.Submit:output_type -> sluice.v1.Submission
+	48,  // 146: sluice.v1.Sluice.GetSubmission:output_type -> sluice.v1.Submission
+	48,  // 147: sluice.v1.Sluice.Steer:output_type -> sluice.v1.Submission
+	45,  // 148: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
+	63,  // 149: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
+	66,  // 150: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
+	77,  // 151: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
+	80,  // 152: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
+	83,  // 153: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
+	85,  // 154: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
+	109, // 155: sluice.v1.Admin.ListHistory:output_type -> sluice.v1.ListHistoryResponse
+	112, // 156: sluice.v1.Admin.GetHistory:output_type -> sluice.v1.History
+	60,  // 157: sluice.v1.Admin.ListSubmissions:output_type -> sluice.v1.ListSubmissionsResponse
+	89,  // 158: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
+	92,  // 159: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
+	99,  // 160: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
+	102, // 161: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
+	107, // 162: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
+	94,  // 163: sluice.v1.Admin.GetConfiguration:output_type -> sluice.v1.Configuration
+	94,  // 164: sluice.v1.Admin.Configure:output_type -> sluice.v1.Configuration
+	94,  // 165: sluice.v1.Admin.Forget:output_type -> sluice.v1.Configuration
+	69,  // 166: sluice.v1.Admin.AddHome:output_type -> sluice.v1.AddHomeResponse
+	73,  // 167: sluice.v1.Admin.Upgrade:output_type -> sluice.v1.UpgradeResponse
+	141, // [141:168] is the sub-list for method output_type
+	114, // [114:141] is the sub-list for method input_type
+	114, // [114:114] is the sub-list for extension type_name
+	114, // [114:114] is the sub-list for extension extendee
+	0,   // [0:114] is the sub-list for field type_name
 }
 
 func init() { file_api_sluice_proto_init() }
@@ -10417,7 +10569,7 @@ func file_api_sluice_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_sluice_proto_rawDesc), len(file_api_sluice_proto_rawDesc)),
 			NumEnums:      14,
-			NumMessages:   103,
+			NumMessages:   104,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -25,11 +25,15 @@ const (
 	maxSilentBeats = 8
 	// A client that is away from its first gateway tries that again within this many beats.
 	returnBeats = 80
+	// A client that is told to move tries every gateway, and makes at least this many tries. One address may be a load balancer's.
+	leastTries = 4
 )
 
 var (
 	errSilent    = errors.New("no heartbeat was confirmed: the gateway is stalled or has no leader")
 	errReturning = errors.New("it is time to try the first gateway again")
+	errMoving    = errors.New("it is time to look for a quicker gateway")
+	errSlow      = errors.New("the gateway is much slower than the others")
 )
 
 // A link is what attempts need to make requests. It is replaced, never changed.
@@ -66,12 +70,19 @@ func (c *Client) stayConnected() {
 	failures := 0 // gateways in a row that did not serve for long
 	for i := 0; c.ctx.Err() == nil; i++ {
 		address, start := gateways[i%len(gateways)], time.Now()
-		err := c.visit(address, min(silentBeats+failures/len(gateways), maxSilentBeats), i%len(gateways) != 0)
-		if err == errReturning {
-			i, failures = -1, 0
+		s := openStream(c.ctx, address, c.config)
+		away, choosy := i%len(gateways) != 0, failures < max(len(gateways), leastTries)
+		err := c.visit(s, min(silentBeats+failures/len(gateways), maxSilentBeats), away, choosy)
+		if err == errReturning || err == errMoving {
+			c.retiring, failures = s, 0
+			go c.retire(s, c.clockUs)
+			if err == errReturning {
+				i = -1
+			}
 			continue
 		}
-		served := c.link.Load().stream != nil && time.Since(start) > heartbeatInterval
+		s.fail(nil)
+		served := c.link.Load().stream == s && time.Since(start) > heartbeatInterval
 		c.leave(address, err)
 		if served {
 			failures = 0
@@ -83,7 +94,7 @@ func (c *Client) stayConnected() {
 
 func (c *Client) leave(address string, reason error) {
 	if c.link.Load().stream.alive() {
-		return // the gateway that it is trying to return from still serves
+		return // the gateway that it is trying to leave still serves
 	}
 	c.relink(nil, c.Lease())
 	if c.ctx.Err() != nil {
@@ -125,14 +136,9 @@ func (c *Client) refused(address string, reason error) {
 }
 
 // visit keeps the lease alive through one gateway until that fails, and says why it did.
-// If the client is away from its first gateway, the visit ends after a while with the stream left open.
-func (c *Client) visit(address string, maxWait int, away bool) (err error) {
-	s := openStream(c.ctx, address, c.config)
-	defer func() {
-		if err != errReturning {
-			s.fail(nil)
-		}
-	}()
+// If the client is away from its first gateway, or is told to move, the visit ends after a while with the stream still serving.
+// A choosy client has not yet looked everywhere in vain, and so moves at once.
+func (c *Client) visit(s *stream, maxWait int, away, choosy bool) error {
 	ticker := time.NewTicker(heartbeatInterval)
 	defer ticker.Stop()
 	c.heartbeat(s)
@@ -141,18 +147,23 @@ func (c *Client) visit(address string, maxWait int, away bool) (err error) {
 		case <-s.ctx.Done():
 			return context.Cause(s.ctx)
 		case beat := <-s.beats:
+			move := beat.resp.GetLease().GetMove() && (choosy || stay <= 0)
+			if present := c.link.Load().stream; move && present != s && present.alive() {
+				return errSlow
+			}
 			if c.confirm(s, beat) {
 				if silent, maxWait = 0, silentBeats; beat.resp.GetLease().GetBusy() {
 					maxWait = maxSilentBeats
 				}
+			}
+			if move {
+				return errMoving
 			}
 		case <-ticker.C:
 			if silent++; silent >= maxWait && len(s.beats) == 0 {
 				return errSilent
 			}
 			if stay--; away && stay <= 0 && !c.retiring.alive() {
-				c.retiring = s
-				go c.retire(s, c.clockUs)
 				return errReturning
 			}
 			if c.Lease() != 0 { // otherwise one is being taken, and this would take another
@@ -183,7 +194,7 @@ func (c *Client) retire(s *stream, clockUs int64) {
 				return
 			}
 			silent++
-			s.sendHeartbeat(&api.Heartbeat{Lease: lease, ClockUs: clockUs, Level: protocolLevel})
+			s.sendHeartbeat(&api.Heartbeat{Lease: lease, ClockUs: clockUs, Level: protocolLevel, Moved: c.link.Load().stream != s})
 		}
 	}
 }

@@ -36,6 +36,7 @@ type script struct {
 	backlogged bool
 	busy       bool
 	level      uint32
+	slow       map[string]bool // gateways that tell workers to move
 	refusing   map[string]bool // gateways that no longer know the token
 }
 
@@ -139,7 +140,7 @@ func (s *script) receive(r *request) {
 		s.leases++
 		fallthrough
 	case heartbeat.Lease == s.leases:
-		r.send(&api.Response{Body: &api.Response_Lease{Lease: &api.Lease{Id: s.leases, ClockUs: time.Now().UnixMicro(), Backlogged: s.backlogged, Busy: s.busy, Level: s.level}}})
+		r.send(&api.Response{Body: &api.Response_Lease{Lease: &api.Lease{Id: s.leases, ClockUs: time.Now().UnixMicro(), Backlogged: s.backlogged, Busy: s.busy, Level: s.level, Move: s.slow[r.stream.gateway]}}})
 	default:
 		r.send(&api.Response{Body: &api.Response_Error{Error: api.Errorf(api.Error_LEASE_LOST, "expired")}})
 	}

@@ -26,6 +26,10 @@ groups:
         expr: max by (replica) (sluice_replica_caught_up) == 0
         for: 2m
         annotations: { summary: "Replica {{ $labels.replica }} is down or behind. Restart no other until it is back." }
+      - alert: SluiceNodeSick
+        expr: max by (replica) (sluice_replica_sick) > 0 or max by (home, replica) (sluice_home_replica_sick) > 0 or max by (gateway) (sluice_sick_gateway) > 0
+        for: 1m
+        annotations: { summary: "A node is much slower than the others, and is being routed around. See `sluice status`." }
       - alert: SluiceHomeDown
         expr: sluice_home_up == 0
         for: 30s

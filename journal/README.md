@@ -42,6 +42,7 @@ Entries keep the words of their time. [words](words.md) translates them.
 | [log-throughput](log-throughput.md) | why the log collapsed at 130 MB/s, and two wrong guesses |
 | [age](age.md) | 50 million outcomes on disk |
 | [returning-replicas](returning-replicas.md) | old and empty disks |
+| [sick-nodes](sick-nodes.md) | leaders and gateways that are slow and not dead |
 | [console](console.md) | what misled an operator, by kind |
 | [upgrades](upgrades.md) | two releases in one cluster, and a test that could not fail |
 | [security](security.md), [watching](watching.md), [history](history.md) | certificates and tokens; the console and metrics; finished workflows and their details |

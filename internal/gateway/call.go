@@ -239,6 +239,13 @@ func (c *Call) Instant() bool {
 		!c.Tool.IsIrreversibleStatement()
 }
 
+// MayMove reports whether the attempt could be resumed on another gateway without leaving a call in doubt.
+func (t *Attempt) MayMove() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return !slices.ContainsFunc(t.calls, func(c *Call) bool { return c != nil && c.nonIdempotent() })
+}
+
 // nonIdempotent reports whether a call could be parked in doubt if its attempt moved to another gateway before its
 // answer.
 func (c *Call) nonIdempotent() bool {

@@ -12,6 +12,7 @@ import (
 	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
 	"sluice/internal/gateway/relay"
+	"sluice/internal/replica/health"
 	"sluice/internal/transport/wire"
 )
 
@@ -46,6 +47,8 @@ type Config struct {
 	Offers       func() *wire.Offers
 	LeaderClient LeaderClient
 	Clock        relay.Clock // nil for the system's
+	// Health, if set, returns the verdict on this gateway, and the time by its clock.
+	Health func() (health.Verdict, time.Duration)
 	// Await, if set, is how a call waits for another of its attempt to close a channel. The simulator has only one thread.
 	Await func(<-chan struct{})
 	// Identity is random, and becomes the cluster's if this is its first gateway.
@@ -122,6 +125,19 @@ func Join(life context.Context, config Config) (*Gateway, error) {
 // Local reports whether the gateway runs on a worker's machine, and so is given no deliveries.
 func (g *Gateway) Local() bool { return g.ID&wire.LocalGateway != 0 }
 
+// Sick reports whether the gateway is so much slower than the others that they should have all its work.
+func (g *Gateway) Sick() bool {
+	verdict, now := g.verdict()
+	return verdict.State(now) == health.Sick
+}
+
+func (g *Gateway) verdict() (_ health.Verdict, now time.Duration) {
+	if g.Health == nil {
+		return health.Verdict{}, 0
+	}
+	return g.Health()
+}
+
 // Grant takes a new lease for a worker. Only workflows whose ids start with owner may run under it.
 func (g *Gateway) Grant(ctx context.Context, worker, owner string) (*api.Lease, error) {
 	if err := checkName("worker", worker); err != nil {
@@ -142,7 +158,7 @@ type Renewals func(int) (*api.Lease, error)
 // With tokens, owners says who sent each heartbeat. done and wait are as in LeaderClient.Start.
 func (g *Gateway) HeartbeatBatch(ctx context.Context, heartbeats []*api.Heartbeat, owners []string, done func(Renewals)) (wait func()) {
 	heartbeatBatch := &wire.HeartbeatBatch{Owners: owners, Offers: g.offersToLog(), Level: wire.Level, Digest: g.digest.Load()}
-	heartbeatBatch.OutdatedLeases = g.outdated.take()
+	heartbeatBatch.OutdatedLeases, heartbeatBatch.Sick = g.outdated.take(), g.Sick() && g.logsSickness()
 	for _, h := range heartbeats {
 		heartbeatBatch.Leases, heartbeatBatch.ClocksUs = append(heartbeatBatch.Leases, h.Lease), append(heartbeatBatch.ClocksUs, h.ClockUs)
 	}
@@ -168,6 +184,7 @@ func (g *Gateway) pulsed(heartbeatBatch *wire.HeartbeatBatch, reply *wire.Reply,
 		g.configured.heard.Store(reply.ConfigurationVersion)
 	}
 	backlogged := g.anyBacklogged()
+	verdict, now := g.verdict()
 	lost := slices.Sorted(slices.Values(reply.GetLostLeases()))
 	return func(i int) (*api.Lease, error) {
 		_, isLost := slices.BinarySearch(lost, heartbeatBatch.Leases[i])
@@ -180,7 +197,10 @@ func (g *Gateway) pulsed(heartbeatBatch *wire.HeartbeatBatch, reply *wire.Reply,
 		case isStranger:
 			return nil, api.Errorf(api.Error_LEASE_LOST, "lease %d is not this caller's", lease)
 		default:
-			return &api.Lease{Id: lease, ClockUs: reply.ClockUs, Backlogged: backlogged, CarriesUnset: true, Level: g.status.Load().GetLevel()}, nil
+			return &api.Lease{
+				Id: lease, ClockUs: reply.ClockUs, Backlogged: backlogged, CarriesUnset: true, Level: g.status.Load().GetLevel(),
+				Move: verdict.Sheds(now, lease),
+			}, nil
 		}
 	}
 }

@@ -113,7 +113,7 @@ func RunGateway(stop context.Context, config GatewayConfig) error {
 	identity := &wire.Identity{Cluster: "sluice-" + rand.Text()[:12], Secret: random(32)}
 	g, err := join(ctx, config.Local, gateway.Config{
 		ID: groups.gateway, Catalog: config.Catalog, Open: services.Open, LeaderClient: groups.router, Identity: identity,
-		Offers: workers.Offers, DetailsByDefault: config.DetailsByDefault, HasTokens: config.Tokens != nil,
+		Offers: workers.Offers, Health: groups.orderer.Health, DetailsByDefault: config.DetailsByDefault, HasTokens: config.Tokens != nil,
 	})
 	if !startServing() {
 		return nil // stop ended while it waited for a leader

@@ -8,6 +8,7 @@ import (
 
 	"sluice/api"
 	"sluice/internal/replica/core"
+	"sluice/internal/replica/health"
 	"sluice/internal/replica/link"
 	"sluice/internal/transport/wire"
 )
@@ -60,12 +61,16 @@ func (g *gateways) find(key sessionKey) *session {
 	return g.sessions[key]
 }
 
-func (g *gateways) list() (list []*api.Gateway) {
+func (g *gateways) list(pings *pings) (list []*api.Gateway) {
 	g.mu.RLock()
 	defer g.mu.RUnlock()
 	for _, s := range g.sessions {
 		if !s.urgent && s.name != "" { // a home's copier has no name
-			list = append(list, &api.Gateway{Name: s.name, Level: s.level, ConnectedMs: time.Since(s.since).Milliseconds()})
+			ping := pings.last(s.gateway)
+			list = append(list, &api.Gateway{
+				Name: s.name, Level: s.level, ConnectedMs: time.Since(s.since).Milliseconds(),
+				PingUs: ping.Delay.Microseconds(), Sick: ping.State == health.Sick,
+			})
 		}
 	}
 	slices.SortFunc(list, func(a, b *api.Gateway) int { return cmp.Compare(a.Name, b.Name) })

@@ -201,7 +201,7 @@ func (r *runner) answerOne(asked questions) {
 		}
 		reply := r.applier.Query(q)
 		if reply.Status != nil && q.GetStatus().GetMembers() {
-			reply.Status.Connected = r.gateways.list()
+			reply.Status.Connected = r.gateways.list(&r.pings)
 		}
 		asked.conn.Put(link.Reply, r.encoded(reply))
 	}

@@ -59,9 +59,7 @@ func (s *server) serveSocket(socket net.Conn) error {
 	case link.Ordered, link.Urgent:
 		s.serveGateway(conn, sessionKey{greeting.From, greeting.Role == link.Urgent}, greeting)
 	case link.Watch:
-		s.post(func() { s.watchers[conn] = true; s.tellStatus(conn) })
-		conn.Drain()
-		s.post(func() { delete(s.watchers, conn) })
+		s.serveWatcher(conn, greeting.From)
 	case link.Peer:
 		s.post(func() { s.tellStatus(conn) })
 		s.spawn(func() error { return s.hearPeer(conn, greeting.From) })

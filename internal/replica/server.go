@@ -40,6 +40,7 @@ type server struct {
 	installed       chan struct{}
 	peers           []*peer
 	gateways        gateways
+	pings           pings
 	machine         *runner
 	writing         inlineWork
 	details         *store.Details
@@ -228,7 +229,9 @@ func (s *server) keepTime(stop <-chan struct{}) error {
 
 func (s *server) tick() (anotherLeads bool) {
 	s.writing.tick(s.spawn)
+	reach := s.pings.tick(s.now().Mono)
 	return s.check(func() bool {
+		s.node.Reached(reach)
 		s.node.Tick(s.now())
 		return s.status.Leader != 0 && s.status.Leader != s.cfg.ID
 	})

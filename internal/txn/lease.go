@@ -39,6 +39,7 @@ func (m *Machine) heartbeatBatch(gateway uint64, batch *wire.HeartbeatBatch) *wi
 	if !batch.Outdated(m.log.Level()) {
 		m.renewRelay(gateway)
 		m.outbox.Offer(gateway, batch.Offers)
+		m.outbox.NoteHealth(gateway, batch.Sick)
 	}
 	reply := &wire.Reply{ClockUs: m.log.ClockUs, WallMs: m.log.WallMs, Status: m.summary(), ConfigurationVersion: m.configurationVersion()}
 	reply.Placement, reply.Digest = m.dispatch.Placement(), m.compareDigest(batch.Digest)

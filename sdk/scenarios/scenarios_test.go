@@ -79,6 +79,10 @@ func testRunner(t *testing.T, command ...string) {
 		rig, shop := StartShop(t, binary, time.Minute)
 		returnToAGateway(stage{startRunner(t, command, rig.GatewayList()), rig, shop, "return"})
 	})
+	t.Run("starved-gateway", func(t *testing.T) {
+		rig, shop := StartShop(t, binary, time.Minute)
+		leaveAStarvedGateway(stage{startRunner(t, command, rig.GatewayList()), rig, shop, "starved"})
+	})
 	t.Run("shortcuts", func(t *testing.T) { testShortcuts(t, binary, command) })
 	t.Run("lease-loss", func(t *testing.T) {
 		rig, shop := StartShop(t, binary, 3*time.Second)

@@ -59,6 +59,7 @@ func collectHome(out chan<- prometheus.Metric, h *api.Home) {
 	}
 	for _, r := range h.Replicas {
 		m := samples{out, prometheus.Labels{"home": number, "replica": fmt.Sprint(r.Id)}}
+		m.health("home_replica", r.Health)
 		m.gauge("home_replica_caught_up", "Whether a home's replica leads, or votes and follows a leader.",
 			oneIf(r.State == api.Replica_LEADER || r.State == api.Replica_FOLLOWER))
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -42,6 +43,10 @@ func (c clusterMetrics) Collect(out chan<- prometheus.Metric) {
 		m := samples{out, prometheus.Labels{"replica": fmt.Sprint(r.Id)}}
 		m.gauge("replica_up", "Whether a replica answers this gateway.", oneIf(r.State != api.Replica_UNREACHABLE && r.State != api.Replica_WRONG_CLUSTER))
 		m.gauge("replica_caught_up", "Whether it leads, or votes and follows a leader.", oneIf(r.State == api.Replica_LEADER || r.State == api.Replica_FOLLOWER))
+		m.health("replica", r.Health)
+	}
+	for _, g := range slices.CompactFunc(s.Connected, func(a, b *api.Gateway) bool { return a.Name == b.Name }) { // one may just have restarted
+		samples{out, prometheus.Labels{"gateway": g.Name}}.gauge("sick_gateway", "Whether a gateway is much slower than the others.", oneIf(g.Sick))
 	}
 	m.gauge("leaders", "Replicas that say that they lead. More than one, for long, is a split cluster.", leaders)
 	for _, home := range s.Homes {
@@ -80,6 +85,13 @@ type samples struct {
 
 func (s samples) gauge(name, help string, n uint64)   { s.add(prometheus.GaugeValue, name, help, n) }
 func (s samples) counter(name, help string, n uint64) { s.add(prometheus.CounterValue, name, help, n) }
+
+func (s samples) health(of string, h *api.ReplicaHealth) {
+	if h != nil {
+		s.gauge(of+"_sick", "Whether it is much slower than another replica.", oneIf(h.Sick))
+		s.counter(of+"_handovers_total", "How often it has given up the lead for that.", h.Handovers)
+	}
+}
 
 func (s samples) add(kind prometheus.ValueType, name, help string, n uint64) {
 	s.out <- prometheus.MustNewConstMetric(prometheus.NewDesc("sluice_"+name, help, nil, s.labels), kind, float64(n))

@@ -146,6 +146,10 @@ func (s *server) ready(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, "no leader with a majority can be reached", http.StatusServiceUnavailable)
 		return
 	}
+	if s.gateway.Sick() {
+		http.Error(w, "this gateway is sick: it is much slower than the others", http.StatusServiceUnavailable)
+		return
+	}
 	// These fail no probe. Every gateway would fail it, and none would be left for other services' workflows, or to take a new configuration.
 	for _, obstacle := range s.Drivers.Obstacles() {
 		fmt.Fprintln(w, "warning:", obstacle)

@@ -60,7 +60,7 @@ func (st *stream) read() {
 			return
 		}
 		for _, request := range batch.Requests {
-			if !st.takeRoom() {
+			if st.ctx.Err() != nil || !st.takeRoom() {
 				return
 			}
 			st.serve(request)
@@ -105,6 +105,10 @@ func (st *stream) write(message workstream.Message) {
 func (st *stream) heartbeat(id uint64, h *api.Heartbeat) {
 	if h.Cluster != "" && h.Cluster != st.Identity {
 		slog.Warn("refusing a worker of another cluster: check its list of gateways", "its", h.Cluster, "this", st.Identity)
+		st.hangUp()
+		return
+	}
+	if st.evicts(h) {
 		st.hangUp()
 		return
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"sluice/internal/replica/core"
 	"sluice/internal/replica/link"
@@ -26,7 +27,7 @@ type Config struct {
 	Cluster  string // its name. A replica refuses a gateway that has another, or other ids in Replicas
 	Home     uint32 // the group to connect to: an added home, or 0 for the orderer
 	Gateway  uint64
-	Name     string // for operators
+	Name     string // for operators. Without one it is no gateway, and has no say in who is sick
 	Replicas map[uint64]string
 	// Locate says where a replica is now, at each dial. By default that is its entry in Replicas.
 	Locate func(id uint64) string
@@ -47,6 +48,7 @@ type Link struct {
 	workers         sync.WaitGroup
 	leaders         *leaders
 	ordered, urgent *channel
+	health          ownHealth
 	count           atomic.Uint64
 }
 
@@ -59,7 +61,7 @@ func dialWithin(ctx context.Context, cfg Config) *Link {
 	}
 	l := &Link{cfg: cfg, leaders: newLeaders(), ordered: newChannel(link.Ordered), urgent: newChannel(link.Urgent)}
 	l.membership = link.NewMembership(cfg.Cluster, slices.Collect(maps.Keys(cfg.Replicas))...)
-	l.membership.Home = cfg.Home
+	l.membership.Home, l.health.started = cfg.Home, time.Now()
 	l.ctx, l.cancel = context.WithCancel(ctx)
 	for id := range cfg.Replicas {
 		l.workers.Go(func() { l.watch(id) })

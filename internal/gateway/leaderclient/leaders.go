@@ -84,18 +84,6 @@ func pause(ctx context.Context) {
 	}
 }
 
-func (l *Link) watch(id uint64) {
-	for ; l.ctx.Err() == nil; pause(l.ctx) {
-		conn, status, err := l.dial(l.ctx, id, link.Watch)
-		for ; err == nil; status, err = conn.ReadStatus() {
-			l.leaders.hear(status)
-		}
-		if conn != nil {
-			conn.Close()
-		}
-	}
-}
-
 // follow keeps a channel connected to whoever leads.
 func (l *Link) follow(channel *channel) {
 	for l.ctx.Err() == nil {

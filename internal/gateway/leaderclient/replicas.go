@@ -36,6 +36,13 @@ func (l *Link) describe(ctx context.Context, r *api.Replica) {
 	}
 	conn.Close()
 	r.Term, r.Applied, r.Level = status.Term, status.Applied, status.Level
+	h := status.Health
+	r.Health = &api.ReplicaHealth{
+		Sick: h.Slow(), Gateways: h.Gateways, PingUs: h.Delay.Microseconds(), WriteUs: h.Write.Microseconds(), ApplyUs: h.Task.Microseconds(),
+	}
+	if status.Yields > 0 {
+		r.Health.Handovers, r.Health.SinceHandoverMs = status.Yields, status.SinceYield.Milliseconds()
+	}
 	_, cluster, _ := l.leaders.find()
 	switch {
 	case cluster != 0 && status.Cluster != 0 && status.Cluster != cluster:

@@ -97,7 +97,7 @@ func sameMembers(a, b *wire.Home) bool {
 //
 // A renewal names the group. If a home's addresses had passed to another cluster's home with the same name and
 // number, that home would otherwise give this gateway its jobs, to be delivered to this cluster's services.
-func (r *Router) renewLease(h *home) {
+func (r *Router) renewLease(h *home, sick bool) {
 	if !h.startRenewal(r.config.Clock.Now()) {
 		return
 	}
@@ -105,7 +105,7 @@ func (r *Router) renewLease(h *home) {
 	if r.leaving.Load() {
 		renewal.Body = &wire.Command_Leave{Leave: &wire.Leave{}}
 	} else {
-		batch := &wire.HeartbeatBatch{Level: wire.Level, NoRelayLease: r.Placement().Homes[h.number-1].UnawareOfRestore}
+		batch := &wire.HeartbeatBatch{Level: wire.Level, Sick: sick, NoRelayLease: r.Placement().Homes[h.number-1].UnawareOfRestore}
 		if !batch.NoRelayLease {
 			batch.Offers = h.offers.Swap(nil)
 		}
@@ -149,7 +149,7 @@ func (r *Router) leave(ctx context.Context, c *wire.Command) (*wire.Reply, error
 		return nil, err
 	}
 	for _, h := range r.view.Load().homes {
-		r.renewLease(h)
+		r.renewLease(h, false)
 		if !h.isDown(r.config.Clock.Now()) {
 			reply.JobsLeft += h.countJobsLeft()
 		}

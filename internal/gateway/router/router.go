@@ -133,7 +133,7 @@ func (r *Router) Start(ctx context.Context, c *wire.Command, done func(*wire.Rep
 	})
 	for _, h := range r.view.Load().homes {
 		h.noteOffers(c.GetHeartbeatBatch().GetOffers())
-		r.renewLease(h)
+		r.renewLease(h, c.GetHeartbeatBatch().GetSick())
 		h.cancelLookupsIfDown(r.config.Clock.Now())
 	}
 	return wait

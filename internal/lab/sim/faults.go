@@ -38,7 +38,8 @@ var faults = []fault{
 }
 
 func faultNamed(name string) fault {
-	return faults[slices.IndexFunc(faults, func(f fault) bool { return f.name == name })]
+	all := slices.Concat(faults, sickFaults)
+	return all[slices.IndexFunc(all, func(f fault) bool { return f.name == name })]
 }
 
 func (w *world) stormy() bool { return w.stormStarted && w.now < w.stormEnd }

@@ -45,6 +45,11 @@ func (w *world) startGateway(i int) {
 	dial := func(home uint32) *leaderClient {
 		u := w.dial(p, w.groups[home], id)
 		u.onJobs, u.onConnect = f.take, func() { f.recover(home) }
+		if w.plan.Pings {
+			for _, s := range u.group.sites {
+				u.ping(s)
+			}
+		}
 		return u
 	}
 	f.leaderClient = dial(0)
@@ -69,7 +74,7 @@ func (f *front) join() {
 			config.Drivers[name] = hostedCaller{caller{s, f.host}, f}
 		}
 	}
-	config.Offers, config.Await = f.offer, f.awaitOtherCall
+	config.Offers, config.Await, config.Health = f.offer, f.awaitOtherCall, f.health
 	config.Open = func(c *catalog.Catalog) (map[string]driver.Driver, error) {
 		w.plan.complete(c)
 		return config.Drivers, nil

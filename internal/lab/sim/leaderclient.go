@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sluice/internal/replica/core"
+	"sluice/internal/replica/health"
 	"sluice/internal/replica/link"
 	"sluice/internal/transport/wire"
 )
@@ -22,6 +23,7 @@ type leaderClient struct {
 	count           uint64
 	term            uint64 // of the newest leader that it has heard of
 	ordered, urgent channel
+	verdict         health.Verdict // on its gateway
 	onJobs          func([]*wire.Job)
 	onConnect       func()
 }

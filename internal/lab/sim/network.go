@@ -12,6 +12,7 @@ var dawn = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 type host struct {
 	name    string
 	skew    time.Duration // of its time of day
+	late    time.Duration // added to all that it sends
 	cutFrom map[*host]int // the faults that keep each other host's packets from it
 	process *process      // its latest
 }
@@ -58,7 +59,7 @@ func (w *world) datagram(from, to *process, deliver func()) {
 		copies = 2 * w.rand.IntN(2)
 	}
 	for range copies {
-		w.after(to, w.latency(), func() {
+		w.after(to, w.latency()+from.late, func() {
 			if from.reaches(to.host) {
 				deliver()
 			}
@@ -84,7 +85,7 @@ func (w *world) connect(client, server *process) connection {
 
 func (p *pipe) send(deliver func()) {
 	w := p.world
-	p.queue, p.clearAt = append(p.queue, deliver), max(p.clearAt, w.now+w.latency())
+	p.queue, p.clearAt = append(p.queue, deliver), max(p.clearAt, w.now+w.latency()+p.from.late)
 	w.after(p.to, p.clearAt-w.now, p.arrive)
 }
 

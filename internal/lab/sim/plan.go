@@ -53,6 +53,7 @@ type plan struct {
 	Stragglers, Loss, Flakes float64 // shares of packets and of requests
 	WildClocks               bool    // clocks differ by more than the services allow
 	Lagging                  bool    // writes to records are held up for longer than the record memory
+	Pings                    bool    // see sick.go
 	QueueReads               bool    // exact reads of records queue
 }
 
@@ -70,6 +71,9 @@ func FreshSeed() uint64 {
 	}
 	if rand.IntN(10) == 0 {
 		return FirstSeedWithRates + rand.Uint64N(1e12)
+	}
+	if rand.IntN(8) == 0 {
+		return FirstSeedWithSickNodes + rand.Uint64N(seedsWithSickNodes)
 	}
 	switch rand.IntN(6) {
 	case 5:
@@ -101,6 +105,7 @@ func (p *plan) drawLater(seed uint64) {
 	p.Ledger.TakesTurns = diceOf(seed ^ 0x7a6e5).chance(0.25)
 	p.drawSubmitted(diceOf(seed ^ 0x5b317))
 	p.drawDeploys(seed)
+	p.drawSickNodes(seed)
 }
 
 // drawLag sets the scene for a read that overtakes a delivery (journal/reads.md). It takes few

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"sluice/internal/replica/core"
+	"sluice/internal/replica/health"
 	"sluice/internal/transport/wire"
 )
 
@@ -43,6 +44,7 @@ type replica struct {
 	incoming  *snapshot
 	installed func()
 
+	gateways  health.Gateways
 	peerLinks map[sessionKey]*peerLink
 	proposals []proposal
 }
@@ -76,6 +78,7 @@ func (w *world) startReplica(s *site) {
 		w.count("replica: restarted from a checkpoint")
 	}
 	w.every(r.process, tickEvery, func() {
+		r.node.Reached(r.gateways.Reach(w.now))
 		r.node.Tick(r.time())
 		r.dispatch()
 	})
@@ -139,6 +142,9 @@ func (r *replica) publish() {
 	if r.status = r.node.Status(); r.status.Leading != old.Leading || r.status.Term != old.Term {
 		r.world.trace(r.host, "%+v", r.status)
 		clear(r.peerLinks)
+		if r.status.Yields > old.Yields {
+			r.world.count("replica: handed over for being sick")
+		}
 		if r.status.Leading {
 			r.world.count("replica: became leader")
 		}

@@ -86,6 +86,10 @@ func (k *worker) heartbeat() {
 func (k *worker) confirm(h *api.Heartbeat, lease *api.Lease, err *api.Error) {
 	switch {
 	case h.Lease != k.lease:
+	case lease.GetMove() && k.confirmed && k.world.chance(0.5): // An SDK is gentler: its attempts move only when that leaves no call in doubt.
+		k.world.count("worker: left a slow gateway")
+		k.clockUs = max(k.clockUs, lease.ClockUs)
+		k.move()
 	case err == nil:
 		k.lease, k.clockUs, k.silent = lease.Id, max(k.clockUs, lease.ClockUs), 0
 		k.stream.backlogged = lease.Backlogged

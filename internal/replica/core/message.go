@@ -14,8 +14,9 @@ type Message struct {
 	Envelope
 	Hello *Hello
 	Raft  *pb.Message
-	// Clocks goes with a Hello that has no Raft message. It is encoded last, where a release that does not know it does not look.
+	// These go with a Hello that has no Raft message. They are encoded last, where a release that does not know them does not look.
 	Clocks Clocks
+	Health *Health
 }
 
 // Envelope ties a message to one run of its sender and one of its receiver.
@@ -62,6 +63,7 @@ const (
 	hasHello = 1 << iota
 	hasRaft
 	hasClocks
+	hasHealth
 
 	envelopeSize = 5*8 + 1
 )
@@ -89,6 +91,10 @@ func (m Message) Append(b []byte) []byte {
 		b[parts] |= hasClocks
 		b, err = binary.Append(b, binary.LittleEndian, m.Clocks)
 	}
+	if m.Health != nil && err == nil {
+		b[parts] |= hasHealth
+		b, err = binary.Append(b, binary.LittleEndian, m.Health)
+	}
 	if err != nil {
 		panic(err)
 	}
@@ -114,7 +120,15 @@ func ParseMessage(b []byte) (Message, error) {
 		b = b[n:]
 	}
 	if parts&hasClocks != 0 {
-		_, err := binary.Decode(b, binary.LittleEndian, &m.Clocks)
+		n, err := binary.Decode(b, binary.LittleEndian, &m.Clocks)
+		if err != nil {
+			return m, err
+		}
+		b = b[n:]
+	}
+	if parts&hasHealth != 0 {
+		m.Health = new(Health)
+		_, err := binary.Decode(b, binary.LittleEndian, m.Health)
 		return m, err
 	}
 	if parts&hasRaft == 0 {

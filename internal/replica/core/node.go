@@ -53,6 +53,7 @@ type Node struct {
 	peers []*peer
 	recovery
 	timers
+	checkup
 
 	saved   Promise // durable
 	writing *Write
@@ -303,13 +304,13 @@ func (n *Node) Work() Work {
 	if n.writing == nil && n.joined && !n.installing && n.dirty() {
 		n.writing, n.writeStart = n.log.nextWrite(), n.clock
 		n.held, n.heldNext = append(n.held, n.heldNext...), nil
-		w.Write = n.writing
+		w.Write, n.writes.began = n.writing, n.lastTick
 	}
 	if n.applying == nil && n.taskIsDue() {
 		n.nextTask.Leading = n.isLeader()
 		n.applying, n.nextTask, n.taskStart = new(n.nextTask), Task{}, n.clock
 		n.acks, n.acksNext = n.acksNext, nil
-		w.Task = n.applying
+		w.Task, n.tasks.began = n.applying, n.lastTick
 	}
 	w.Messages, n.outbox = n.outbox, nil
 	return w
@@ -332,6 +333,7 @@ func (n *Node) Written() {
 		n.resetElection() // an election's time runs from when its votes can be sent
 	}
 	n.saved, n.writing, n.log.written = n.writing.Promise, nil, n.log.handed
+	n.writes.end(n.lastTick)
 	n.log.cool(n.cfg.Limits.Hot)
 	if n.raft != nil {
 		n.release()
@@ -346,6 +348,7 @@ func (n *Node) Applied(at Position) {
 		n.installing = false
 	}
 	n.applied, n.applying = at, nil
+	n.tasks.end(n.lastTick)
 	for _, ack := range n.acks {
 		_ = n.raft.Step(ack)
 	}
@@ -415,6 +418,8 @@ func (n *Node) Status() Status {
 		Leading:  n.leading(),
 		CaughtUp: n.voter && n.state.Lead != raft.None && n.applied.Index >= n.missed && n.applied.Term == n.log.promise.Term && !n.lags(),
 		Waiting:  n.waiting,
+
+		Health: n.health, Yields: n.yields, SinceYield: n.lastTick - n.yielded,
 	}
 }
 

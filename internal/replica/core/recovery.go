@@ -44,6 +44,7 @@ type peer struct {
 	heard    time.Duration
 	cluster  uint64
 	hello    Hello
+	health   Health
 	clocks   Clocks
 	clocksAt int64  // when they were heard, in milliseconds of the monotonic clock
 	term     uint64 // the highest it reported
@@ -90,7 +91,7 @@ func (n *Node) hello(p *peer) *Hello {
 }
 
 func (n *Node) greet(p *peer) {
-	n.send(Message{Envelope: n.envelope(p.id), Hello: n.hello(p), Clocks: n.clocks()})
+	n.send(Message{Envelope: n.envelope(p.id), Hello: n.hello(p), Clocks: n.clocks(), Health: new(n.health)})
 }
 
 func (n *Node) greetAll() {
@@ -158,7 +159,7 @@ func (n *Node) hear(p *peer, m Message) {
 		p.floor = h.Last
 	}
 	p.reported, p.lost, p.heard, p.hello = true, false, n.clock, *h
-	p.clocks, p.clocksAt = m.Clocks, n.lastTick.Milliseconds()
+	p.clocks, p.clocksAt, p.health = m.Clocks, n.lastTick.Milliseconds(), n.healthIn(m)
 	p.term, p.cluster = max(p.term, h.Term, h.Last.Term), max(p.cluster, m.Cluster)
 	if h.Borrow && m.Cluster == n.saved.Cluster {
 		n.lend(p, h)

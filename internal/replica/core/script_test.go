@@ -18,6 +18,7 @@ import (
 //	wipe ID    backup ID    restore ID
 //	isolate ID    cut FROM TO    heal    delay ID (hold what it sends)    release
 //	stick-disk ID    stick-machine ID    slow-machine ID    unstick ID
+//	slow-disk ID    hide ID    show ID    ping ID MS    late ID MS (all that it sends)    load MS (the ping of whoever leads)
 //	run MS    propose COUNT    clock ID    lead ID    ask-to-found ID
 //
 // and the output is the state of each replica afterwards.
@@ -52,6 +53,14 @@ func (w *world) do(words []string) string {
 		w.makeLeader(numbers[0])
 	case "cut":
 		w.cut[[2]uint64(numbers)] = true
+	case "ping":
+		w.members[numbers[0]-1].ping = time.Duration(numbers[1]) * time.Millisecond
+	case "late":
+		m := w.members[numbers[0]-1]
+		m.late = time.Duration(numbers[1]) * time.Millisecond
+		m.ping = m.late
+	case "load":
+		w.loadPing = time.Duration(numbers[0]) * time.Millisecond
 	case "heal":
 		clear(w.cut)
 	case "release":
@@ -103,8 +112,12 @@ func (w *world) doTo(m *member, verb string, flags map[string]bool) {
 		m.machineStuck = true
 	case "slow-machine":
 		m.machineSlow = true
+	case "slow-disk":
+		m.diskSlow = true
+	case "hide", "show":
+		m.hidden = verb == "hide"
 	case "unstick":
-		m.diskStuck, m.machineStuck, m.machineSlow = false, false, false
+		m.diskStuck, m.diskSlow, m.machineStuck, m.machineSlow = false, false, false, false
 	default:
 		w.t.Fatalf("unknown command %q", verb)
 	}

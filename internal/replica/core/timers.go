@@ -1,13 +1,11 @@
 package core
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 )
 
 // TickEvery is how often Tick should be called.
@@ -34,7 +32,6 @@ type timers struct {
 	nextBeat              time.Duration
 	heardLeader, campaign time.Duration
 	writeStart, taskStart time.Duration
-	handoverEnd           time.Duration
 	stopping              bool
 	day                   timeOfDay
 	nextClockWarning      time.Duration
@@ -52,6 +49,7 @@ func (n *Node) Tick(now Time) {
 	beat := n.clock >= n.nextBeat
 	if beat {
 		n.nextBeat = max(n.nextBeat+heartbeat, n.clock)
+		n.examine()
 		n.greetAll()
 	}
 	n.recover()
@@ -69,17 +67,12 @@ func (n *Node) tickLeader(now Time, beat bool) {
 		n.raft.Tick()
 		n.drain()
 	}
-	if (n.stopping || n.starting() && !n.stuck()) && n.clock >= n.handoverEnd || n.stuck() && n.clock >= n.handoverEnd+stuckAfter {
-		n.handOver()
-	}
+	n.considerHandOver()
 	// While nothing commits, the log's clock stands still.
 	if now.Mono-n.proposed.at >= heartbeat-TickEvery/2 && n.commit == n.log.last().Index && n.Room(true) {
 		_ = n.Propose(now, nil) // no gateway waits for it
 	}
 }
-
-// starting reports whether a leader has yet to apply what was logged before its term.
-func (n *Node) starting() bool { return n.applied.Term != n.log.promise.Term }
 
 func (n *Node) tickFollower() {
 	// Raft ignores candidates while it knows a leader. Forget it a little early,
@@ -122,6 +115,7 @@ func (n *Node) outrun(preVote *pb.Message) {
 func (n *Node) changeState(state raft.SoftState) {
 	if n.isLeader() {
 		n.resetElection()
+		n.handoverEnd = min(n.handoverEnd, n.clock)
 	}
 	n.state = state
 }
@@ -144,59 +138,3 @@ func (n *Node) stuck() bool {
 }
 
 func (n *Node) machineStuck() bool { return n.applying != nil && n.clock-n.taskStart >= stuckAfter }
-
-// Stop makes the replica hand over its leadership, and campaign no more. It
-// reports whether there is a successor to wait for.
-func (n *Node) Stop() bool {
-	n.stopping = true
-	return n.handOver()
-}
-
-// successor is a live follower, by how well it would lead.
-type successor struct {
-	id             uint64
-	stuck          bool
-	applied, match uint64
-}
-
-// beats prefers whoever has both saved and applied the most: either alone may hide a stuck disk or machine.
-func (s successor) beats(other successor) bool {
-	if other.id == raft.None || s.stuck != other.stuck {
-		return other.id == raft.None || other.stuck
-	}
-	return cmp.Or(cmp.Compare(min(s.applied, s.match), min(other.applied, other.match)), cmp.Compare(s.match, other.match)) > 0
-}
-
-// wouldDoBetter reports whether s has got past what this replica is stuck in, or has
-// applied much that this one, elected for its log alone, has yet to.
-// When every replica is slow, a change of leader only makes things worse.
-func (n *Node) wouldDoBetter(s successor) bool {
-	if !n.stuck() {
-		return !s.stuck && n.log.bytes(n.applied.Index, min(s.applied, s.match)) >= n.cfg.Limits.Unapplied
-	}
-	if s.stuck || n.writing != nil && s.match <= n.log.written {
-		return false
-	}
-	if !n.machineStuck() || len(n.applying.Entries) == 0 {
-		return true
-	}
-	return s.applied >= n.applying.Entries[len(n.applying.Entries)-1].GetIndex()
-}
-
-func (n *Node) handOver() bool {
-	var best successor
-	n.followers(func(p *peer, progress tracker.Progress) {
-		s := successor{p.id, p.hello.Stuck, p.hello.Applied, progress.Match}
-		if n.isAlive(p) && !p.lost && s.match > 0 && s.beats(best) {
-			best = s
-		}
-	})
-	if best.id == raft.None || !n.stopping && !n.wouldDoBetter(best) {
-		return false
-	}
-	n.cfg.Logger.Info("handing over leadership", "to", best.id, "stuck", n.stuck(), "stopping", n.stopping)
-	n.handoverEnd = n.clock + electionTimeout + 2*heartbeat // by when Raft has given up
-	n.raft.TransferLeader(best.id)
-	n.drain()
-	return true
-}

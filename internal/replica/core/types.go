@@ -118,6 +118,10 @@ type Status struct {
 	Leading  bool   // it leads, has applied an entry of its term, and takes commands
 	CaughtUp bool   // it votes, has a leader, and has applied what it had missed
 	Waiting  string // why it may not vote yet
+
+	Health     Health
+	Yields     uint64        // how often this run of it has handed over for being slow,
+	SinceYield time.Duration // and how long ago it last did
 }
 
 // Limits bound a replica's memory and disk. Sizes are bytes of log.

@@ -15,6 +15,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"sluice/internal/replica/core"
+	"sluice/internal/replica/health"
 	"sluice/internal/replica/replicatest"
 	"sluice/internal/transport/wire"
 )
@@ -71,7 +72,10 @@ type member struct {
 	snapshots    int
 	diskStuck    bool
 	machineStuck bool
-	machineSlow  bool // it finishes a task only every slowTask
+	machineSlow  bool          // it finishes a task only every slowTask
+	diskSlow     bool          // likewise
+	hidden       bool          // from the gateways
+	ping, late   time.Duration // from the gateways, and to the other replicas
 }
 
 type packet struct {
@@ -90,9 +94,10 @@ type world struct {
 	members  []*member
 	packets  []packet
 	cut      map[[2]uint64]bool
-	chaos    bool     // packets are lost, repeated and delayed, and disks are slow
-	recorded []packet // while recording
-	record   uint64   // whose packets
+	chaos    bool          // packets are lost, repeated and delayed, and disks are slow
+	recorded []packet      // while recording
+	loadPing time.Duration // is added to the ping of whoever leads
+	record   uint64        // whose packets
 
 	leaders map[uint64]uint64
 	applied map[uint64]*pb.Entry
@@ -174,7 +179,7 @@ func (w *world) deliver(p packet) {
 }
 
 func (w *world) work(m *member) {
-	if m.write != nil && !m.diskStuck && !w.sometimes(50) {
+	if m.write != nil && !m.diskStuck && (!m.diskSlow || w.now%slowTask == 0) && !w.sometimes(50) {
 		m.disk.write(m.write)
 		m.write = nil
 		m.node.Written()
@@ -183,6 +188,7 @@ func (w *world) work(m *member) {
 		w.apply(m)
 	}
 	if w.now%core.TickEvery == 0 {
+		m.node.Reached(w.reach(m))
 		m.node.Tick(core.Time{Mono: w.now})
 	}
 	work := m.node.Work()
@@ -196,6 +202,16 @@ func (w *world) work(m *member) {
 		}
 		w.leaders[s.Term] = m.id
 	}
+}
+
+func (w *world) reach(m *member) health.Reach {
+	switch {
+	case m.hidden:
+		return health.Reach{}
+	case m.node.Status().Leading:
+		return health.Reach{Gateways: 2, Delay: m.ping + w.loadPing}
+	}
+	return health.Reach{Gateways: 2, Delay: m.ping}
 }
 
 func (w *world) send(from *member, message core.Message) {
@@ -214,7 +230,7 @@ func (w *world) send(from *member, message core.Message) {
 	if message.Hello != nil && message.Raft != nil {
 		w.lent++
 	}
-	p := packet{Message: message, rows: from.disk.checkpoint.rows}
+	p := packet{Message: message, due: w.now + from.late, rows: from.disk.checkpoint.rows}
 	if from.id == w.record {
 		w.recorded = append(w.recorded, p)
 		return

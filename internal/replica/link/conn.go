@@ -22,18 +22,20 @@ type Kind byte
 
 // The kinds of frame.
 const (
-	ping     Kind = iota
-	greeting      // a Greeting, as JSON
-	refusal       // text
-	Status        // a core.Status, as JSON
-	Message       // a core.Message
-	Chunk         // a core.Chunk of a snapshot or a backup
-	End           // of a snapshot, and sent back once it is installed; or of a connection's replies
-	Commands      // core.Batch.Commands
-	Taken         // empty: the leader has taken one more Commands frame
-	Query         // a wire.Query
-	Reply         // a wire.Reply
-	Part          // the start of a Chunk that is too large for one frame, or more of it
+	keepAlive Kind = iota
+	greeting       // a Greeting, as JSON
+	refusal        // text
+	Status         // a core.Status, as JSON
+	Message        // a core.Message
+	Chunk          // a core.Chunk of a snapshot or a backup
+	End            // of a snapshot, and sent back once it is installed; or of a connection's replies
+	Commands       // core.Batch.Commands
+	Taken          // empty: the leader has taken one more Commands frame
+	Query          // a wire.Query
+	Reply          // a wire.Reply
+	Part           // the start of a Chunk that is too large for one frame, or more of it
+	Ping           // a health.Ping, as JSON
+	Reach          // a health.Reach, as JSON, which answers that
 )
 
 const (
@@ -178,7 +180,7 @@ func (c *impatient) Read(b []byte) (int, error) {
 // Ready reports whether Read has a frame at hand, and so would not wait.
 func (c *Conn) Ready() bool {
 	b, _ := c.reader.Peek(c.reader.Buffered())
-	return len(b) >= headerSize && Kind(b[headerSize-1]) != ping && len(b)-headerSize >= int(binary.LittleEndian.Uint32(b[4:]))
+	return len(b) >= headerSize && Kind(b[headerSize-1]) != keepAlive && len(b)-headerSize >= int(binary.LittleEndian.Uint32(b[4:]))
 }
 
 // Read returns the next frame, whose payload the caller owns. An error closes the connection.
@@ -191,7 +193,7 @@ func (c *Conn) ReadInto(room []byte) (Kind, []byte, error) {
 		if err != nil {
 			c.Close()
 		}
-		if err != nil || kind != ping {
+		if err != nil || kind != keepAlive {
 			return kind, payload, err
 		}
 	}
@@ -345,7 +347,7 @@ func (c *Conn) pump() {
 		select {
 		case <-c.wake:
 		case <-pings.C:
-			c.Put(ping, Bytes(nil))
+			c.Put(keepAlive, Bytes(nil))
 		case <-c.closed:
 			return
 		}

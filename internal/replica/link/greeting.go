@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"sluice/internal/replica/core"
+	"sluice/internal/replica/health"
 	"sluice/internal/transport/auth"
 	"sluice/internal/transport/socket"
 	"sluice/internal/transport/wire"
@@ -31,7 +32,7 @@ const (
 	Backup   Role = "backup"   // Chunks and an End come back
 	Members  Role = "members"  // a Status comes back, and then a Greeting with the replica's Membership and Addresses
 	Found    Role = "found"    // a Status comes back, and then an End with the reason for a refusal, or with nothing
-	Watch    Role = "watch"    // a Status comes back at each change of leader
+	Watch    Role = "watch"    // a Status comes back at each change of leader, and a Reach for each Ping
 	History  Role = "history"  // Query frames with a wire.HistoryRequest; a Status and then Replies come back
 	Ordered  Role = "ordered"  // Commands and Queries; Taken and Replies come back
 	Urgent   Role = "urgent"   // the same, for what must not queue behind those
@@ -54,8 +55,8 @@ type Greeting struct {
 	Addresses map[uint64]string `json:",omitempty"` // of the other replicas; only in the answer to Members
 }
 
-// JSON fills a frame with a Greeting or a core.Status.
-func JSON[T Greeting | core.Status](v T) func([]byte) []byte {
+// JSON fills a frame with a small value.
+func JSON[T Greeting | core.Status | health.Ping | health.Reach](v T) func([]byte) []byte {
 	payload, err := json.Marshal(v)
 	if err != nil {
 		panic(err)

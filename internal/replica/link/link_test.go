@@ -97,7 +97,7 @@ func TestSendNeverWaitsAndKeepsTheOrder(t *testing.T) {
 	}
 	for i := 0; i < frames; {
 		kind, payload, err := ReadFrame(reader)
-		if err == nil && kind == ping {
+		if err == nil && kind == keepAlive {
 			continue
 		}
 		if err != nil || payload[0] != byte(i) {

@@ -71,6 +71,16 @@ effects    0 held, 1 parked
 SERVICE  OWED  IN FLIGHT  MAY BE OWED
 email    12    3          0
 [] <nil>`},
+		{"why names sick nodes", map[string]string{"ListWorkflows": `workflows{workflow:"w" attempt:2}`, "GetStatus": `connected{name:"b" sick:true ping_us:48300}
+			replicas{id:1 health{sick:true handovers:1 since_handover_ms:3000}} replicas{id:2 health{handovers:1 since_handover_ms:900000}}`},
+			false, func(o op) error { return o.Why(ctx, "w") }, `
+w (attempt 2, worker -) is running, and 0s old.
+It waits for no resource.
+
+Replica 1 is sick: no gateway reaches it, a write takes 0s, and applying takes 0s.
+Replica 1 handed over the lead 3s ago, because it was sick.
+Gateway b is sick: a ping of the leader takes it 48ms. It sends its workers and its deliveries to the others.
+[] <nil>`},
 		{"status names the members", map[string]string{"GetStatus": `leader:1 replicas{id:1 address:"a:1" state:LEADER term:2 applied:9} connected{name:"b b:2" connected_ms:61200}`},
 			false, func(o op) error { return o.Status(ctx) }, `
 leader     replica 1, at epoch 0

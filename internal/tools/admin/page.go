@@ -93,6 +93,7 @@ func (p *page) members(s *api.Status) {
 	for _, g := range s.Connected {
 		p.row(g.Name, duration(g.ConnectedMs).Round(time.Second))
 	}
+	p.sickness(s)
 }
 
 func stateOf(r *api.Replica) string {

@@ -48,6 +48,7 @@ func (o *Operator) Why(ctx context.Context, id string) error {
 		p.line("The chain goes on with %s.", queue[maxChain])
 	}
 	if !o.asJSON {
+		o.addSickness(ctx, &p)
 		return p.writeTo(o.out)
 	}
 	if err := o.show(chain, nil); err != nil || len(roots.Parked) == 0 {

@@ -7513,6 +7513,7 @@ type HeartbeatBatch struct {
 	Level          uint32                 `protobuf:"varint,700,opt,name=level,proto3" json:"level,omitempty"`                                                 // as in Join
 	Digest         *Digest                `protobuf:"bytes,701,opt,name=digest,proto3" json:"digest,omitempty"`                                                // the last that the gateway was told
 	OutdatedLeases []uint64               `protobuf:"varint,1040,rep,packed,name=outdated_leases,json=outdatedLeases,proto3" json:"outdated_leases,omitempty"` // at level 3: see Status.outdated_workers
+	Sick           bool                   `protobuf:"varint,1150,opt,name=sick,proto3" json:"sick,omitempty"`                                                  // from level 4: the gateway is much slower than the others
 	NoRelayLease   bool                   `protobuf:"varint,910,opt,name=no_relay_lease,json=noRelayLease,proto3" json:"no_relay_lease,omitempty"`             // for a home that is unaware_of_restore, and would give out what it must park
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -7595,6 +7596,13 @@ func (x *HeartbeatBatch) GetOutdatedLeases() []uint64 {
 		return x.OutdatedLeases
 	}
 	return nil
+}
+
+func (x *HeartbeatBatch) GetSick() bool {
+	if x != nil {
+		return x.Sick
+	}
+	return false
 }
 
 func (x *HeartbeatBatch) GetNoRelayLease() bool {
@@ -10783,7 +10791,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"drain_rate\x18\x04 \x01(\rR\tdrainRate\x12'\n" +
 	"\x0fkey_lifetime_ms\x18\xcd\x01 \x01(\x03R\rkeyLifetimeMs\x12\x15\n" +
-	"\x05mixed\x18\xac\x02 \x01(\bR\x05mixed\"\xa1\x02\n" +
+	"\x05mixed\x18\xac\x02 \x01(\bR\x05mixed\"\xb6\x02\n" +
 	"\x0eHeartbeatBatch\x12\x16\n" +
 	"\x06leases\x18\x01 \x03(\x04R\x06leases\x12\x1b\n" +
 	"\tclocks_us\x18\x02 \x03(\x03R\bclocksUs\x12\x16\n" +
@@ -10791,7 +10799,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06offers\x18\x84\x02 \x01(\v2\x13.sluice.wire.OffersR\x06offers\x12\x15\n" +
 	"\x05level\x18\xbc\x05 \x01(\rR\x05level\x12,\n" +
 	"\x06digest\x18\xbd\x05 \x01(\v2\x13.sluice.wire.DigestR\x06digest\x12(\n" +
-	"\x0foutdated_leases\x18\x90\b \x03(\x04R\x0eoutdatedLeases\x12%\n" +
+	"\x0foutdated_leases\x18\x90\b \x03(\x04R\x0eoutdatedLeases\x12\x13\n" +
+	"\x04sick\x18\xfe\b \x01(\bR\x04sick\x12%\n" +
 	"\x0eno_relay_lease\x18\x8e\a \x01(\bR\fnoRelayLease\"L\n" +
 	"\x06Offers\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12*\n" +

@@ -4442,6 +4442,7 @@ type RelayRow struct {
 	Leaving       bool                   `protobuf:"varint,3,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	Offers        *Offers                `protobuf:"bytes,260,opt,name=offers,proto3" json:"offers,omitempty"`
 	Detours       []*Detour              `protobuf:"bytes,4,rep,name=detours,proto3" json:"detours,omitempty"`
+	Sick          bool                   `protobuf:"varint,1150,opt,name=sick,proto3" json:"sick,omitempty"` // as its last HeartbeatBatch said
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4509,6 +4510,13 @@ func (x *RelayRow) GetDetours() []*Detour {
 		return x.Detours
 	}
 	return nil
+}
+
+func (x *RelayRow) GetSick() bool {
+	if x != nil {
+		return x.Sick
+	}
+	return false
 }
 
 // Detour says that a relay has handed back a job of a service, and has delivered none since.
@@ -5232,14 +5240,15 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\aSpanRow\x12\x12\n" +
 	"\x04span\x18\x01 \x01(\x04R\x04span\x12\x12\n" +
 	"\x04owed\x18\x02 \x01(\x03R\x04owed\x12\x14\n" +
-	"\x05first\x18\x03 \x01(\x04R\x05first\"\xba\x01\n" +
+	"\x05first\x18\x03 \x01(\x04R\x05first\"\xcf\x01\n" +
 	"\bRelayRow\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x12\x1d\n" +
 	"\n" +
 	"expires_us\x18\x02 \x01(\x03R\texpiresUs\x12\x18\n" +
 	"\aleaving\x18\x03 \x01(\bR\aleaving\x12,\n" +
 	"\x06offers\x18\x84\x02 \x01(\v2\x13.sluice.wire.OffersR\x06offers\x12-\n" +
-	"\adetours\x18\x04 \x03(\v2\x13.sluice.wire.DetourR\adetours\"8\n" +
+	"\adetours\x18\x04 \x03(\v2\x13.sluice.wire.DetourR\adetours\x12\x13\n" +
+	"\x04sick\x18\xfe\b \x01(\bR\x04sick\"8\n" +
 	"\x06Detour\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\x04R\x05probe\"_\n" +

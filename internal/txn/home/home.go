@@ -114,6 +114,7 @@ func (m *Machine) renewLease(gateway uint64, command *wire.Command) *wire.Reply 
 	}
 	m.outbox.Renew(gateway, m.state.ClockUs+m.state.Settings.RelayLeaseUs)
 	m.outbox.Offer(gateway, command.GetHeartbeatBatch().GetOffers())
+	m.outbox.NoteHealth(gateway, command.GetHeartbeatBatch().GetSick())
 	if command.GetLeave() != nil {
 		r.JobsLeft = uint32(m.outbox.Leave(gateway))
 	}

@@ -6,10 +6,10 @@ import (
 	"sluice/internal/transport/wire"
 )
 
-// Stays reports whether a gateway has a relay's lease, and is not leaving.
+// Stays reports whether a gateway is given new jobs: it has a relay's lease, and is neither leaving nor passed over as sick.
 func (o *Outbox) Stays(gateway uint64) bool {
-	relay := o.relays.Get(gateway)
-	return relay != nil && !relay.Leaving
+	_, stays := slices.BinarySearch(o.staying, gateway)
+	return stays
 }
 
 // RelayAfter returns the relay that stays and is next after a gateway, in a circle, or 0 if there is none.

@@ -114,7 +114,7 @@ func (o *Outbox) relayFor(e *wire.Effect) uint64 {
 		return o.hostFor(e)
 	}
 	relay := o.relays.Get(e.Links.Gateway)
-	if relay == nil || relay.Leaving {
+	if !o.Stays(e.Links.Gateway) {
 		relay = o.relays.Get(slices.MinFunc(o.staying, o.compareLoads))
 	}
 	return o.followDetour(relay, e)
@@ -382,6 +382,15 @@ func (o *Outbox) Leave(gateway uint64) (jobs int) {
 	return o.load[gateway]
 }
 
+// NoteHealth takes a relay's word on whether it is sick. A sick relay keeps the jobs that it has,
+// since it may have sent them. It gets no more, and no lane, while any other is well.
+func (o *Outbox) NoteHealth(gateway uint64, sick bool) {
+	if o.relays.Get(gateway).Sick != sick {
+		o.relays.Edit(gateway).Sick = sick
+		o.listStaying()
+	}
+}
+
 func (o *Outbox) listStaying() {
 	o.listHosts()
 	o.staying = o.staying[:0]
@@ -391,6 +400,10 @@ func (o *Outbox) listStaying() {
 		}
 	}
 	slices.Sort(o.staying)
+	isSick := func(gateway uint64) bool { return o.relays.Get(gateway).Sick }
+	if well := slices.DeleteFunc(slices.Clone(o.staying), isSick); len(well) > 0 {
+		o.staying = well
+	}
 }
 
 // Relays counts the live relays.

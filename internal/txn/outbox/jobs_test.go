@@ -53,6 +53,22 @@ func TestReclaimGivesOutOnlyThatCallAndOnlyOnce(t *testing.T) {
 	}
 }
 
+func TestASickRelayGetsJobsOnlyWhileNoneIsWell(t *testing.T) {
+	o, _ := busyGateway(0)
+	o.Renew(2, 1)
+	own := &wire.Effect{Links: &wire.Links{Gateway: 1}}
+	for i, step := range []struct {
+		gateway uint64
+		sick    bool
+		want    uint64
+	}{{1, true, 2}, {2, true, 1}, {2, false, 2}, {1, false, 1}} {
+		o.NoteHealth(step.gateway, step.sick)
+		if got := o.relayFor(own); got != step.want || o.Stays(1) != (step.want == 1) {
+			t.Errorf("after step %d, the job of gateway 1 goes to %d, and it may have a lane: %v", i, got, o.Stays(1))
+		}
+	}
+}
+
 func BenchmarkALatePostAmong15000Jobs(b *testing.B) {
 	o, _ := busyGateway(15_000)
 	for b.Loop() {

@@ -147,26 +147,29 @@ class Response(_message.Message):
     def __init__(self, id: _Optional[int] = ..., lease: _Optional[_Union[Lease, _Mapping]] = ..., begin: _Optional[_Union[BeginResponse, _Mapping]] = ..., call: _Optional[_Union[CallResponse, _Mapping]] = ..., commit: _Optional[_Union[CommitResponse, _Mapping]] = ..., abort: _Optional[_Union[Outcome, _Mapping]] = ..., submission: _Optional[_Union[Submission, _Mapping]] = ..., assignments: _Optional[_Union[Assignments, _Mapping]] = ..., acknowledgement: _Optional[_Union[Acknowledgement, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., outcome: _Optional[_Union[Outcome, _Mapping]] = ..., registered: _Optional[_Union[Welcome, _Mapping]] = ..., returned: _Optional[_Union[Returned, _Mapping]] = ..., invoke: _Optional[_Union[Invocation, _Mapping]] = ...) -> None: ...
 
 class Heartbeat(_message.Message):
-    __slots__ = ("lease", "worker", "clock_us", "cluster", "level")
+    __slots__ = ("lease", "worker", "clock_us", "cluster", "level", "moved")
     LEASE_FIELD_NUMBER: _ClassVar[int]
     WORKER_FIELD_NUMBER: _ClassVar[int]
     CLOCK_US_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     LEVEL_FIELD_NUMBER: _ClassVar[int]
+    MOVED_FIELD_NUMBER: _ClassVar[int]
     lease: int
     worker: str
     clock_us: int
     cluster: str
     level: int
-    def __init__(self, lease: _Optional[int] = ..., worker: _Optional[str] = ..., clock_us: _Optional[int] = ..., cluster: _Optional[str] = ..., level: _Optional[int] = ...) -> None: ...
+    moved: bool
+    def __init__(self, lease: _Optional[int] = ..., worker: _Optional[str] = ..., clock_us: _Optional[int] = ..., cluster: _Optional[str] = ..., level: _Optional[int] = ..., moved: bool = ...) -> None: ...
 
 class Lease(_message.Message):
-    __slots__ = ("id", "clock_us", "worker", "backlogged", "busy", "carries_unset", "level", "cluster")
+    __slots__ = ("id", "clock_us", "worker", "backlogged", "busy", "move", "carries_unset", "level", "cluster")
     ID_FIELD_NUMBER: _ClassVar[int]
     CLOCK_US_FIELD_NUMBER: _ClassVar[int]
     WORKER_FIELD_NUMBER: _ClassVar[int]
     BACKLOGGED_FIELD_NUMBER: _ClassVar[int]
     BUSY_FIELD_NUMBER: _ClassVar[int]
+    MOVE_FIELD_NUMBER: _ClassVar[int]
     CARRIES_UNSET_FIELD_NUMBER: _ClassVar[int]
     LEVEL_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
@@ -175,10 +178,11 @@ class Lease(_message.Message):
     worker: str
     backlogged: bool
     busy: bool
+    move: bool
     carries_unset: bool
     level: int
     cluster: str
-    def __init__(self, id: _Optional[int] = ..., clock_us: _Optional[int] = ..., worker: _Optional[str] = ..., backlogged: bool = ..., busy: bool = ..., carries_unset: bool = ..., level: _Optional[int] = ..., cluster: _Optional[str] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., clock_us: _Optional[int] = ..., worker: _Optional[str] = ..., backlogged: bool = ..., busy: bool = ..., move: bool = ..., carries_unset: bool = ..., level: _Optional[int] = ..., cluster: _Optional[str] = ...) -> None: ...
 
 class Register(_message.Message):
     __slots__ = ("declarations", "slots", "first", "completes", "reads_unset")
@@ -1019,7 +1023,7 @@ class AddHomeResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class Replica(_message.Message):
-    __slots__ = ("id", "address", "state", "reason", "term", "applied", "level")
+    __slots__ = ("id", "address", "state", "reason", "term", "applied", "level", "health")
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         UNREACHABLE: _ClassVar[Replica.State]
@@ -1039,6 +1043,7 @@ class Replica(_message.Message):
     TERM_FIELD_NUMBER: _ClassVar[int]
     APPLIED_FIELD_NUMBER: _ClassVar[int]
     LEVEL_FIELD_NUMBER: _ClassVar[int]
+    HEALTH_FIELD_NUMBER: _ClassVar[int]
     id: int
     address: str
     state: Replica.State
@@ -1046,7 +1051,26 @@ class Replica(_message.Message):
     term: int
     applied: int
     level: int
-    def __init__(self, id: _Optional[int] = ..., address: _Optional[str] = ..., state: _Optional[_Union[Replica.State, str]] = ..., reason: _Optional[str] = ..., term: _Optional[int] = ..., applied: _Optional[int] = ..., level: _Optional[int] = ...) -> None: ...
+    health: ReplicaHealth
+    def __init__(self, id: _Optional[int] = ..., address: _Optional[str] = ..., state: _Optional[_Union[Replica.State, str]] = ..., reason: _Optional[str] = ..., term: _Optional[int] = ..., applied: _Optional[int] = ..., level: _Optional[int] = ..., health: _Optional[_Union[ReplicaHealth, _Mapping]] = ...) -> None: ...
+
+class ReplicaHealth(_message.Message):
+    __slots__ = ("sick", "gateways", "ping_us", "write_us", "apply_us", "handovers", "since_handover_ms")
+    SICK_FIELD_NUMBER: _ClassVar[int]
+    GATEWAYS_FIELD_NUMBER: _ClassVar[int]
+    PING_US_FIELD_NUMBER: _ClassVar[int]
+    WRITE_US_FIELD_NUMBER: _ClassVar[int]
+    APPLY_US_FIELD_NUMBER: _ClassVar[int]
+    HANDOVERS_FIELD_NUMBER: _ClassVar[int]
+    SINCE_HANDOVER_MS_FIELD_NUMBER: _ClassVar[int]
+    sick: bool
+    gateways: int
+    ping_us: int
+    write_us: int
+    apply_us: int
+    handovers: int
+    since_handover_ms: int
+    def __init__(self, sick: bool = ..., gateways: _Optional[int] = ..., ping_us: _Optional[int] = ..., write_us: _Optional[int] = ..., apply_us: _Optional[int] = ..., handovers: _Optional[int] = ..., since_handover_ms: _Optional[int] = ...) -> None: ...
 
 class UpgradeRequest(_message.Message):
     __slots__ = ()
@@ -1059,14 +1083,18 @@ class UpgradeResponse(_message.Message):
     def __init__(self, level: _Optional[int] = ...) -> None: ...
 
 class Gateway(_message.Message):
-    __slots__ = ("name", "connected_ms", "level")
+    __slots__ = ("name", "connected_ms", "level", "ping_us", "sick")
     NAME_FIELD_NUMBER: _ClassVar[int]
     CONNECTED_MS_FIELD_NUMBER: _ClassVar[int]
     LEVEL_FIELD_NUMBER: _ClassVar[int]
+    PING_US_FIELD_NUMBER: _ClassVar[int]
+    SICK_FIELD_NUMBER: _ClassVar[int]
     name: str
     connected_ms: int
     level: int
-    def __init__(self, name: _Optional[str] = ..., connected_ms: _Optional[int] = ..., level: _Optional[int] = ...) -> None: ...
+    ping_us: int
+    sick: bool
+    def __init__(self, name: _Optional[str] = ..., connected_ms: _Optional[int] = ..., level: _Optional[int] = ..., ping_us: _Optional[int] = ..., sick: bool = ...) -> None: ...
 
 class ServiceStatus(_message.Message):
     __slots__ = ("name", "owed", "in_flight", "postponed", "may_be_owed", "slowed_to", "paused")

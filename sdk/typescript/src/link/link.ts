@@ -13,7 +13,10 @@ const silentBeats = 4;
 const maxSilentBeats = 8;
 // A client that is away from its first gateway tries that again within this time.
 const returnMs = 20_000;
+// A client that is told to move tries every gateway, and makes at least this many tries. One address may be a load balancer's.
+const leastTries = 4;
 const returning = Symbol("it is time to try the first gateway again");
+const moving = Symbol("it is time to look for a quicker gateway");
 
 /** How to reach a cluster. */
 export interface Config extends Security {
@@ -48,7 +51,9 @@ export class Link {
   outdated = false; // the cluster no longer accepts this worker's functions
   isRegistering = () => false; // it has yet to say so on the present stream
   serving = false; // a lease has one Take at a time
-  #retiring?: Stream; // the one that was left open for its attempts
+  readonly #retiring = new Set<Stream>(); // those that were left open for their attempts
+  #movesFrom = 0; // when it starts to obey the visited gateway's advice to move
+  #mustMove = false;
   #clockUs = 0n;
   // As named, or else from the first lease, so that another cluster's gateway refuses this worker.
   #cluster = process.env.SLUICE_CLUSTER ? JSON.stringify(process.env.SLUICE_CLUSTER) : "";
@@ -154,31 +159,35 @@ export class Link {
       const address = gateways[i % gateways.length];
       const start = performance.now();
       this.#maxWait = Math.min(silentBeats + Math.floor(failures / gateways.length), maxSilentBeats);
-      const reason = await this.#visit(address, i % gateways.length === 0 ? Infinity : start + jitter(returnMs));
-      if (reason === returning) {
-        [i, failures] = [-1, 0];
+      const reason = await this.#visit(address, i % gateways.length !== 0, failures < Math.max(gateways.length, leastTries));
+      if (reason === returning || reason === moving) {
+        [i, failures] = [reason === returning ? -1 : i, 0];
         continue;
       }
       const stayedMs = performance.now() - start;
-      const served = this.stream && stayedMs > heartbeatMs;
+      const served = this.stream?.life.over && stayedMs > heartbeatMs;
       this.#leave(address, reason);
       if (served) failures = 0;
       else if (++failures % gateways.length === 0) await this.life.sleep(jitter(heartbeatMs) - stayedMs);
     }
   }
 
-  /** Keeps the lease alive through one gateway until that fails, and says why it did, or until it is time to return. */
-  async #visit(address: string, returnAt: number): Promise<unknown> {
+  /**
+   * Keeps the lease alive through one gateway until that fails, and says why it did, or until it is time to try another.
+   * A choosy client has not yet looked everywhere in vain, and so moves as soon as it is told to.
+   */
+  async #visit(address: string, away: boolean, choosy: boolean): Promise<unknown> {
+    const stayUntil = performance.now() + jitter(returnMs);
     const visit = this.life.child();
     const stream = new Stream(this.life, address, this.config);
-    this.#silent = 0;
+    [this.#silent, this.#movesFrom, this.#mustMove] = [0, choosy ? 0 : stayUntil, false];
     this.#heartbeat(stream);
     const ticker = setInterval(() => {
       if (++this.#silent >= this.#maxWait) {
         stream.life.cancel(new Error("no heartbeat was confirmed: the gateway is stalled or has no leader"));
-      } else if (performance.now() >= returnAt && !this.#retiring) {
+      } else if (this.#mustMove || (away && performance.now() >= stayUntil && this.#retiring.size === 0)) {
         void this.#retire(stream);
-        visit.cancel(returning);
+        visit.cancel(this.#mustMove ? moving : returning);
       } else if (this.lease !== 0n) {
         this.#heartbeat(stream); // otherwise one is being taken, and this would take another
       }
@@ -194,12 +203,12 @@ export class Link {
    * began on this one have ended. Moving them would repeat the calls that they are waiting for.
    */
   async #retire(stream: Stream): Promise<void> {
-    this.#retiring = stream;
+    this.#retiring.add(stream);
     let silent = 0;
     const ticker = setInterval(() => {
       const used = this.stream === stream || [...this.followers].some((follower) => follower.isOn?.(stream));
       if (++silent >= silentBeats || this.lease === 0n || !used) return stream.life.cancel(new Error("the worker has moved on"));
-      stream.sendHeartbeat({ lease: this.lease, clockUs: this.#clockUs, level: ownLevel }, (answer) => {
+      stream.sendHeartbeat({ lease: this.lease, clockUs: this.#clockUs, level: ownLevel, moved: this.stream !== stream }, (answer) => {
         if (answer.case !== "lease") return;
         silent = 0;
         if (answer.value.clockUs > this.#clockUs) this.#clockUs = answer.value.clockUs;
@@ -207,12 +216,12 @@ export class Link {
     }, heartbeatMs);
     await stream.life.done;
     clearInterval(ticker);
-    this.#retiring = undefined;
+    this.#retiring.delete(stream);
     this.#notify();
   }
 
   #leave(address: string, reason: unknown): void {
-    if (this.stream && !this.stream.life.over) return; // the gateway that it is trying to return from still serves
+    if (this.stream && !this.stream.life.over) return; // the gateway that it is trying to leave still serves
     this.#relink(undefined, this.lease);
     if (this.life.over) return;
     this.#lastError = `gateway ${address}: ${describe(reason)}`;
@@ -238,7 +247,7 @@ export class Link {
     const worker = lease === 0n ? (this.config.name ?? `${hostname()}/${process.pid}`) : "";
     stream.sendHeartbeat({ lease, worker, clockUs: this.#clockUs, cluster: this.#cluster, level: ownLevel }, (answer) => {
       const lost = answer.case === "error" && answer.value.code === pb.Error_Code.LEASE_LOST;
-      if ((answer.case !== "lease" && !lost) || stream === this.#retiring) return;
+      if ((answer.case !== "lease" && !lost) || this.#retiring.has(stream)) return;
       this.#refusing.clear();
       this.#silent = 0;
       this.#maxWait = answer.case === "lease" && answer.value.busy ? maxSilentBeats : silentBeats;
@@ -249,6 +258,11 @@ export class Link {
   }
 
   #renew(stream: Stream, lease: pb.Lease): void {
+    if (lease.move && performance.now() >= this.#movesFrom) {
+      const hasAnother = this.stream && this.stream !== stream && !this.stream.life.over;
+      if (hasAnother) return stream.life.cancel(new Error("the gateway is much slower than the others"));
+      this.#mustMove = true;
+    }
     if (lease.clockUs > this.#clockUs) this.#clockUs = lease.clockUs;
     this.level = lease.level;
     this.#cluster ||= lease.cluster;

@@ -23,8 +23,9 @@ let last = null;
 keep(async () => {
   const status = await call("GetStatus", { members: true });
   table("replicas", ["Replica", "Address", "State", "Term", "Applied"], status.replicas.map((r) =>
-    [r.id, r.address, [word(r.state), span("long faint", r.reason ?? "")], r.term || "", r.applied ? count(r.applied) : ""]));
-  table("gateways", ["Gateway", "Connected to the leader for"], status.connected.map((g) => [g.name, duration(g.connected_ms)]));
+    [r.id, r.address, [word(r.state), span("long faint", r.reason || (r.health?.sick ? "sick" : ""))], r.term || "", r.applied ? count(r.applied) : ""]));
+  table("gateways", ["Gateway", "Connected to the leader for"], status.connected.map((g) =>
+    [g.sick ? `${g.name} (sick)` : g.name, duration(g.connected_ms)]));
   showHomes(status.homes);
   const before = last;
   last = status.leader ? { at: performance.now(), committed: status.committed } : null;

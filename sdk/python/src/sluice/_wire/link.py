@@ -4,9 +4,9 @@ It runs on threads of its own, so heartbeats go on while the application blocks 
 """
 
 import atexit
+import enum
 import json
 import logging
-import math
 import os
 import random
 import sys
@@ -30,9 +30,20 @@ SILENT_BEATS = 4
 MAX_SILENT_BEATS = 8
 # A worker that is away from its first gateway tries that again within this many seconds.
 RETURN_SECONDS = 20.0
+# A worker that is told to move tries every gateway, and at least this often. One address may be a load balancer's.
+LEAST_TRIES = 4
 
 log = logging.getLogger("sluice")
 log.addHandler(logging.NullHandler())
+
+
+class Visit(enum.Enum):
+    """How a stay with one gateway ended. After the last two, its stream is left open."""
+
+    FAILED = enum.auto()
+    SERVED = enum.auto()  # until it failed
+    RETURNING = enum.auto()  # it is time to try the first gateway again
+    MOVING = enum.auto()  # it is time to look for a quicker gateway
 
 
 class Follower(Protocol):
@@ -68,7 +79,9 @@ class Link:
         self.last_error = "no gateway has answered yet"
         self._name, self._tls, self._token = name, tls_context(tls) if tls else None, token
         self._visiting: Stream | None = None
-        self._retiring: threading.Thread | None = None  # tends the last stream that was left open for its attempts
+        self._retiring: list[threading.Thread] = []  # each tends a stream that was left open for its attempts
+        self._moves_from = 0.0  # when it starts to obey the visited gateway's advice to move
+        self._must_move = False
         self._process = os.getpid()
         self._clock_us = 0
         # As named, or else from the first lease, so that another cluster's gateway refuses this worker.
@@ -99,8 +112,8 @@ class Link:
             return  # the connection is the parent's
         self._end(ClosedError("the client is closed"))
         self._thread.join()
-        if self._retiring:
-            self._retiring.join()
+        for thread in self._retiring:
+            thread.join()
 
     def _end(self, cause: SluiceError) -> None:
         with self.lock:
@@ -125,34 +138,37 @@ class Link:
         while not self.closed:
             start = time.monotonic()
             max_wait = min(SILENT_BEATS + failures // len(gateways), MAX_SILENT_BEATS)
-            confirmed = self._visit(gateways[i], max_wait, start + jitter(RETURN_SECONDS) if i else math.inf)
-            i = 0 if confirmed is None else (i + 1) % len(gateways)
+            visit = self._visit(gateways[i], max_wait, away=i != 0, choosy=failures < max(len(gateways), LEAST_TRIES))
+            i = 0 if visit is Visit.RETURNING else (i + 1) % len(gateways)
             spent = time.monotonic() - start
-            failures = 0 if confirmed is not False and spent > HEARTBEAT_SECONDS else failures + 1
+            failures = 0 if visit is not Visit.FAILED and spent > HEARTBEAT_SECONDS else failures + 1
             if failures and failures % len(gateways) == 0:
                 time.sleep(max(jitter(HEARTBEAT_SECONDS) - spent, 0))
 
-    def _visit(self, address: str, max_wait: int, return_at: float) -> bool | None:
-        """Keeps the lease alive through one gateway until that fails, and says whether it ever served.
+    def _visit(self, address: str, max_wait: int, away: bool, choosy: bool) -> Visit:
+        """Keeps the lease alive through one gateway until that fails, or it is time to try another.
 
-        None means that the stream was left open, because it is time to try the first gateway again.
+        A choosy worker has not yet looked everywhere in vain, and so moves as soon as it is told to.
         """
+        stay_until = time.monotonic() + jitter(RETURN_SECONDS)
         with self.lock:
             stream = self._visiting = Stream(address, self._tls, self._token, self.lock)
-            self._beats_left = max_wait
+            self._beats_left, self._moves_from, self._must_move = max_wait, 0.0 if choosy else stay_until, False
             self._heartbeat(stream)
         while not stream.failed.wait(HEARTBEAT_SECONDS):
             with self.lock:
                 self._beat(stream)
-            if time.monotonic() >= return_at and not (self._retiring and self._retiring.is_alive()):
-                self._retiring = threading.Thread(target=self._retire, args=[stream], name="sluice-link", daemon=True)
-                self._retiring.start()
-                return None
+            self._retiring = [thread for thread in self._retiring if thread.is_alive()]
+            if self._must_move or (away and time.monotonic() >= stay_until and not self._retiring):
+                thread = threading.Thread(target=self._retire, args=[stream], name="sluice-link", daemon=True)
+                self._retiring.append(thread)
+                thread.start()
+                return Visit.MOVING if self._must_move else Visit.RETURNING
         with self.lock:
             confirmed = self.stream is stream
             self._leave(address, stream.reason)
         stream.close()
-        return confirmed
+        return Visit.SERVED if confirmed else Visit.FAILED
 
     def _retire(self, stream: Stream) -> None:
         """Keeps a stream, and the lease, alive until another has taken over and the attempts on this one have ended.
@@ -173,7 +189,9 @@ class Link:
                 if silent >= SILENT_BEATS or not self.lease or not used:
                     stream.fail(SluiceError("the worker has moved on"))
                 else:
-                    stream.send_heartbeat(pb.Heartbeat(lease=self.lease, clock_us=self._clock_us, level=LEVEL), confirm)
+                    moved = self.stream is not stream
+                    heartbeat = pb.Heartbeat(lease=self.lease, clock_us=self._clock_us, level=LEVEL, moved=moved)
+                    stream.send_heartbeat(heartbeat, confirm)
         with self.lock:
             for attempt in list(self.attempts):
                 attempt.advance()
@@ -189,7 +207,7 @@ class Link:
 
     def _leave(self, address: str, reason: Exception | None) -> None:
         if self.stream and not self.stream.failed.is_set():
-            return self._tick()  # the gateway that it is trying to return from still serves
+            return self._tick()  # the gateway that it is trying to leave still serves
         self._relink(None, self.lease)
         if self.closed:
             return
@@ -239,6 +257,10 @@ class Link:
             return
         if not response.lease.carries_unset:
             return stream.fail(SluiceError("it is at a protocol level below 3: run `sluice upgrade finish`"))
+        if response.lease.move and time.monotonic() >= self._moves_from:
+            if self.stream and self.stream is not stream and not self.stream.failed.is_set():
+                return stream.fail(SluiceError("the gateway is much slower than the others"))
+            self._must_move = True
         self._clock_us = max(self._clock_us, response.lease.clock_us)
         stream.backlogged = response.lease.backlogged
         self.level = response.lease.level

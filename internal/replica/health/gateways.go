@@ -1,0 +1,70 @@
+package health
+
+import (
+	"maps"
+	"time"
+)
+
+const (
+	// Unusable is the delay of a replica that cannot serve at all.
+	Unusable = time.Second
+	// forgetAfter is how long a gateway that has stopped pinging still counts.
+	forgetAfter = time.Second
+)
+
+// Ping is what a gateway says of itself to a replica.
+type Ping struct {
+	Delay time.Duration // typical of its pings of this replica
+	State State
+	Local bool // it is on a worker's machine, so other workers cannot move to it, and it is no measure for other nodes
+}
+
+// Reach is how well the central gateways reach a replica. It is the answer to a Ping.
+type Reach struct {
+	Gateways uint32
+	// Delay is the least that half of them are within. So at most half can be much worse, and one never speaks for the rest.
+	Delay time.Duration
+}
+
+// Gateways has the last Ping of each gateway at one replica. Its zero value is empty.
+type Gateways struct{ last map[uint64]heard }
+
+type heard struct {
+	Ping
+	at time.Duration
+}
+
+// Hear takes a gateway's Ping.
+func (g *Gateways) Hear(now time.Duration, gateway uint64, ping Ping) {
+	if g.last == nil {
+		g.last = map[uint64]heard{}
+	}
+	g.last[gateway] = heard{ping, now}
+}
+
+// Last returns a gateway's last Ping, or the zero one.
+func (g *Gateways) Last(gateway uint64) Ping { return g.last[gateway].Ping }
+
+// Reach sums the pings up. A gateway whose next ping is overdue has at least that much delay.
+func (g *Gateways) Reach(now time.Duration) Reach {
+	maps.DeleteFunc(g.last, func(_ uint64, h heard) bool { return now-h.at >= forgetAfter+h.Delay })
+	var delays []time.Duration
+	for _, h := range g.last {
+		if !h.Local {
+			delays = append(delays, max(h.Delay, now-h.at-Pause(1)))
+		}
+	}
+	if len(delays) == 0 {
+		return Reach{}
+	}
+	return Reach{uint32(len(delays)), median(delays)}
+}
+
+// JudgeGateway takes the leader's answer to a gateway's Ping. A gateway that is the only one left is Well at once.
+func (v *Verdict) JudgeGateway(now time.Duration, own Ping, all Reach) {
+	if all.Gateways == 0 || all.Gateways == 1 && !own.Local && all.Delay >= own.Delay {
+		*v = Verdict{}
+		return
+	}
+	v.Observe(now, own.Delay, all.Delay)
+}
