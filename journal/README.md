@@ -61,6 +61,7 @@ Entries keep the words of their time. [words](words.md) translates them.
 | [local-gateways](local-gateways.md) | a gateway on each worker's machine, raced against central ones |
 | [blind-writes](blind-writes.md) | a put or an unbounded add commits before its record is loaded |
 | [convoys](convoys.md) | writes to different records share a request |
+| [full-queues](full-queues.md) | a record or a lane calls back those that it could not take, and a slow lane takes less |
 | [overload](overload.md) | a rate that follows a measured delay, its race with CoDel and a gradient limit, and why a gateway collapsed |
 | [scaling](scaling.md), [peers](peers.md) | more machines; DBOS and Restate |
 | [sharding](sharding.md) | the outbox on a thread of its own, and what a partitioned order could give |

@@ -114,7 +114,8 @@ func (g *Gateway) Begin(ctx context.Context, r *api.BeginRequest, permits func(t
 		if errors.As(err, &refusal) && refusal.Code == api.Error_OVERLOADED {
 			t.reportRefusal(wire.OpenBound)
 		}
-		if reply.GetHasCalls() { // its caller has started again, and must not read what it did through a lost gateway
+		// With calls, its caller has started again, and must not read what it did through a lost gateway.
+		if reply.GetHasCalls() || reply.GetHasPlace() {
 			reply, err = t.log(ctx, &wire.Command{Body: &wire.Command_Begin{Begin: &wire.Begin{}}})
 		}
 	}

@@ -308,6 +308,9 @@ func (t *Attempt) make(ctx context.Context, c *Call) (*api.Answer, error) {
 	if c.Instant() {
 		return t.resolveAndVet(ctx, c)
 	}
+	if err := t.awaitLanes(ctx, c); err != nil {
+		return nil, err
+	}
 	t.awaitEarlierCalls(c)
 	if t.Overdue() {
 		t.expire(ctx)

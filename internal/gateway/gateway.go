@@ -79,6 +79,7 @@ type Gateway struct {
 	// known to have.
 	answered, logged atomic.Uint64
 	status           atomic.Pointer[api.Status]
+	closedLanes      atomic.Pointer[[]string]
 	digest           atomic.Pointer[wire.Digest]
 	recentWrites     recentWrites
 	contention       contention
@@ -181,6 +182,7 @@ func (g *Gateway) pulsed(heartbeatBatch *wire.HeartbeatBatch, reply *wire.Reply,
 		g.status.Store(reply.Status)
 		g.Relay.HearStatus(reply.Status)
 		g.digest.Store(reply.Digest)
+		g.closedLanes.Store(new(reply.ClosedLanes))
 		g.configured.heard.Store(reply.ConfigurationVersion)
 	}
 	backlogged := g.anyBacklogged()

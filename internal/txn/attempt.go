@@ -63,7 +63,8 @@ func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
 	switch body := command.Body.(type) {
 	case *wire.Command_Begin:
 		begun(t, gateway)
-		if t.StandsBackUntilUs == 0 || len(body.Begin.Scope) == 0 {
+		standsBack := t.StandsBackUntilUs != 0 && len(body.Begin.Scope) > 0
+		if !standsBack && m.awaitedAtBegin(t) == "" {
 			return m.begin(t, body.Begin)
 		}
 	case *wire.Command_Query: // true only while the attempt is open, since an abort undoes what it has seen
@@ -281,6 +282,7 @@ func (m *Machine) remember(t *attempts.Attempt, decision *api.Outcome, tools wir
 	if outcome.Final(decision) {
 		m.submissions.End(t.Id.Workflow, decision)
 		m.approvals.ForgetExpired(t.Id.Workflow)
+		m.overflow.Leave(t.Id.Workflow)
 	}
 }
 

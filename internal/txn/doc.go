@@ -5,6 +5,7 @@
 //
 //	cluster       the position, the clock and the settings
 //	waitinglists  room under the bounds for workflows that those have refused
+//	overflow      the workflows that a record's queue or a lane could not take, until it calls them
 //	leases        which workers are alive
 //	embedded      the records that have no service, and their indexes
 //	resources     committed values, what is undelivered on each resource, and the horizon

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"sluice/internal/transport/wire"
+	"sluice/internal/txn/submissions"
 )
 
 // A submission whose attempts keep being compensated pauses for longer and longer, since nobody can tell when an outage
@@ -16,7 +17,6 @@ import (
 const (
 	writesBound = "writes "
 	callsBound  = "calls "
-	laneBound   = "lane "
 	// deadlockBound stands for a bound when a workflow has lost a deadlock.
 	deadlockBound = "deadlock"
 )
@@ -33,6 +33,9 @@ func (m *Machine) noteRefusal(bound, workflow string) {
 // An outage, or a person who does not answer, can keep the bounds that are named here full for any time. The rest are queues
 // of attempts, which all have deadlines. A workflow gets through those in its turn, but only if it keeps coming back.
 func (m *Machine) hasEased(bound string) bool {
+	if bound == submissions.UntilCalled {
+		return false
+	}
 	if service, ok := strings.CutPrefix(bound, wire.BacklogBound("")); ok {
 		return m.dispatch.Owed(service) < m.log.Settings.LimitsOf(service).MaxBacklog
 	}
@@ -43,7 +46,7 @@ func (m *Machine) hasEased(bound string) bool {
 	if service, ok := strings.CutPrefix(bound, callsBound); ok {
 		return m.outbox.MayCall(service)
 	}
-	if service, ok := strings.CutPrefix(bound, laneBound); ok {
+	if service, ok := strings.CutPrefix(bound, laneBound); ok && m.refusesWithoutCalling() {
 		return m.intents.Shed(service) == nil
 	}
 	return bound != wire.ApprovalBound || uint64(m.approvals.Len()) < uint64(m.log.Settings.MaxApprovals)

@@ -67,6 +67,8 @@ func (f *flow) step(verb string, a arguments) {
 		f.do(&wire.Command{Body: &wire.Command_Begin{Begin: &wire.Begin{Scope: scope}}}, f.begun)
 	case "get", "put", "delete", "add", "take", "check":
 		f.access(verb, a)
+	case "uses":
+		f.do(&wire.Command{Body: &wire.Command_UseLane{UseLane: a.words[0]}}, func(*wire.Reply) { f.say("may use %s", a.words[0]) })
 	case "find":
 		f.find(a)
 	case "read-early":

@@ -40,16 +40,16 @@ func (m *Machine) submitSeal(t *attempts.Attempt, w *wire.Wait, seal *wire.Seal)
 	m.claims.TakeTimestamp(t)
 	m.claims.NarrowScope(t, seal)
 	m.run(t, false)
-	if !t.Decided && len(t.Waits) == 1 && m.sealQueueFull(t, t.Waits[0]) {
-		m.abort(t, api.Errorf(api.Error_OVERLOADED, "too many workflows are waiting to overwrite %s", t.Waits[0].Resource))
+	switch {
+	case t.Decided || len(t.Waits) != 1:
+	case m.refusesWithoutCalling():
+		if m.sealQueueFull(t, t.Waits[0]) {
+			m.abort(t, tooManyOverwrites(t.Waits[0].Resource))
+		}
+	case m.overflows(t, t.Waits[0]):
+		m.turnAway(t, t.Waits[0].Resource)
 	}
 	return nil
-}
-
-// sealQueueFull reports whether a newcomer must overwrite a record that has too many repairs queued already.
-func (m *Machine) sealQueueFull(t *attempts.Attempt, w *wire.Wait) bool {
-	others, limit := m.claims.SealQueue(w)
-	return t.Repairs == 0 && limit > 0 && !m.waitingLists.Admits("seals "+w.Resource, t.Id.Workflow, others, limit)
 }
 
 func sealed(t *attempts.Attempt) *wire.Reply {
@@ -91,18 +91,6 @@ func (m *Machine) inadmissible(t *attempts.Attempt, seal *wire.Seal) *api.Error 
 		}
 	}
 	return nil
-}
-
-// shed refuses new work for a lane that does not keep up. A repair is not new work.
-func (m *Machine) shed(t *attempts.Attempt, decider *wire.Decider) *api.Error {
-	if decider == nil || decider.Kind != wire.Decider_LANE || t.Repairs > 0 {
-		return nil
-	}
-	err := m.intents.Shed(decider.Service)
-	if err != nil {
-		m.noteRefusal(laneBound+decider.Service, t.Id.Workflow)
-	}
-	return err
 }
 
 // cannotCommit says why no amount of waiting or repair would let a seal commit.

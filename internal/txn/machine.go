@@ -15,6 +15,7 @@ import (
 	"sluice/internal/txn/intents"
 	"sluice/internal/txn/leases"
 	"sluice/internal/txn/outbox"
+	"sluice/internal/txn/overflow"
 	"sluice/internal/txn/rates"
 	"sluice/internal/txn/resources"
 	"sluice/internal/txn/submissions"
@@ -30,6 +31,7 @@ type Machine struct {
 	leases       *leases.Table
 	waitingLists *waitinglists.Table
 	rates        *rates.Table
+	overflow     *overflow.Table
 	embedded     *embedded.Store
 	resources    *resources.Table
 	attempts     *attempts.Table
@@ -87,6 +89,7 @@ func Load(store table.Store) *Machine {
 	m.leases, m.outdated = leases.Load(set, m.log), outdatedLeases{}
 	m.submissions = submissions.Load(set, m.log, owner{m})
 	m.waitingLists = waitinglists.Load(set, m.log, m.noteRefusal)
+	m.overflow = overflow.Load(set, m.log, owner{m})
 	m.embedded = embedded.Load(set, m.log)
 	m.resources = resources.Load(set, m.log, owner{m}, m.embedded)
 	m.attempts = attempts.Load(set, m.log, m.resources)
@@ -237,12 +240,15 @@ func (m *Machine) passTime() {
 			m.expireGrants()
 			m.rates.Sweep(m.log.ClockUs)
 			m.submissions.WakeRefused(m.hasEased)
+			m.wakeThoseThatWaitedEnough()
+			m.intents.CountSealsAtGate()
 		}
 		if m.log.SweptUs/traces.SweepEveryUs != m.log.ClockUs/traces.SweepEveryUs {
 			m.sweepTraces()
 			m.approvals.SweepExpired()
 		}
 		m.tendTurns(m.log.ClockUs - m.log.SweptUs)
+		m.tendOverflows()
 		m.log.SweptUs = m.log.ClockUs
 		m.handOverCallsOf(m.outbox.Expiring(m.log.ClockUs))
 		m.log.OutcomeHorizon = max(m.log.OutcomeHorizon, m.dispatch.PassTime())

@@ -17,7 +17,10 @@ func runUntilParked(t *testing.T, play func(w *world, attempt string)) (attempts
 }
 
 func runUntilParkedOrStarted(t *testing.T, starts uint32, play func(w *world, attempt string)) (attempts uint32, took time.Duration) {
-	w := newWorld(t)
+	return runSubmission(newWorld(t), starts, play)
+}
+
+func runSubmission(w *world, starts uint32, play func(w *world, attempt string)) (attempts uint32, took time.Duration) {
 	for _, line := range []string{"grant w", "take w", "submit a"} {
 		w.step(line)
 	}
@@ -72,33 +75,6 @@ func TestASubmissionThatKeepsBeingCompensatedIsSlowedAndNeverParked(t *testing.T
 	}
 }
 
-func TestASubmissionThatAHotRecordHasRefusedDoesNotSleepForMinutes(t *testing.T) {
-	t.Parallel()
-	const starts = 22
-	_, took := runUntilParkedOrStarted(t, starts, func(w *world, attempt string) {
-		w.playSeam(attempt+": call charge pay/1", "drain")
-		for _, name := range []string{"b", "c", "d"} { // as in the script full_record_queue
-			w.playSeam(linesOf(attempt, "heartbeat w", name+"N: get stock/1", name+"xN: add stock/1 1", name+"xN: seal",
-				name+"N: seal budget=9s", "tick 1500ms", name+"N: abort")...)
-		}
-		w.playSeam(linesOf(attempt, "hN: get stock/1", "hxN: add stock/1 1", "hxN: seal", "hN: seal budget=9s")...)
-		for _, rival := range []string{"p", "q", "r"} { // so that they are ahead of it on the waiting list
-			w.log(1, &wire.Command{Body: &wire.Command_Refusal{Refusal: &wire.Refusal{Bound: "seals stock/1", Workflow: rival}}}, func(*wire.Reply) {})
-		}
-		var story string
-		for _, who := range []string{"p.N:", "q.N:", "r.N:", "A:"} {
-			story += w.playSeam(linesOf(attempt, who+" get stock/1", who+" put stock/1 5", who+" seal")...)
-		}
-		if !strings.Contains(story, attempt+": aborted, OVERLOADED: too many workflows are waiting to overwrite") {
-			t.Fatalf("it was not refused:\n%s", story)
-		}
-		w.playSeam(linesOf(attempt, "release a RETRY by=w", "r.N: abort", "q.N: abort", "p.N: abort", "hN: abort", "drain")...)
-	})
-	if took += starts * 4500 * time.Millisecond; took > starts*15*time.Second {
-		t.Errorf("its %d starts took %v", starts, took)
-	}
-}
-
 // linesOf puts an attempt of the submission a in the place of A, and its number in the place of N.
 func linesOf(attempt string, lines ...string) []string {
 	return strings.Split(strings.NewReplacer("A:", attempt+":", "N:", attempt[2:]+":").Replace(strings.Join(lines, "\n")), "\n")
@@ -116,7 +92,7 @@ func TestASlowPauseLastsOnlyAsLongAsTheBoundThatRefusedItIsFull(t *testing.T) {
 		},
 		"a lane": {
 			fill: []string{"x: put db/1 1", "x: seal", "heartbeat w", "tick 2s", "heartbeat w", "tick 2s", "heartbeat w"},
-			meet: []string{"A: put db/2 1", "A: seal"}, ease: []string{"verdicts"},
+			meet: []string{"A: uses db"}, ease: []string{"verdicts"},
 		},
 	} {
 		runUntilParkedOrStarted(t, 18, func(w *world, attempt string) {

@@ -100,7 +100,7 @@ func (m *Machine) run(t *attempts.Attempt, mayRepair bool) {
 		// A repair claims only the records that the workflow read. If this workflow only wrote the record it was
 		// waiting for, repairing it now cannot block that record's other waiters.
 		bystander := w.AtGate && !readsExactly(w.Command.GetSeal(), w.Resource)
-		waited := w.Resource != "" && w.Resource != otherWorkflows
+		waited := w.Resource != "" && w.Resource != otherWorkflows && !w.InOverflow
 		m.dequeue(t, w)
 		reply, o := m.advance(t, w, waited, mayRepair || bystander)
 		switch {
@@ -129,12 +129,19 @@ func readsExactly(seal *wire.Seal, resource string) bool {
 // advance tries a waiting command again. It may decide the attempt. With neither a
 // reply nor a blocker, the command is a stale seal that must be run again with mayRepair.
 func (m *Machine) advance(t *attempts.Attempt, w *wire.Wait, waited, mayRepair bool) (*wire.Reply, *claims.Blocker) {
+	if !waited {
+		if o := m.awaitRoom(t, w); o != nil || t.Decided {
+			return nil, o
+		}
+	}
 	if o := m.standBack(t, w.Command); o != nil {
 		return nil, o
 	}
 	switch body := w.Command.Body.(type) {
 	case *wire.Command_Begin:
 		return m.begin(t, body.Begin), nil
+	case *wire.Command_UseLane:
+		return m.blank(), nil
 	case *wire.Command_Read:
 		return m.read(t, body.Read)
 	case *wire.Command_OpaqueRead:

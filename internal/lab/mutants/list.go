@@ -312,6 +312,14 @@ var mutants = []mutant{
 		{"if o := m.claims.Gate(t, seal); o != nil {", "if o := m.claims.Gate(t, seal); false {"},
 	}},
 
+	// A full queue does not feed itself.
+	{name: "called-workflow-is-turned-away-again", file: "internal/txn/overflow.go", edits: []edit{
+		{"others >= limit && !m.overflow.IsCalled(t.Id.Workflow)", "others >= limit"},
+	}},
+	{name: "closed-lane-lets-a-charge-through", file: "internal/gateway/closedlane.go", edits: []edit{
+		{"if used && firstReversible ||", "if used && firstReversible && false ||"},
+	}},
+
 	// Scarcity makes only those wait whose answers depend on each other, and starves nobody.
 	{name: "sell-out-repairs-one-at-a-time", file: "internal/txn/validate.go", edits: []edit{
 		{"if record.Exact(a.Ops) {", "if record.Exact(a.Ops) || !resources.StillValid(a, m.resources.Latest(a)) && !a.Account {"},

@@ -25,6 +25,7 @@ type logAudit struct {
 	log      []audited // from index 1
 	rows     history
 	buffer   []byte
+	overflow overflowAudit
 }
 
 // observer is told of each entry at the moment that it is first applied.
@@ -35,7 +36,7 @@ type observer interface {
 }
 
 func newLogAudit(w *world, g *group) *logAudit {
-	a := &logAudit{world: w, group: g, rows: history{}}
+	a := &logAudit{world: w, group: g, rows: history{}, overflow: newOverflowAudit()}
 	a.applier = core.NewApplier(g.load(a.rows), core.Position{}, core.Limits{}) // a checkpoint is always due
 	return a
 }
@@ -115,10 +116,12 @@ func (a *logAudit) commit(e *pb.Entry) {
 	a.checkMajority(core.PositionOf(e))
 	a.traceEntry(e)
 	a.observer.applying(e)
+	a.overflow.applying(a.world, e)
 	var replies uint64
 	a.applier.Apply(&core.Task{Entries: []*pb.Entry{e}, Leading: true}, func(gateway uint64, reply *wire.Reply) {
 		replies = a.digest(replies+gateway, reply)
 		a.note(gateway, reply)
+		a.overflow.observe(a.world, gateway, reply)
 		a.observer.observe(reply)
 	})
 	a.log = append(a.log, audited{e, replies})

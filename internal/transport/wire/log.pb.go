@@ -585,6 +585,7 @@ type Command struct {
 	//	*Command_Seal
 	//	*Command_KeepAlive
 	//	*Command_Abort
+	//	*Command_UseLane
 	//	*Command_Submit
 	//	*Command_Watch
 	//	*Command_Steer
@@ -767,6 +768,15 @@ func (x *Command) GetAbort() *Abort {
 		}
 	}
 	return nil
+}
+
+func (x *Command) GetUseLane() string {
+	if x != nil {
+		if x, ok := x.Body.(*Command_UseLane); ok {
+			return x.UseLane
+		}
+	}
+	return ""
 }
 
 func (x *Command) GetSubmit() *Submit {
@@ -1057,6 +1067,10 @@ type Command_Abort struct {
 	Abort *Abort `protobuf:"bytes,10,opt,name=abort,proto3,oneof"`
 }
 
+type Command_UseLane struct {
+	UseLane string `protobuf:"bytes,1130,opt,name=use_lane,json=useLane,proto3,oneof"` // a database that the run needs: it is answered once that lane would take the run
+}
+
 type Command_Submit struct {
 	Submit *Submit `protobuf:"bytes,400,opt,name=submit,proto3,oneof"` // with an attempt that has only the id and the digest
 }
@@ -1184,6 +1198,8 @@ func (*Command_Seal) isCommand_Body() {}
 func (*Command_KeepAlive) isCommand_Body() {}
 
 func (*Command_Abort) isCommand_Body() {}
+
+func (*Command_UseLane) isCommand_Body() {}
 
 func (*Command_Submit) isCommand_Body() {}
 
@@ -1709,6 +1725,8 @@ type Reply struct {
 	Standing             *Standing                    `protobuf:"bytes,2911,opt,name=standing,proto3" json:"standing,omitempty"`                                    // likewise
 	ApprovedAt           uint64                       `protobuf:"varint,412,opt,name=approved_at,json=approvedAt,proto3" json:"approved_at,omitempty"`              // the position of the attempt's latest yes
 	HasCalls             bool                         `protobuf:"varint,810,opt,name=has_calls,json=hasCalls,proto3" json:"has_calls,omitempty"`                    // to a peek: the attempt has pending calls or compensations, of which only a Begin tells
+	HasPlace             bool                         `protobuf:"varint,1130,opt,name=has_place,json=hasPlace,proto3" json:"has_place,omitempty"`                   // to a peek: the id is in a queue's overflow, so its Begin must be logged
+	ClosedLanes          []string                     `protobuf:"bytes,1131,rep,name=closed_lanes,json=closedLanes,proto3" json:"closed_lanes,omitempty"`           // to a HeartbeatBatch: the databases that take no new work
 	Undoing              bool                         `protobuf:"varint,130,opt,name=undoing,proto3" json:"undoing,omitempty"`                                      // to a Begin: some of the attempt's compensations are not delivered yet
 	LostLeases           []uint64                     `protobuf:"varint,10,rep,packed,name=lost_leases,json=lostLeases,proto3" json:"lost_leases,omitempty"`
 	Strangers            []uint32                     `protobuf:"varint,30,rep,packed,name=strangers,proto3" json:"strangers,omitempty"` // the heartbeats of a HeartbeatBatch, by index, that are not from their lease's owner
@@ -1916,6 +1934,20 @@ func (x *Reply) GetHasCalls() bool {
 		return x.HasCalls
 	}
 	return false
+}
+
+func (x *Reply) GetHasPlace() bool {
+	if x != nil {
+		return x.HasPlace
+	}
+	return false
+}
+
+func (x *Reply) GetClosedLanes() []string {
+	if x != nil {
+		return x.ClosedLanes
+	}
+	return nil
 }
 
 func (x *Reply) GetUndoing() bool {
@@ -10139,7 +10171,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"leadership\"S\n" +
 	"\x05Batch\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x120\n" +
-	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xf3\x11\n" +
+	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\x91\x12\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\aattempt\x18\x02 \x01(\v2\x14.sluice.wire.AttemptR\aattempt\x12+\n" +
@@ -10158,7 +10190,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"keep_alive\x18\t \x01(\v2\x16.sluice.wire.KeepAliveH\x00R\tkeepAlive\x12*\n" +
 	"\x05abort\x18\n" +
-	" \x01(\v2\x12.sluice.wire.AbortH\x00R\x05abort\x12.\n" +
+	" \x01(\v2\x12.sluice.wire.AbortH\x00R\x05abort\x12\x1c\n" +
+	"\buse_lane\x18\xea\b \x01(\tH\x00R\auseLane\x12.\n" +
 	"\x06submit\x18\x90\x03 \x01(\v2\x13.sluice.wire.SubmitH\x00R\x06submit\x128\n" +
 	"\x05watch\x18\x91\x03 \x01(\v2\x1f.sluice.v1.GetSubmissionRequestH\x00R\x05watch\x120\n" +
 	"\x05steer\x18\x92\x03 \x01(\v2\x17.sluice.v1.SteerRequestH\x00R\x05steer\x12(\n" +
@@ -10229,7 +10262,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"offered_by\x18\x84\x02 \x01(\tH\x00R\tofferedBy\x125\n" +
 	"\vhas_reached\x18\xb6\x02 \x01(\v2\x11.sluice.wire.MarkH\x00R\n" +
 	"hasReachedB\x06\n" +
-	"\x04body\"\xf1\x11\n" +
+	"\x04body\"\xb3\x12\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awall_ms\x18\xc8\x06 \x01(\x03R\x06wallMs\x12&\n" +
@@ -10252,7 +10285,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\bstanding\x18\xdf\x16 \x01(\v2\x15.sluice.wire.StandingR\bstanding\x12 \n" +
 	"\vapproved_at\x18\x9c\x03 \x01(\x04R\n" +
 	"approvedAt\x12\x1c\n" +
-	"\thas_calls\x18\xaa\x06 \x01(\bR\bhasCalls\x12\x19\n" +
+	"\thas_calls\x18\xaa\x06 \x01(\bR\bhasCalls\x12\x1c\n" +
+	"\thas_place\x18\xea\b \x01(\bR\bhasPlace\x12\"\n" +
+	"\fclosed_lanes\x18\xeb\b \x03(\tR\vclosedLanes\x12\x19\n" +
 	"\aundoing\x18\x82\x01 \x01(\bR\aundoing\x12\x1f\n" +
 	"\vlost_leases\x18\n" +
 	" \x03(\x04R\n" +
@@ -11461,6 +11496,7 @@ func file_internal_transport_wire_log_proto_init() {
 		(*Command_Seal)(nil),
 		(*Command_KeepAlive)(nil),
 		(*Command_Abort)(nil),
+		(*Command_UseLane)(nil),
 		(*Command_Submit)(nil),
 		(*Command_Watch)(nil),
 		(*Command_Steer)(nil),

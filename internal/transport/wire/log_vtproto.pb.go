@@ -1026,6 +1026,22 @@ func (m *Command_RaiseLevel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0xe0
 	return len(dAtA) - i, nil
 }
+func (m *Command_UseLane) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_UseLane) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.UseLane)
+	copy(dAtA[i:], m.UseLane)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UseLane)))
+	i--
+	dAtA[i] = 0x46
+	i--
+	dAtA[i] = 0xd2
+	return len(dAtA) - i, nil
+}
 func (m *Command_AskPermit) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -1732,6 +1748,29 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4a
 		i--
 		dAtA[i] = 0xb2
+	}
+	if len(m.ClosedLanes) > 0 {
+		for iNdEx := len(m.ClosedLanes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ClosedLanes[iNdEx])
+			copy(dAtA[i:], m.ClosedLanes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ClosedLanes[iNdEx])))
+			i--
+			dAtA[i] = 0x46
+			i--
+			dAtA[i] = 0xda
+		}
+	}
+	if m.HasPlace {
+		i--
+		if m.HasPlace {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x46
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Races {
 		i--
@@ -11164,6 +11203,16 @@ func (m *Command_RaiseLevel) SizeVT() (n int) {
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.RaiseLevel))
 	return n
 }
+func (m *Command_UseLane) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.UseLane)
+	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
 func (m *Command_AskPermit) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -11798,6 +11847,15 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.Races {
 		n += 3
+	}
+	if m.HasPlace {
+		n += 3
+	}
+	if len(m.ClosedLanes) > 0 {
+		for _, s := range m.ClosedLanes {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.Permit != nil {
 		l = m.Permit.SizeVT()
@@ -16921,6 +16979,38 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TimeoutsMs[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 1130:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UseLane", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Body = &Command_UseLane{UseLane: string(dAtA[iNdEx:postIndex])}
+			iNdEx = postIndex
 		case 1190:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AskPermit", wireType)
@@ -20065,6 +20155,58 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Races = bool(v != 0)
+		case 1130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPlace", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasPlace = bool(v != 0)
+		case 1131:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClosedLanes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClosedLanes = append(m.ClosedLanes, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 1190:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Permit", wireType)

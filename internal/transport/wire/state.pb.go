@@ -77,7 +77,7 @@ func (x Turn_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Turn_Phase.Descriptor instead.
 func (Turn_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{16, 0}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{18, 0}
 }
 
 type ClusterRow struct {
@@ -441,6 +441,136 @@ func (x *Place) GetExpectedUntilUs() int64 {
 	return 0
 }
 
+// OverflowRow is about a queue for whose call some workflow waits.
+type OverflowRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Queue         string                 `protobuf:"bytes,1,opt,name=queue,proto3" json:"queue,omitempty"`
+	CalledUs      int64                  `protobuf:"varint,2,opt,name=called_us,json=calledUs,proto3" json:"called_us,omitempty"` // the end of the last turn that was given to a call
+	BusyUs        int64                  `protobuf:"varint,3,opt,name=busy_us,json=busyUs,proto3" json:"busy_us,omitempty"`       // when somebody was last seen to wait in the queue itself
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OverflowRow) Reset() {
+	*x = OverflowRow{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OverflowRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OverflowRow) ProtoMessage() {}
+
+func (x *OverflowRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OverflowRow.ProtoReflect.Descriptor instead.
+func (*OverflowRow) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *OverflowRow) GetQueue() string {
+	if x != nil {
+		return x.Queue
+	}
+	return ""
+}
+
+func (x *OverflowRow) GetCalledUs() int64 {
+	if x != nil {
+		return x.CalledUs
+	}
+	return 0
+}
+
+func (x *OverflowRow) GetBusyUs() int64 {
+	if x != nil {
+		return x.BusyUs
+	}
+	return 0
+}
+
+// OverflowPlaceRow is about a workflow that a queue could not take.
+type OverflowPlaceRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Workflow      string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	Queue         string                 `protobuf:"bytes,2,opt,name=queue,proto3" json:"queue,omitempty"` // empty once that has called it
+	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	SeenUs        int64                  `protobuf:"varint,4,opt,name=seen_us,json=seenUs,proto3" json:"seen_us,omitempty"` // when its workflow was last known to be present, or is expected back
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OverflowPlaceRow) Reset() {
+	*x = OverflowPlaceRow{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OverflowPlaceRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OverflowPlaceRow) ProtoMessage() {}
+
+func (x *OverflowPlaceRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OverflowPlaceRow.ProtoReflect.Descriptor instead.
+func (*OverflowPlaceRow) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *OverflowPlaceRow) GetWorkflow() string {
+	if x != nil {
+		return x.Workflow
+	}
+	return ""
+}
+
+func (x *OverflowPlaceRow) GetQueue() string {
+	if x != nil {
+		return x.Queue
+	}
+	return ""
+}
+
+func (x *OverflowPlaceRow) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *OverflowPlaceRow) GetSeenUs() int64 {
+	if x != nil {
+		return x.SeenUs
+	}
+	return 0
+}
+
 type LeaseRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -453,7 +583,7 @@ type LeaseRow struct {
 
 func (x *LeaseRow) Reset() {
 	*x = LeaseRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[4]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +595,7 @@ func (x *LeaseRow) String() string {
 func (*LeaseRow) ProtoMessage() {}
 
 func (x *LeaseRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[4]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +608,7 @@ func (x *LeaseRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRow.ProtoReflect.Descriptor instead.
 func (*LeaseRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LeaseRow) GetId() uint64 {
@@ -542,7 +672,7 @@ type AttemptRow struct {
 
 func (x *AttemptRow) Reset() {
 	*x = AttemptRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[5]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +684,7 @@ func (x *AttemptRow) String() string {
 func (*AttemptRow) ProtoMessage() {}
 
 func (x *AttemptRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[5]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +697,7 @@ func (x *AttemptRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptRow.ProtoReflect.Descriptor instead.
 func (*AttemptRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AttemptRow) GetId() *Attempt {
@@ -798,7 +928,7 @@ type SubmissionRow struct {
 
 func (x *SubmissionRow) Reset() {
 	*x = SubmissionRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[6]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +940,7 @@ func (x *SubmissionRow) String() string {
 func (*SubmissionRow) ProtoMessage() {}
 
 func (x *SubmissionRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[6]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +953,7 @@ func (x *SubmissionRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionRow.ProtoReflect.Descriptor instead.
 func (*SubmissionRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SubmissionRow) GetWorkflow() string {
@@ -1145,7 +1275,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[7]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1287,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[7]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1300,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Waiter) GetGateway() uint64 {
@@ -1204,7 +1334,7 @@ type TakerRow struct {
 
 func (x *TakerRow) Reset() {
 	*x = TakerRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[8]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1346,7 @@ func (x *TakerRow) String() string {
 func (*TakerRow) ProtoMessage() {}
 
 func (x *TakerRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[8]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1359,7 @@ func (x *TakerRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakerRow.ProtoReflect.Descriptor instead.
 func (*TakerRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TakerRow) GetLease() uint64 {
@@ -1298,7 +1428,7 @@ type WorkflowNameRow struct {
 
 func (x *WorkflowNameRow) Reset() {
 	*x = WorkflowNameRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[9]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1440,7 @@ func (x *WorkflowNameRow) String() string {
 func (*WorkflowNameRow) ProtoMessage() {}
 
 func (x *WorkflowNameRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[9]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1453,7 @@ func (x *WorkflowNameRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkflowNameRow.ProtoReflect.Descriptor instead.
 func (*WorkflowNameRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WorkflowNameRow) GetName() string {
@@ -1349,7 +1479,7 @@ type TraceRow struct {
 
 func (x *TraceRow) Reset() {
 	*x = TraceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[10]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1491,7 @@ func (x *TraceRow) String() string {
 func (*TraceRow) ProtoMessage() {}
 
 func (x *TraceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[10]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1504,7 @@ func (x *TraceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceRow.ProtoReflect.Descriptor instead.
 func (*TraceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TraceRow) GetWorkflow() string {
@@ -1437,7 +1567,7 @@ type UndoCountRow struct {
 
 func (x *UndoCountRow) Reset() {
 	*x = UndoCountRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[11]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1579,7 @@ func (x *UndoCountRow) String() string {
 func (*UndoCountRow) ProtoMessage() {}
 
 func (x *UndoCountRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[11]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1592,7 @@ func (x *UndoCountRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoCountRow.ProtoReflect.Descriptor instead.
 func (*UndoCountRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UndoCountRow) GetCount() uint32 {
@@ -1489,7 +1619,7 @@ type BlobRow struct {
 
 func (x *BlobRow) Reset() {
 	*x = BlobRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[12]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1631,7 @@ func (x *BlobRow) String() string {
 func (*BlobRow) ProtoMessage() {}
 
 func (x *BlobRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[12]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1644,7 @@ func (x *BlobRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobRow.ProtoReflect.Descriptor instead.
 func (*BlobRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BlobRow) GetText() string {
@@ -1549,7 +1679,7 @@ type ClaimsRow struct {
 
 func (x *ClaimsRow) Reset() {
 	*x = ClaimsRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[13]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1691,7 @@ func (x *ClaimsRow) String() string {
 func (*ClaimsRow) ProtoMessage() {}
 
 func (x *ClaimsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[13]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1704,7 @@ func (x *ClaimsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimsRow.ProtoReflect.Descriptor instead.
 func (*ClaimsRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ClaimsRow) GetAttempt() uint64 {
@@ -1650,7 +1780,7 @@ type ReadQueueRow struct {
 
 func (x *ReadQueueRow) Reset() {
 	*x = ReadQueueRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[14]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +1792,7 @@ func (x *ReadQueueRow) String() string {
 func (*ReadQueueRow) ProtoMessage() {}
 
 func (x *ReadQueueRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[14]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1675,7 +1805,7 @@ func (x *ReadQueueRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadQueueRow.ProtoReflect.Descriptor instead.
 func (*ReadQueueRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadQueueRow) GetReaders() uint32 {
@@ -1704,7 +1834,7 @@ type ApprovalRow struct {
 
 func (x *ApprovalRow) Reset() {
 	*x = ApprovalRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[15]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1846,7 @@ func (x *ApprovalRow) String() string {
 func (*ApprovalRow) ProtoMessage() {}
 
 func (x *ApprovalRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[15]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1859,7 @@ func (x *ApprovalRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalRow.ProtoReflect.Descriptor instead.
 func (*ApprovalRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ApprovalRow) GetAttempt() uint64 {
@@ -1815,7 +1945,7 @@ type Turn struct {
 
 func (x *Turn) Reset() {
 	*x = Turn{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[16]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1957,7 @@ func (x *Turn) String() string {
 func (*Turn) ProtoMessage() {}
 
 func (x *Turn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[16]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1970,7 @@ func (x *Turn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turn.ProtoReflect.Descriptor instead.
 func (*Turn) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Turn) GetPhase() Turn_Phase {
@@ -1883,7 +2013,7 @@ type RestRow struct {
 
 func (x *RestRow) Reset() {
 	*x = RestRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[17]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +2025,7 @@ func (x *RestRow) String() string {
 func (*RestRow) ProtoMessage() {}
 
 func (x *RestRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[17]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +2038,7 @@ func (x *RestRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestRow.ProtoReflect.Descriptor instead.
 func (*RestRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RestRow) GetResource() string {
@@ -1943,7 +2073,7 @@ type ExpiredRow struct {
 
 func (x *ExpiredRow) Reset() {
 	*x = ExpiredRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[18]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2085,7 @@ func (x *ExpiredRow) String() string {
 func (*ExpiredRow) ProtoMessage() {}
 
 func (x *ExpiredRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[18]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2098,7 @@ func (x *ExpiredRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiredRow.ProtoReflect.Descriptor instead.
 func (*ExpiredRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ExpiredRow) GetWorkflow() string {
@@ -1998,7 +2128,7 @@ type ExpiredRequest struct {
 
 func (x *ExpiredRequest) Reset() {
 	*x = ExpiredRequest{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[19]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2140,7 @@ func (x *ExpiredRequest) String() string {
 func (*ExpiredRequest) ProtoMessage() {}
 
 func (x *ExpiredRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[19]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2153,7 @@ func (x *ExpiredRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiredRequest.ProtoReflect.Descriptor instead.
 func (*ExpiredRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ExpiredRequest) GetDigest() string {
@@ -2073,7 +2203,7 @@ type Obstacle struct {
 
 func (x *Obstacle) Reset() {
 	*x = Obstacle{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[20]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2085,7 +2215,7 @@ func (x *Obstacle) String() string {
 func (*Obstacle) ProtoMessage() {}
 
 func (x *Obstacle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[20]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2098,7 +2228,7 @@ func (x *Obstacle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Obstacle.ProtoReflect.Descriptor instead.
 func (*Obstacle) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Obstacle) GetRead() *Payload {
@@ -2134,7 +2264,7 @@ type DecisionsRow struct {
 
 func (x *DecisionsRow) Reset() {
 	*x = DecisionsRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[21]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +2276,7 @@ func (x *DecisionsRow) String() string {
 func (*DecisionsRow) ProtoMessage() {}
 
 func (x *DecisionsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[21]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +2289,7 @@ func (x *DecisionsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionsRow.ProtoReflect.Descriptor instead.
 func (*DecisionsRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DecisionsRow) GetDecisions() []*api.ApprovalDecision {
@@ -2198,7 +2328,7 @@ type BalanceUseRow struct {
 
 func (x *BalanceUseRow) Reset() {
 	*x = BalanceUseRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[22]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2210,7 +2340,7 @@ func (x *BalanceUseRow) String() string {
 func (*BalanceUseRow) ProtoMessage() {}
 
 func (x *BalanceUseRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[22]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2223,7 +2353,7 @@ func (x *BalanceUseRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceUseRow.ProtoReflect.Descriptor instead.
 func (*BalanceUseRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BalanceUseRow) GetReadings() []*Reading {
@@ -2279,7 +2409,7 @@ type ContradictionsRow struct {
 
 func (x *ContradictionsRow) Reset() {
 	*x = ContradictionsRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[23]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2421,7 @@ func (x *ContradictionsRow) String() string {
 func (*ContradictionsRow) ProtoMessage() {}
 
 func (x *ContradictionsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[23]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2434,7 @@ func (x *ContradictionsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContradictionsRow.ProtoReflect.Descriptor instead.
 func (*ContradictionsRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ContradictionsRow) GetOtherWriters() []string {
@@ -2339,7 +2469,7 @@ type PendingIntent struct {
 
 func (x *PendingIntent) Reset() {
 	*x = PendingIntent{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[24]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2351,7 +2481,7 @@ func (x *PendingIntent) String() string {
 func (*PendingIntent) ProtoMessage() {}
 
 func (x *PendingIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[24]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2364,7 +2494,7 @@ func (x *PendingIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingIntent.ProtoReflect.Descriptor instead.
 func (*PendingIntent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PendingIntent) GetAttempt() uint64 {
@@ -2432,20 +2562,27 @@ func (x *PendingIntent) GetHeld() *Verdict {
 
 // LaneRow is the numbered stream of one database's intents.
 type LaneRow struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Service     string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	Incarnation uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // as in Intents, as are the next two
-	Decided     uint64                 `protobuf:"varint,3,opt,name=decided,proto3" json:"decided,omitempty"`
-	DecidedId   uint64                 `protobuf:"fixed64,4,opt,name=decided_id,json=decidedId,proto3" json:"decided_id,omitempty"`
-	Gateway     uint64                 `protobuf:"fixed64,5,opt,name=gateway,proto3" json:"gateway,omitempty"` // its relay, or 0
-	Grant       uint64                 `protobuf:"varint,6,opt,name=grant,proto3" json:"grant,omitempty"`
-	ProgressUs  int64                  `protobuf:"varint,7,opt,name=progress_us,json=progressUs,proto3" json:"progress_us,omitempty"`          // when there was last a verdict, or the relay was sent every intent
-	Trouble     string                 `protobuf:"bytes,8,opt,name=trouble,proto3" json:"trouble,omitempty"`                                   // as last reported
-	FailingUs   int64                  `protobuf:"varint,9,opt,name=failing_us,json=failingUs,proto3" json:"failing_us,omitempty"`             // since when its relay's requests have failed, or 0
-	FullUs      int64                  `protobuf:"varint,10,opt,name=full_us,json=fullUs,proto3" json:"full_us,omitempty"`                     // since when seals have been waiting for room
-	Stopped     bool                   `protobuf:"varint,11,opt,name=stopped,proto3" json:"stopped,omitempty"`                                 // its intents are parked for an operator
-	StoppedIds  []uint64               `protobuf:"fixed64,12,rep,packed,name=stopped_ids,json=stoppedIds,proto3" json:"stopped_ids,omitempty"` // the ids of all that it had then, by number
-	NeededUs    int64                  `protobuf:"varint,1100,opt,name=needed_us,json=neededUs,proto3" json:"needed_us,omitempty"`             // when a seal last came that no other lane could take
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Service          string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Incarnation      uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // as in Intents, as are the next two
+	Decided          uint64                 `protobuf:"varint,3,opt,name=decided,proto3" json:"decided,omitempty"`
+	DecidedId        uint64                 `protobuf:"fixed64,4,opt,name=decided_id,json=decidedId,proto3" json:"decided_id,omitempty"`
+	Gateway          uint64                 `protobuf:"fixed64,5,opt,name=gateway,proto3" json:"gateway,omitempty"` // its relay, or 0
+	Grant            uint64                 `protobuf:"varint,6,opt,name=grant,proto3" json:"grant,omitempty"`
+	ProgressUs       int64                  `protobuf:"varint,7,opt,name=progress_us,json=progressUs,proto3" json:"progress_us,omitempty"`                      // when there was last a verdict, or the relay was sent every intent
+	Trouble          string                 `protobuf:"bytes,8,opt,name=trouble,proto3" json:"trouble,omitempty"`                                               // as last reported
+	FailingUs        int64                  `protobuf:"varint,9,opt,name=failing_us,json=failingUs,proto3" json:"failing_us,omitempty"`                         // since when its relay's requests have failed, or 0
+	FullUs           int64                  `protobuf:"varint,10,opt,name=full_us,json=fullUs,proto3" json:"full_us,omitempty"`                                 // since when seals have been waiting for room
+	TurnUs           int64                  `protobuf:"varint,1130,opt,name=turn_us,json=turnUs,proto3" json:"turn_us,omitempty"`                               // how long it takes for each intent, or 0 until that has been measured
+	QuickestUs       int64                  `protobuf:"varint,1131,opt,name=quickest_us,json=quickestUs,proto3" json:"quickest_us,omitempty"`                   // the least time that an intent has lately been in it
+	ReportedUs       int64                  `protobuf:"varint,1132,opt,name=reported_us,json=reportedUs,proto3" json:"reported_us,omitempty"`                   // when it last had verdicts
+	FilledUs         int64                  `protobuf:"varint,1133,opt,name=filled_us,json=filledUs,proto3" json:"filled_us,omitempty"`                         // when it last had verdicts and no room
+	MeasuredUs       int64                  `protobuf:"varint,1134,opt,name=measured_us,json=measuredUs,proto3" json:"measured_us,omitempty"`                   // the time in which it has had intents since turn_us was set, and
+	MeasuredVerdicts int64                  `protobuf:"varint,1135,opt,name=measured_verdicts,json=measuredVerdicts,proto3" json:"measured_verdicts,omitempty"` // its verdicts in that time
+	SealsAtGate      int64                  `protobuf:"varint,1136,opt,name=seals_at_gate,json=sealsAtGate,proto3" json:"seals_at_gate,omitempty"`              // those that need it, and wait for other attempts first, as last counted
+	Stopped          bool                   `protobuf:"varint,11,opt,name=stopped,proto3" json:"stopped,omitempty"`                                             // its intents are parked for an operator
+	StoppedIds       []uint64               `protobuf:"fixed64,12,rep,packed,name=stopped_ids,json=stoppedIds,proto3" json:"stopped_ids,omitempty"`             // the ids of all that it had then, by number
+	NeededUs         int64                  `protobuf:"varint,1100,opt,name=needed_us,json=neededUs,proto3" json:"needed_us,omitempty"`                         // when a seal last came that no other lane could take
 	// The position at which seals began to wait for this lane's turn, and the databases that they use.
 	TurnAsked     uint64                `protobuf:"varint,1101,opt,name=turn_asked,json=turnAsked,proto3" json:"turn_asked,omitempty"`
 	TurnDatabases []string              `protobuf:"bytes,1102,rep,name=turn_databases,json=turnDatabases,proto3" json:"turn_databases,omitempty"`
@@ -2456,7 +2593,7 @@ type LaneRow struct {
 
 func (x *LaneRow) Reset() {
 	*x = LaneRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[25]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2468,7 +2605,7 @@ func (x *LaneRow) String() string {
 func (*LaneRow) ProtoMessage() {}
 
 func (x *LaneRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[25]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2481,7 +2618,7 @@ func (x *LaneRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneRow.ProtoReflect.Descriptor instead.
 func (*LaneRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LaneRow) GetService() string {
@@ -2554,6 +2691,55 @@ func (x *LaneRow) GetFullUs() int64 {
 	return 0
 }
 
+func (x *LaneRow) GetTurnUs() int64 {
+	if x != nil {
+		return x.TurnUs
+	}
+	return 0
+}
+
+func (x *LaneRow) GetQuickestUs() int64 {
+	if x != nil {
+		return x.QuickestUs
+	}
+	return 0
+}
+
+func (x *LaneRow) GetReportedUs() int64 {
+	if x != nil {
+		return x.ReportedUs
+	}
+	return 0
+}
+
+func (x *LaneRow) GetFilledUs() int64 {
+	if x != nil {
+		return x.FilledUs
+	}
+	return 0
+}
+
+func (x *LaneRow) GetMeasuredUs() int64 {
+	if x != nil {
+		return x.MeasuredUs
+	}
+	return 0
+}
+
+func (x *LaneRow) GetMeasuredVerdicts() int64 {
+	if x != nil {
+		return x.MeasuredVerdicts
+	}
+	return 0
+}
+
+func (x *LaneRow) GetSealsAtGate() int64 {
+	if x != nil {
+		return x.SealsAtGate
+	}
+	return 0
+}
+
 func (x *LaneRow) GetStopped() bool {
 	if x != nil {
 		return x.Stopped
@@ -2601,6 +2787,7 @@ type AwaitedParticipant struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	Service              string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	SinceUs              int64                  `protobuf:"varint,2,opt,name=since_us,json=sinceUs,proto3" json:"since_us,omitempty"`                                        // under the present grant
+	FirstUs              int64                  `protobuf:"varint,1130,opt,name=first_us,json=firstUs,proto3" json:"first_us,omitempty"`                                     // under any
 	Number               uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`                                                         // of the last verdict that named it
 	ConfigurationVersion uint64                 `protobuf:"varint,4,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"` // of that intent
 	unknownFields        protoimpl.UnknownFields
@@ -2609,7 +2796,7 @@ type AwaitedParticipant struct {
 
 func (x *AwaitedParticipant) Reset() {
 	*x = AwaitedParticipant{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2621,7 +2808,7 @@ func (x *AwaitedParticipant) String() string {
 func (*AwaitedParticipant) ProtoMessage() {}
 
 func (x *AwaitedParticipant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2634,7 +2821,7 @@ func (x *AwaitedParticipant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitedParticipant.ProtoReflect.Descriptor instead.
 func (*AwaitedParticipant) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AwaitedParticipant) GetService() string {
@@ -2647,6 +2834,13 @@ func (x *AwaitedParticipant) GetService() string {
 func (x *AwaitedParticipant) GetSinceUs() int64 {
 	if x != nil {
 		return x.SinceUs
+	}
+	return 0
+}
+
+func (x *AwaitedParticipant) GetFirstUs() int64 {
+	if x != nil {
+		return x.FirstUs
 	}
 	return 0
 }
@@ -2680,7 +2874,7 @@ type RetryState struct {
 
 func (x *RetryState) Reset() {
 	*x = RetryState{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2692,7 +2886,7 @@ func (x *RetryState) String() string {
 func (*RetryState) ProtoMessage() {}
 
 func (x *RetryState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2705,7 +2899,7 @@ func (x *RetryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryState.ProtoReflect.Descriptor instead.
 func (*RetryState) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RetryState) GetSince() uint64 {
@@ -2749,7 +2943,7 @@ type ApprovalRequest struct {
 
 func (x *ApprovalRequest) Reset() {
 	*x = ApprovalRequest{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2761,7 +2955,7 @@ func (x *ApprovalRequest) String() string {
 func (*ApprovalRequest) ProtoMessage() {}
 
 func (x *ApprovalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2774,7 +2968,7 @@ func (x *ApprovalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalRequest.ProtoReflect.Descriptor instead.
 func (*ApprovalRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ApprovalRequest) GetAsk() *Ask {
@@ -2816,7 +3010,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2828,7 +3022,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2841,7 +3035,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Claim) GetResource() string {
@@ -2880,6 +3074,7 @@ type Wait struct {
 	Urgent         bool                   `protobuf:"varint,122,opt,name=urgent,proto3" json:"urgent,omitempty"`                                       // and its attempt holds funds that others wait for
 	Reconciliation uint64                 `protobuf:"varint,123,opt,name=reconciliation,proto3" json:"reconciliation,omitempty"`                       // it waits only for the end of the one that started at this position
 	InReadQueue    bool                   `protobuf:"varint,9,opt,name=in_read_queue,json=inReadQueue,proto3" json:"in_read_queue,omitempty"`          // for the advisory claims on the record that resource names
+	InOverflow     bool                   `protobuf:"varint,1130,opt,name=in_overflow,json=inOverflow,proto3" json:"in_overflow,omitempty"`            // for a full queue to call its workflow, or for a stalled lane to move
 	Kept           bool                   `protobuf:"varint,8,opt,name=kept,proto3" json:"kept,omitempty"`                                             // it has its own copy of the command, as every stored wait has
 	KeptBytes      uint32                 `protobuf:"varint,3100,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`               // the size of that copy when it was made
 	ForEverything  bool                   `protobuf:"varint,240,opt,name=for_everything,json=forEverything,proto3" json:"for_everything,omitempty"`    // it is at the gate, and its holder has claimed every resource
@@ -2889,7 +3084,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2901,7 +3096,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2914,7 +3109,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{30}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Wait) GetGateway() uint64 {
@@ -3001,6 +3196,13 @@ func (x *Wait) GetInReadQueue() bool {
 	return false
 }
 
+func (x *Wait) GetInOverflow() bool {
+	if x != nil {
+		return x.InOverflow
+	}
+	return false
+}
+
 func (x *Wait) GetKept() bool {
 	if x != nil {
 		return x.Kept
@@ -3047,7 +3249,7 @@ type ResourceRow struct {
 
 func (x *ResourceRow) Reset() {
 	*x = ResourceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3059,7 +3261,7 @@ func (x *ResourceRow) String() string {
 func (*ResourceRow) ProtoMessage() {}
 
 func (x *ResourceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3072,7 +3274,7 @@ func (x *ResourceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceRow.ProtoReflect.Descriptor instead.
 func (*ResourceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{31}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ResourceRow) GetName() string {
@@ -3207,7 +3409,7 @@ type ResourcesRow struct {
 
 func (x *ResourcesRow) Reset() {
 	*x = ResourcesRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3219,7 +3421,7 @@ func (x *ResourcesRow) String() string {
 func (*ResourcesRow) ProtoMessage() {}
 
 func (x *ResourcesRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3232,7 +3434,7 @@ func (x *ResourcesRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourcesRow.ProtoReflect.Descriptor instead.
 func (*ResourcesRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{32}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ResourcesRow) GetHorizon() uint64 {
@@ -3273,7 +3475,7 @@ type NarrowedRow struct {
 
 func (x *NarrowedRow) Reset() {
 	*x = NarrowedRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3285,7 +3487,7 @@ func (x *NarrowedRow) String() string {
 func (*NarrowedRow) ProtoMessage() {}
 
 func (x *NarrowedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3298,7 +3500,7 @@ func (x *NarrowedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NarrowedRow.ProtoReflect.Descriptor instead.
 func (*NarrowedRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{33}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *NarrowedRow) GetResources() []string {
@@ -3321,7 +3523,7 @@ type IndexRow struct {
 
 func (x *IndexRow) Reset() {
 	*x = IndexRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3333,7 +3535,7 @@ func (x *IndexRow) String() string {
 func (*IndexRow) ProtoMessage() {}
 
 func (x *IndexRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3346,7 +3548,7 @@ func (x *IndexRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRow.ProtoReflect.Descriptor instead.
 func (*IndexRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{34}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *IndexRow) GetCollection() string {
@@ -3390,7 +3592,7 @@ type OrderingKeyRow struct {
 
 func (x *OrderingKeyRow) Reset() {
 	*x = OrderingKeyRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3402,7 +3604,7 @@ func (x *OrderingKeyRow) String() string {
 func (*OrderingKeyRow) ProtoMessage() {}
 
 func (x *OrderingKeyRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3415,7 +3617,7 @@ func (x *OrderingKeyRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderingKeyRow.ProtoReflect.Descriptor instead.
 func (*OrderingKeyRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{35}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *OrderingKeyRow) GetKey() string {
@@ -3478,7 +3680,7 @@ type BalanceTracker struct {
 
 func (x *BalanceTracker) Reset() {
 	*x = BalanceTracker{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3490,7 +3692,7 @@ func (x *BalanceTracker) String() string {
 func (*BalanceTracker) ProtoMessage() {}
 
 func (x *BalanceTracker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3503,7 +3705,7 @@ func (x *BalanceTracker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceTracker.ProtoReflect.Descriptor instead.
 func (*BalanceTracker) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{36}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *BalanceTracker) GetUncommitted() int64 {
@@ -3674,7 +3876,7 @@ type Reconciliation struct {
 
 func (x *Reconciliation) Reset() {
 	*x = Reconciliation{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3686,7 +3888,7 @@ func (x *Reconciliation) String() string {
 func (*Reconciliation) ProtoMessage() {}
 
 func (x *Reconciliation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3699,7 +3901,7 @@ func (x *Reconciliation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconciliation.ProtoReflect.Descriptor instead.
 func (*Reconciliation) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{37}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Reconciliation) GetStartedAt() uint64 {
@@ -3749,7 +3951,7 @@ type Unchanged struct {
 
 func (x *Unchanged) Reset() {
 	*x = Unchanged{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3761,7 +3963,7 @@ func (x *Unchanged) String() string {
 func (*Unchanged) ProtoMessage() {}
 
 func (x *Unchanged) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3774,7 +3976,7 @@ func (x *Unchanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unchanged.ProtoReflect.Descriptor instead.
 func (*Unchanged) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{38}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Unchanged) GetResource() string {
@@ -3810,7 +4012,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3822,7 +4024,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3835,7 +4037,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{39}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Reading) GetAccount() string {
@@ -3879,7 +4081,7 @@ type OutcomeRow struct {
 
 func (x *OutcomeRow) Reset() {
 	*x = OutcomeRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3891,7 +4093,7 @@ func (x *OutcomeRow) String() string {
 func (*OutcomeRow) ProtoMessage() {}
 
 func (x *OutcomeRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3904,7 +4106,7 @@ func (x *OutcomeRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRow.ProtoReflect.Descriptor instead.
 func (*OutcomeRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{40}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *OutcomeRow) GetOutcome() *api.Outcome {
@@ -3995,7 +4197,7 @@ type Pointer struct {
 
 func (x *Pointer) Reset() {
 	*x = Pointer{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4007,7 +4209,7 @@ func (x *Pointer) String() string {
 func (*Pointer) ProtoMessage() {}
 
 func (x *Pointer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4020,7 +4222,7 @@ func (x *Pointer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pointer.ProtoReflect.Descriptor instead.
 func (*Pointer) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{41}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Pointer) GetEffect() uint64 {
@@ -4058,7 +4260,7 @@ type ServiceRow struct {
 
 func (x *ServiceRow) Reset() {
 	*x = ServiceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4070,7 +4272,7 @@ func (x *ServiceRow) String() string {
 func (*ServiceRow) ProtoMessage() {}
 
 func (x *ServiceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4083,7 +4285,7 @@ func (x *ServiceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRow.ProtoReflect.Descriptor instead.
 func (*ServiceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{42}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ServiceRow) GetWithholding() bool {
@@ -4191,7 +4393,7 @@ type JobRow struct {
 
 func (x *JobRow) Reset() {
 	*x = JobRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4203,7 +4405,7 @@ func (x *JobRow) String() string {
 func (*JobRow) ProtoMessage() {}
 
 func (x *JobRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4216,7 +4418,7 @@ func (x *JobRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRow.ProtoReflect.Descriptor instead.
 func (*JobRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{43}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *JobRow) GetEffect() uint64 {
@@ -4272,7 +4474,7 @@ type PostponedRow struct {
 
 func (x *PostponedRow) Reset() {
 	*x = PostponedRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4284,7 +4486,7 @@ func (x *PostponedRow) String() string {
 func (*PostponedRow) ProtoMessage() {}
 
 func (x *PostponedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4297,7 +4499,7 @@ func (x *PostponedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostponedRow.ProtoReflect.Descriptor instead.
 func (*PostponedRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{44}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *PostponedRow) GetEffect() uint64 {
@@ -4332,7 +4534,7 @@ type LingeringRow struct {
 
 func (x *LingeringRow) Reset() {
 	*x = LingeringRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4344,7 +4546,7 @@ func (x *LingeringRow) String() string {
 func (*LingeringRow) ProtoMessage() {}
 
 func (x *LingeringRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4357,7 +4559,7 @@ func (x *LingeringRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LingeringRow.ProtoReflect.Descriptor instead.
 func (*LingeringRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{45}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *LingeringRow) GetPurchase() *Effect {
@@ -4386,7 +4588,7 @@ type SpanRow struct {
 
 func (x *SpanRow) Reset() {
 	*x = SpanRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4398,7 +4600,7 @@ func (x *SpanRow) String() string {
 func (*SpanRow) ProtoMessage() {}
 
 func (x *SpanRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4411,7 +4613,7 @@ func (x *SpanRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanRow.ProtoReflect.Descriptor instead.
 func (*SpanRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{46}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SpanRow) GetSpan() uint64 {
@@ -4449,7 +4651,7 @@ type RelayRow struct {
 
 func (x *RelayRow) Reset() {
 	*x = RelayRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4461,7 +4663,7 @@ func (x *RelayRow) String() string {
 func (*RelayRow) ProtoMessage() {}
 
 func (x *RelayRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4474,7 +4676,7 @@ func (x *RelayRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRow.ProtoReflect.Descriptor instead.
 func (*RelayRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{47}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RelayRow) GetGateway() uint64 {
@@ -4530,7 +4732,7 @@ type Detour struct {
 
 func (x *Detour) Reset() {
 	*x = Detour{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4542,7 +4744,7 @@ func (x *Detour) String() string {
 func (*Detour) ProtoMessage() {}
 
 func (x *Detour) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4555,7 +4757,7 @@ func (x *Detour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detour.ProtoReflect.Descriptor instead.
 func (*Detour) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{48}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Detour) GetService() string {
@@ -4584,7 +4786,7 @@ type GivenUpRow struct {
 
 func (x *GivenUpRow) Reset() {
 	*x = GivenUpRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4596,7 +4798,7 @@ func (x *GivenUpRow) String() string {
 func (*GivenUpRow) ProtoMessage() {}
 
 func (x *GivenUpRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4609,7 +4811,7 @@ func (x *GivenUpRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GivenUpRow.ProtoReflect.Descriptor instead.
 func (*GivenUpRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{49}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GivenUpRow) GetWorkflow() string {
@@ -4657,7 +4859,7 @@ type RateRow struct {
 
 func (x *RateRow) Reset() {
 	*x = RateRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4669,7 +4871,7 @@ func (x *RateRow) String() string {
 func (*RateRow) ProtoMessage() {}
 
 func (x *RateRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4682,7 +4884,7 @@ func (x *RateRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RateRow.ProtoReflect.Descriptor instead.
 func (*RateRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{50}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RateRow) GetService() string {
@@ -4831,7 +5033,16 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x1d\n" +
 	"\n" +
 	"refused_us\x18\x02 \x01(\x03R\trefusedUs\x12*\n" +
-	"\x11expected_until_us\x18\x03 \x01(\x03R\x0fexpectedUntilUs\"g\n" +
+	"\x11expected_until_us\x18\x03 \x01(\x03R\x0fexpectedUntilUs\"Y\n" +
+	"\vOverflowRow\x12\x14\n" +
+	"\x05queue\x18\x01 \x01(\tR\x05queue\x12\x1b\n" +
+	"\tcalled_us\x18\x02 \x01(\x03R\bcalledUs\x12\x17\n" +
+	"\abusy_us\x18\x03 \x01(\x03R\x06busyUs\"y\n" +
+	"\x10OverflowPlaceRow\x12\x1a\n" +
+	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x14\n" +
+	"\x05queue\x18\x02 \x01(\tR\x05queue\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x17\n" +
+	"\aseen_us\x18\x04 \x01(\x03R\x06seenUs\"g\n" +
 	"\bLeaseRow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x1d\n" +
@@ -5032,7 +5243,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x04owed\x18\x05 \x03(\tR\x04owed\x12-\n" +
 	"\bdeferred\x18\x06 \x03(\v2\x11.sluice.wire.WaitR\bdeferred\x12\x1c\n" +
 	"\tset_aside\x18\xcc\b \x01(\bR\bsetAside\x12)\n" +
-	"\x04held\x18\xcd\b \x01(\v2\x14.sluice.wire.VerdictR\x04held\"\xfe\x03\n" +
+	"\x04held\x18\xcd\b \x01(\v2\x14.sluice.wire.VerdictR\x04held\"\xef\x05\n" +
 	"\aLaneRow\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -5048,6 +5259,16 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"failing_us\x18\t \x01(\x03R\tfailingUs\x12\x17\n" +
 	"\afull_us\x18\n" +
 	" \x01(\x03R\x06fullUs\x12\x18\n" +
+	"\aturn_us\x18\xea\b \x01(\x03R\x06turnUs\x12 \n" +
+	"\vquickest_us\x18\xeb\b \x01(\x03R\n" +
+	"quickestUs\x12 \n" +
+	"\vreported_us\x18\xec\b \x01(\x03R\n" +
+	"reportedUs\x12\x1c\n" +
+	"\tfilled_us\x18\xed\b \x01(\x03R\bfilledUs\x12 \n" +
+	"\vmeasured_us\x18\xee\b \x01(\x03R\n" +
+	"measuredUs\x12,\n" +
+	"\x11measured_verdicts\x18\xef\b \x01(\x03R\x10measuredVerdicts\x12#\n" +
+	"\rseals_at_gate\x18\xf0\b \x01(\x03R\vsealsAtGate\x12\x18\n" +
 	"\astopped\x18\v \x01(\bR\astopped\x12\x1f\n" +
 	"\vstopped_ids\x18\f \x03(\x06R\n" +
 	"stoppedIds\x12\x1c\n" +
@@ -5055,10 +5276,11 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"turn_asked\x18\xcd\b \x01(\x04R\tturnAsked\x12&\n" +
 	"\x0eturn_databases\x18\xce\b \x03(\tR\rturnDatabases\x12:\n" +
-	"\aawaited\x18\xcf\b \x03(\v2\x1f.sluice.wire.AwaitedParticipantR\aawaited\"\x96\x01\n" +
+	"\aawaited\x18\xcf\b \x03(\v2\x1f.sluice.wire.AwaitedParticipantR\aawaited\"\xb2\x01\n" +
 	"\x12AwaitedParticipant\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x19\n" +
-	"\bsince_us\x18\x02 \x01(\x03R\asinceUs\x12\x16\n" +
+	"\bsince_us\x18\x02 \x01(\x03R\asinceUs\x12\x1a\n" +
+	"\bfirst_us\x18\xea\b \x01(\x03R\afirstUs\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x123\n" +
 	"\x15configuration_version\x18\x04 \x01(\x04R\x14configurationVersion\"\x8b\x01\n" +
 	"\n" +
@@ -5076,7 +5298,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x05Claim\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12)\n" +
-	"\aanswers\x18x \x03(\v2\x0f.sluice.wire.OpR\aanswers\"\xdc\x03\n" +
+	"\aanswers\x18x \x03(\v2\x0f.sluice.wire.OpR\aanswers\"\xfe\x03\n" +
 	"\x04Wait\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x12.\n" +
 	"\acommand\x18\x02 \x01(\v2\x14.sluice.wire.CommandR\acommand\x12\x19\n" +
@@ -5089,7 +5311,9 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x06behind\x18y \x01(\bR\x06behind\x12\x16\n" +
 	"\x06urgent\x18z \x01(\bR\x06urgent\x12&\n" +
 	"\x0ereconciliation\x18{ \x01(\x04R\x0ereconciliation\x12\"\n" +
-	"\rin_read_queue\x18\t \x01(\bR\vinReadQueue\x12\x12\n" +
+	"\rin_read_queue\x18\t \x01(\bR\vinReadQueue\x12 \n" +
+	"\vin_overflow\x18\xea\b \x01(\bR\n" +
+	"inOverflow\x12\x12\n" +
 	"\x04kept\x18\b \x01(\bR\x04kept\x12\x1e\n" +
 	"\n" +
 	"kept_bytes\x18\x9c\x18 \x01(\rR\tkeptBytes\x12&\n" +
@@ -5291,137 +5515,139 @@ func file_internal_transport_wire_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_internal_transport_wire_state_proto_goTypes = []any{
 	(Turn_Phase)(0),              // 0: sluice.wire.Turn.Phase
 	(*ClusterRow)(nil),           // 1: sluice.wire.ClusterRow
 	(*WaitingListsRow)(nil),      // 2: sluice.wire.WaitingListsRow
 	(*WaitingList)(nil),          // 3: sluice.wire.WaitingList
 	(*Place)(nil),                // 4: sluice.wire.Place
-	(*LeaseRow)(nil),             // 5: sluice.wire.LeaseRow
-	(*AttemptRow)(nil),           // 6: sluice.wire.AttemptRow
-	(*SubmissionRow)(nil),        // 7: sluice.wire.SubmissionRow
-	(*Waiter)(nil),               // 8: sluice.wire.Waiter
-	(*TakerRow)(nil),             // 9: sluice.wire.TakerRow
-	(*WorkflowNameRow)(nil),      // 10: sluice.wire.WorkflowNameRow
-	(*TraceRow)(nil),             // 11: sluice.wire.TraceRow
-	(*UndoCountRow)(nil),         // 12: sluice.wire.UndoCountRow
-	(*BlobRow)(nil),              // 13: sluice.wire.BlobRow
-	(*ClaimsRow)(nil),            // 14: sluice.wire.ClaimsRow
-	(*ReadQueueRow)(nil),         // 15: sluice.wire.ReadQueueRow
-	(*ApprovalRow)(nil),          // 16: sluice.wire.ApprovalRow
-	(*Turn)(nil),                 // 17: sluice.wire.Turn
-	(*RestRow)(nil),              // 18: sluice.wire.RestRow
-	(*ExpiredRow)(nil),           // 19: sluice.wire.ExpiredRow
-	(*ExpiredRequest)(nil),       // 20: sluice.wire.ExpiredRequest
-	(*Obstacle)(nil),             // 21: sluice.wire.Obstacle
-	(*DecisionsRow)(nil),         // 22: sluice.wire.DecisionsRow
-	(*BalanceUseRow)(nil),        // 23: sluice.wire.BalanceUseRow
-	(*ContradictionsRow)(nil),    // 24: sluice.wire.ContradictionsRow
-	(*PendingIntent)(nil),        // 25: sluice.wire.PendingIntent
-	(*LaneRow)(nil),              // 26: sluice.wire.LaneRow
-	(*AwaitedParticipant)(nil),   // 27: sluice.wire.AwaitedParticipant
-	(*RetryState)(nil),           // 28: sluice.wire.RetryState
-	(*ApprovalRequest)(nil),      // 29: sluice.wire.ApprovalRequest
-	(*Claim)(nil),                // 30: sluice.wire.Claim
-	(*Wait)(nil),                 // 31: sluice.wire.Wait
-	(*ResourceRow)(nil),          // 32: sluice.wire.ResourceRow
-	(*ResourcesRow)(nil),         // 33: sluice.wire.ResourcesRow
-	(*NarrowedRow)(nil),          // 34: sluice.wire.NarrowedRow
-	(*IndexRow)(nil),             // 35: sluice.wire.IndexRow
-	(*OrderingKeyRow)(nil),       // 36: sluice.wire.OrderingKeyRow
-	(*BalanceTracker)(nil),       // 37: sluice.wire.BalanceTracker
-	(*Reconciliation)(nil),       // 38: sluice.wire.Reconciliation
-	(*Unchanged)(nil),            // 39: sluice.wire.Unchanged
-	(*Reading)(nil),              // 40: sluice.wire.Reading
-	(*OutcomeRow)(nil),           // 41: sluice.wire.OutcomeRow
-	(*Pointer)(nil),              // 42: sluice.wire.Pointer
-	(*ServiceRow)(nil),           // 43: sluice.wire.ServiceRow
-	(*JobRow)(nil),               // 44: sluice.wire.JobRow
-	(*PostponedRow)(nil),         // 45: sluice.wire.PostponedRow
-	(*LingeringRow)(nil),         // 46: sluice.wire.LingeringRow
-	(*SpanRow)(nil),              // 47: sluice.wire.SpanRow
-	(*RelayRow)(nil),             // 48: sluice.wire.RelayRow
-	(*Detour)(nil),               // 49: sluice.wire.Detour
-	(*GivenUpRow)(nil),           // 50: sluice.wire.GivenUpRow
-	(*RateRow)(nil),              // 51: sluice.wire.RateRow
-	(*Identity)(nil),             // 52: sluice.wire.Identity
-	(*Settings)(nil),             // 53: sluice.wire.Settings
-	(*Mark)(nil),                 // 54: sluice.wire.Mark
-	(*api.Resolution)(nil),       // 55: sluice.v1.Resolution
-	(*ErasingTools)(nil),         // 56: sluice.wire.ErasingTools
-	(*Digest)(nil),               // 57: sluice.wire.Digest
-	(*Attempt)(nil),              // 58: sluice.wire.Attempt
-	(*Standing)(nil),             // 59: sluice.wire.Standing
-	(api.Submission_State)(0),    // 60: sluice.v1.Submission.State
-	(*api.Question)(nil),         // 61: sluice.v1.Question
-	(*api.Offer)(nil),            // 62: sluice.v1.Offer
-	(*Told)(nil),                 // 63: sluice.wire.Told
-	(*BuriedRead)(nil),           // 64: sluice.wire.BuriedRead
-	(*api.ApprovalDecision)(nil), // 65: sluice.v1.ApprovalDecision
-	(*Payload)(nil),              // 66: sluice.wire.Payload
-	(*Base)(nil),                 // 67: sluice.wire.Base
-	(*Watched)(nil),              // 68: sluice.wire.Watched
-	(*api.Error)(nil),            // 69: sluice.v1.Error
-	(*Verdict)(nil),              // 70: sluice.wire.Verdict
-	(*Ask)(nil),                  // 71: sluice.wire.Ask
-	(*Op)(nil),                   // 72: sluice.wire.Op
-	(*Command)(nil),              // 73: sluice.wire.Command
-	(*api.Outcome)(nil),          // 74: sluice.v1.Outcome
-	(*Effect)(nil),               // 75: sluice.wire.Effect
-	(Result_Kind)(0),             // 76: sluice.wire.Result.Kind
-	(*Offers)(nil),               // 77: sluice.wire.Offers
+	(*OverflowRow)(nil),          // 5: sluice.wire.OverflowRow
+	(*OverflowPlaceRow)(nil),     // 6: sluice.wire.OverflowPlaceRow
+	(*LeaseRow)(nil),             // 7: sluice.wire.LeaseRow
+	(*AttemptRow)(nil),           // 8: sluice.wire.AttemptRow
+	(*SubmissionRow)(nil),        // 9: sluice.wire.SubmissionRow
+	(*Waiter)(nil),               // 10: sluice.wire.Waiter
+	(*TakerRow)(nil),             // 11: sluice.wire.TakerRow
+	(*WorkflowNameRow)(nil),      // 12: sluice.wire.WorkflowNameRow
+	(*TraceRow)(nil),             // 13: sluice.wire.TraceRow
+	(*UndoCountRow)(nil),         // 14: sluice.wire.UndoCountRow
+	(*BlobRow)(nil),              // 15: sluice.wire.BlobRow
+	(*ClaimsRow)(nil),            // 16: sluice.wire.ClaimsRow
+	(*ReadQueueRow)(nil),         // 17: sluice.wire.ReadQueueRow
+	(*ApprovalRow)(nil),          // 18: sluice.wire.ApprovalRow
+	(*Turn)(nil),                 // 19: sluice.wire.Turn
+	(*RestRow)(nil),              // 20: sluice.wire.RestRow
+	(*ExpiredRow)(nil),           // 21: sluice.wire.ExpiredRow
+	(*ExpiredRequest)(nil),       // 22: sluice.wire.ExpiredRequest
+	(*Obstacle)(nil),             // 23: sluice.wire.Obstacle
+	(*DecisionsRow)(nil),         // 24: sluice.wire.DecisionsRow
+	(*BalanceUseRow)(nil),        // 25: sluice.wire.BalanceUseRow
+	(*ContradictionsRow)(nil),    // 26: sluice.wire.ContradictionsRow
+	(*PendingIntent)(nil),        // 27: sluice.wire.PendingIntent
+	(*LaneRow)(nil),              // 28: sluice.wire.LaneRow
+	(*AwaitedParticipant)(nil),   // 29: sluice.wire.AwaitedParticipant
+	(*RetryState)(nil),           // 30: sluice.wire.RetryState
+	(*ApprovalRequest)(nil),      // 31: sluice.wire.ApprovalRequest
+	(*Claim)(nil),                // 32: sluice.wire.Claim
+	(*Wait)(nil),                 // 33: sluice.wire.Wait
+	(*ResourceRow)(nil),          // 34: sluice.wire.ResourceRow
+	(*ResourcesRow)(nil),         // 35: sluice.wire.ResourcesRow
+	(*NarrowedRow)(nil),          // 36: sluice.wire.NarrowedRow
+	(*IndexRow)(nil),             // 37: sluice.wire.IndexRow
+	(*OrderingKeyRow)(nil),       // 38: sluice.wire.OrderingKeyRow
+	(*BalanceTracker)(nil),       // 39: sluice.wire.BalanceTracker
+	(*Reconciliation)(nil),       // 40: sluice.wire.Reconciliation
+	(*Unchanged)(nil),            // 41: sluice.wire.Unchanged
+	(*Reading)(nil),              // 42: sluice.wire.Reading
+	(*OutcomeRow)(nil),           // 43: sluice.wire.OutcomeRow
+	(*Pointer)(nil),              // 44: sluice.wire.Pointer
+	(*ServiceRow)(nil),           // 45: sluice.wire.ServiceRow
+	(*JobRow)(nil),               // 46: sluice.wire.JobRow
+	(*PostponedRow)(nil),         // 47: sluice.wire.PostponedRow
+	(*LingeringRow)(nil),         // 48: sluice.wire.LingeringRow
+	(*SpanRow)(nil),              // 49: sluice.wire.SpanRow
+	(*RelayRow)(nil),             // 50: sluice.wire.RelayRow
+	(*Detour)(nil),               // 51: sluice.wire.Detour
+	(*GivenUpRow)(nil),           // 52: sluice.wire.GivenUpRow
+	(*RateRow)(nil),              // 53: sluice.wire.RateRow
+	(*Identity)(nil),             // 54: sluice.wire.Identity
+	(*Settings)(nil),             // 55: sluice.wire.Settings
+	(*Mark)(nil),                 // 56: sluice.wire.Mark
+	(*api.Resolution)(nil),       // 57: sluice.v1.Resolution
+	(*ErasingTools)(nil),         // 58: sluice.wire.ErasingTools
+	(*Digest)(nil),               // 59: sluice.wire.Digest
+	(*Attempt)(nil),              // 60: sluice.wire.Attempt
+	(*Standing)(nil),             // 61: sluice.wire.Standing
+	(api.Submission_State)(0),    // 62: sluice.v1.Submission.State
+	(*api.Question)(nil),         // 63: sluice.v1.Question
+	(*api.Offer)(nil),            // 64: sluice.v1.Offer
+	(*Told)(nil),                 // 65: sluice.wire.Told
+	(*BuriedRead)(nil),           // 66: sluice.wire.BuriedRead
+	(*api.ApprovalDecision)(nil), // 67: sluice.v1.ApprovalDecision
+	(*Payload)(nil),              // 68: sluice.wire.Payload
+	(*Base)(nil),                 // 69: sluice.wire.Base
+	(*Watched)(nil),              // 70: sluice.wire.Watched
+	(*api.Error)(nil),            // 71: sluice.v1.Error
+	(*Verdict)(nil),              // 72: sluice.wire.Verdict
+	(*Ask)(nil),                  // 73: sluice.wire.Ask
+	(*Op)(nil),                   // 74: sluice.wire.Op
+	(*Command)(nil),              // 75: sluice.wire.Command
+	(*api.Outcome)(nil),          // 76: sluice.v1.Outcome
+	(*Effect)(nil),               // 77: sluice.wire.Effect
+	(Result_Kind)(0),             // 78: sluice.wire.Result.Kind
+	(*Offers)(nil),               // 79: sluice.wire.Offers
 }
 var file_internal_transport_wire_state_proto_depIdxs = []int32{
-	52, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
-	53, // 1: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
-	54, // 2: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
-	55, // 3: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
-	56, // 4: sluice.wire.ClusterRow.erasing_tools:type_name -> sluice.wire.ErasingTools
-	57, // 5: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
+	54, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
+	55, // 1: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
+	56, // 2: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
+	57, // 3: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
+	58, // 4: sluice.wire.ClusterRow.erasing_tools:type_name -> sluice.wire.ErasingTools
+	59, // 5: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
 	3,  // 6: sluice.wire.WaitingListsRow.lists:type_name -> sluice.wire.WaitingList
 	4,  // 7: sluice.wire.WaitingList.places:type_name -> sluice.wire.Place
-	58, // 8: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
-	31, // 9: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
-	59, // 10: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
-	60, // 11: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
-	21, // 12: sluice.wire.SubmissionRow.obstacle:type_name -> sluice.wire.Obstacle
-	61, // 13: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
-	8,  // 14: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
-	8,  // 15: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
-	62, // 16: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
-	63, // 17: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
-	64, // 18: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
-	30, // 19: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
-	30, // 20: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
-	39, // 21: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
-	29, // 22: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
-	65, // 23: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
-	39, // 24: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
-	17, // 25: sluice.wire.ApprovalRow.turn:type_name -> sluice.wire.Turn
+	60, // 8: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
+	33, // 9: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
+	61, // 10: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
+	62, // 11: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
+	23, // 12: sluice.wire.SubmissionRow.obstacle:type_name -> sluice.wire.Obstacle
+	63, // 13: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
+	10, // 14: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
+	10, // 15: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
+	64, // 16: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
+	65, // 17: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
+	66, // 18: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
+	32, // 19: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
+	32, // 20: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
+	41, // 21: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
+	31, // 22: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
+	67, // 23: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
+	41, // 24: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
+	19, // 25: sluice.wire.ApprovalRow.turn:type_name -> sluice.wire.Turn
 	0,  // 26: sluice.wire.Turn.phase:type_name -> sluice.wire.Turn.Phase
-	20, // 27: sluice.wire.ExpiredRow.requests:type_name -> sluice.wire.ExpiredRequest
-	65, // 28: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
-	66, // 29: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
-	65, // 30: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
-	40, // 31: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
-	67, // 32: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
-	68, // 33: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
-	69, // 34: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
-	31, // 35: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
-	70, // 36: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
-	27, // 37: sluice.wire.LaneRow.awaited:type_name -> sluice.wire.AwaitedParticipant
-	71, // 38: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
-	72, // 39: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	73, // 40: sluice.wire.Wait.command:type_name -> sluice.wire.Command
-	38, // 41: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
-	74, // 42: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
-	28, // 43: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
-	11, // 44: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
-	75, // 45: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
-	76, // 46: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
-	77, // 47: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
-	49, // 48: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
+	22, // 27: sluice.wire.ExpiredRow.requests:type_name -> sluice.wire.ExpiredRequest
+	67, // 28: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
+	68, // 29: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
+	67, // 30: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
+	42, // 31: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
+	69, // 32: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
+	70, // 33: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
+	71, // 34: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
+	33, // 35: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
+	72, // 36: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
+	29, // 37: sluice.wire.LaneRow.awaited:type_name -> sluice.wire.AwaitedParticipant
+	73, // 38: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
+	74, // 39: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	75, // 40: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	40, // 41: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
+	76, // 42: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	30, // 43: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
+	13, // 44: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
+	77, // 45: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
+	78, // 46: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
+	79, // 47: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	51, // 48: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
 	49, // [49:49] is the sub-list for method output_type
 	49, // [49:49] is the sub-list for method input_type
 	49, // [49:49] is the sub-list for extension type_name
@@ -5435,15 +5661,15 @@ func file_internal_transport_wire_state_proto_init() {
 		return
 	}
 	file_internal_transport_wire_log_proto_init()
-	file_internal_transport_wire_state_proto_msgTypes[30].OneofWrappers = []any{}
-	file_internal_transport_wire_state_proto_msgTypes[36].OneofWrappers = []any{}
+	file_internal_transport_wire_state_proto_msgTypes[32].OneofWrappers = []any{}
+	file_internal_transport_wire_state_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_state_proto_rawDesc), len(file_internal_transport_wire_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   51,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

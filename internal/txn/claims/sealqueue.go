@@ -85,3 +85,12 @@ func (c *Table) SealQueue(w *wire.Wait) (others, limit uint64) {
 	}
 	return uint64(c.sealQueues[w.Resource].Len() - 1), uint64(1 + c.log.Settings.QueueUs/max(1, repairUs))
 }
+
+// Pace returns how long a newcomer to a record's queue can expect to wait, and how long one repair takes. Both are 0 if that is not known.
+func (c *Table) Pace(record string) (waitUs, turnUs int64) {
+	turnUs, _ = c.resources.RepairTime(record)
+	if queue := c.sealQueues[record]; queue != nil {
+		waitUs = int64(queue.Len()) * turnUs
+	}
+	return waitUs, turnUs
+}

@@ -24,6 +24,7 @@ type Blocker struct {
 	ForAnswers     bool                        // Resource is an account, and only the answers to requests in flight are needed
 	InServiceQueue bool                        // Resource is a service
 	InReadQueue    bool                        // for the advisory claims on the record that Resource names
+	InOverflow     bool                        // as in wire.Wait
 	Need           *int64                      // it waits in the queue of the account that Resource names, for this balance
 	Reconciliation uint64                      // as in wire.Wait
 	Behind, Urgent bool                        // as in wire.Wait
@@ -93,7 +94,7 @@ func (c *Table) Enqueue(t *attempts.Attempt, w *wire.Wait, o *Blocker) {
 	cluster.Assert(w.Kept, "a command that waits does not borrow from its entry")
 	w.Resource, w.AtGate, w.InServiceQueue = strings.Clone(o.Resource), o.AtGate, o.InServiceQueue
 	w.Need, w.Behind, w.Urgent, w.Reconciliation = o.Need, o.Behind, o.Urgent, o.Reconciliation
-	w.InReadQueue = o.InReadQueue
+	w.InReadQueue, w.InOverflow = o.InReadQueue, o.InOverflow
 	w.ForEverything = o.AtGate && o.Holder != nil && c.claimsEverything(o.Holder)
 	if o.Holder != nil && !c.mayFollow(t, w) {
 		w.Holder = o.Holder.Born
@@ -135,7 +136,7 @@ func (c *Table) Dequeue(t *attempts.Attempt, w *wire.Wait) {
 	}
 	c.count(t, w, -1)
 	w.Holder, w.Resource, w.AtGate, w.InServiceQueue, w.InReadQueue = 0, "", false, false, false
-	w.Need, w.Behind, w.Urgent, w.Reconciliation, w.ForEverything = nil, false, false, 0, false
+	w.Need, w.Behind, w.Urgent, w.Reconciliation, w.ForEverything, w.InOverflow = nil, false, false, 0, false, false
 }
 
 func (c *Table) count(t *attempts.Attempt, w *wire.Wait, n int) {
@@ -152,7 +153,7 @@ func (c *Table) count(t *attempts.Attempt, w *wire.Wait, n int) {
 	if w.Holder != 0 && !w.AtGate {
 		c.lockWaits += n
 	}
-	if (w.AtGate || w.Need != nil || w.InReadQueue) && !w.ForEverything {
+	if (w.AtGate || w.Need != nil || w.InReadQueue || w.InOverflow) && !w.ForEverything {
 		c.queued[w.Gateway] += n
 		if c.queued[w.Gateway] == 0 {
 			delete(c.queued, w.Gateway)

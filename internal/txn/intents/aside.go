@@ -108,7 +108,8 @@ func (in *Table) noteAwaited(l *lane, t *attempts.Attempt, v *wire.Verdict) {
 			continue
 		}
 		if l.awaited(service) == nil {
-			l.Awaited = append(l.Awaited, &wire.AwaitedParticipant{Service: service, SinceUs: in.log.ClockUs})
+			in.lane(service) // which then shows as stalled
+			l.Awaited = append(l.Awaited, &wire.AwaitedParticipant{Service: service, SinceUs: in.log.ClockUs, FirstUs: in.log.ClockUs})
 		}
 		p := l.awaited(service)
 		p.Number, p.ConfigurationVersion = v.Number, t.Seal().ConfigurationVersion

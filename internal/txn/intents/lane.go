@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"sluice/api"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/attempts"
 )
@@ -18,7 +17,8 @@ import (
 // send an intent again, or to give the lane to another relay, at any time.
 
 const (
-	// LaneIntents and laneBytes fill a lane, which then takes no more intents. Further seals wait at the gate, where they can still be aborted.
+	// LaneIntents is a lane's window until it has been measured. That or laneBytes fills a lane,
+	// which then takes no more intents. Further seals wait at the gate, where they can still be aborted.
 	LaneIntents = 256
 	laneBytes   = 4 << 20
 	// laneResendUs is how long a lane may go without a verdict before its relay is sent every
@@ -42,7 +42,7 @@ type lane struct {
 }
 
 func (l *lane) hasRoom() bool {
-	return len(l.intents) < LaneIntents && l.bytes < laneBytes && l.aside == 0
+	return len(l.intents) < l.window() && l.bytes < laneBytes && l.aside == 0
 }
 
 // idle reports whether the lane's relay has nothing to do.
@@ -75,23 +75,6 @@ func (in *Table) lane(service string) *lane {
 
 func (in *Table) allLanes() []*lane {
 	return slices.SortedFunc(in.lanes.All(), func(a, b *lane) int { return cmp.Compare(a.Service, b.Service) })
-}
-
-// Shed says why a database takes no new work, if it is down or slower than its load.
-func (in *Table) Shed(service string) *api.Error {
-	l := in.lanes.Get(service)
-	if l == nil || len(l.intents) == 0 {
-		return nil
-	}
-	sinceUs := in.rows.Get(l.intents[0].Born).SinceUs
-	if in.claims.HasServiceQueue(laneQueue + l.Service) {
-		sinceUs = min(sinceUs, l.FullUs)
-	}
-	if l.Stopped || in.log.ClockUs-sinceUs <= in.log.Settings.QueueUs {
-		return nil
-	}
-	return api.Errorf(api.Error_OVERLOADED, "commits have been waiting for service %s for %d ms: %s",
-		l.Service, (in.log.ClockUs-sinceUs)/1000, cmp.Or(l.Trouble, "it does not keep up"))
 }
 
 func (in *Table) joinLane(t *attempts.Attempt, service string) {
@@ -177,6 +160,7 @@ func (in *Table) TakeVerdicts(report *wire.Verdicts) {
 		in.finishSubordinates(l, report)
 		return
 	}
+	in.measure(l, len(report.Verdicts))
 	awaited := len(l.Awaited)
 	for _, v := range report.Verdicts {
 		if v.Number != l.Decided+1 || len(l.intents) == 0 || v.Kind == wire.Verdict_UNSPECIFIED {

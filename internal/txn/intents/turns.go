@@ -42,7 +42,7 @@ func databasesOf(decider *wire.Decider) []string {
 func (in *Table) AwaitLanes(decider *wire.Decider) (queue *claims.Blocker, reason *api.Error) {
 	for _, service := range databasesOf(decider) {
 		if l := in.lanes.Get(service); l != nil && l.Stopped {
-			return nil, api.Errorf(api.Error_SERVICE_FAILED, "commits on service %s have stopped; see the parked effects: %s", service, l.Trouble)
+			return nil, in.Refusal(service)
 		}
 	}
 	if len(decider.Coordinators) < 2 {

@@ -346,6 +346,10 @@ func (s *Table) grantDue(r *batch, q *queue, trees ...*btree.BTreeG[*Row]) {
 		if s.parkIfUnfit(q, row) {
 			continue
 		}
+		if s.owner.AwaitsCall(row.Workflow) {
+			s.putOffUntilCalled(row)
+			continue
+		}
 		if !s.owner.Settled(row) {
 			s.requeue(row, rescheduled, settlePollMs, func() {})
 			continue

@@ -43,3 +43,18 @@ func (s *Table) unindexRefused(row *Row) {
 		delete(s.refused, row.RefusedBy)
 	}
 }
+
+// UntilCalled stands for a bound while a submission waits in a queue's overflow. It never eases, since Call ends that wait.
+const UntilCalled = "until called"
+
+// putOffUntilCalled takes a submission that is due. It is looked at again after a minute in any case.
+func (s *Table) putOffUntilCalled(row *Row) {
+	s.requeue(row, rescheduled, 60_000, func() { row.RefusedBy = UntilCalled })
+}
+
+// Call has a workflow wait for a worker, if it is a submission that has been put off until then.
+func (s *Table) Call(workflow string) {
+	if row := s.Get(workflow); row.GetRefusedBy() == UntilCalled && row.State == waiting {
+		s.requeue(row, rescheduled, 1, func() { row.RefusedBy = "" })
+	}
+}

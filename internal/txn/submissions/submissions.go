@@ -44,6 +44,8 @@ type Owner interface {
 	Tell(*wire.Waiter, *wire.Reply)
 	// Settled reports whether a submission's earlier attempts have left nothing in flight.
 	Settled(*Row) bool
+	// AwaitsCall reports whether a workflow waits in the overflow of a queue, which will then invoke Call.
+	AwaitsCall(workflow string) bool
 	// Worker names the worker of a lease.
 	Worker(lease uint64) string
 }

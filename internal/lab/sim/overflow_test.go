@@ -1,0 +1,21 @@
+package sim
+
+import "testing"
+
+func TestACrowdOnOneRecordIsUndoneAtMostOnceEach(t *testing.T) {
+	t.Parallel()
+	crowd := func(change func(*plan)) Summary {
+		return play(t, seedsFrom(0, 4), func(p *plan) {
+			*p = calmPlan(2 * ms)
+			p.Workflows, p.Steps, p.Queue, p.Think, p.Tools = 60, 5, 100*ms, 50*ms, []string{"get", "put", "credit"}
+			p.Gateways, p.FaultGap, p.Faults = 2, 300*ms, []string{"service is down", "gateway is killed", "replica loses power"}
+			change(p)
+		})
+	}
+	paths := []string{"overflow: a record turned a seal away", "overflow: a workflow was called back"}
+	crowd(func(*plan) {}).mustReach(t, paths...)
+	crowd(func(p *plan) { p.Submitted = submittedPlan{Share: 1, Slots: 100} }).mustReach(t, paths...)
+	crowd(func(p *plan) {
+		p.Deciding.Store, p.Submitted = decidesInLane, submittedPlan{Share: 0.5, Slots: 100}
+	}).mustReach(t, append(paths, "overflow: a run met a closed lane")...)
+}

@@ -1,0 +1,107 @@
+package intents
+
+import (
+	"cmp"
+
+	"sluice/api"
+)
+
+// State is whether a lane takes new work.
+type State int
+
+const (
+	Open    State = iota
+	Full          // it moves, but a new seal would wait for longer than repair_queue
+	Stalled       // its database has kept an intent, or another lane, waiting for that long
+	Stopped       // for an operator
+)
+
+// Halted reports whether the lane does not move.
+func (s State) Halted() bool { return s == Stalled || s == Stopped }
+
+// State says whether a database's lane takes new work.
+func (in *Table) State(service string) State {
+	l := in.lanes.Get(service)
+	waitUs, _ := in.Pace(service)
+	switch {
+	case l == nil:
+		return Open
+	case l.Stopped:
+		return Stopped
+	case in.silentUs(l) > in.log.Settings.QueueUs:
+		return Stalled
+	case waitUs > in.log.Settings.QueueUs:
+		return Full
+	}
+	return Open
+}
+
+// Pace returns how long a new seal can expect to wait for room in a lane, and how long the lane takes for each intent.
+func (in *Table) Pace(service string) (waitUs, turnUs int64) {
+	l := in.lanes.Get(service)
+	if l == nil {
+		return 0, 0
+	}
+	length, _ := in.claims.ServiceQueue(laneQueue + service)
+	seals := int64(length)
+	// Behind a slow lane, most seals wait for each other's records. Behind a quick one, a crowded record must hold up nobody else.
+	if l.FilledUs != 0 && in.log.ClockUs-l.FilledUs <= 2*windowUs || !l.hasRoom() {
+		seals += l.SealsAtGate
+	}
+	return seals * l.TurnUs, l.TurnUs
+}
+
+// CountSealsAtGate looks at every wait, so it is done only once a second.
+func (in *Table) CountSealsAtGate() {
+	if in.lanes.Len() == 0 || in.hasFixedWindows() {
+		return
+	}
+	seals := map[string]int64{}
+	for w := range in.claims.Waiting() {
+		if w.AtGate {
+			seals[w.Command.GetSeal().GetDecider().GetService()]++
+		}
+	}
+	for _, l := range in.allLanes() {
+		if l.SealsAtGate != seals[l.Service] {
+			in.lanes.Edit(l.Service).SealsAtGate = seals[l.Service]
+		}
+	}
+}
+
+// Refusal says why a lane that is not open takes no new work.
+func (in *Table) Refusal(service string) *api.Error {
+	l := cmp.Or(in.lanes.Get(service), &lane{})
+	if l.Stopped {
+		return api.Errorf(api.Error_SERVICE_FAILED, "commits on service %s have stopped; see the parked effects: %s", service, l.Trouble)
+	}
+	waitUs, _ := in.Pace(service)
+	return api.Errorf(api.Error_OVERLOADED, "commits have been waiting for service %s for %d ms: %s",
+		service, max(waitUs, in.silentUs(l))/1000, cmp.Or(l.Trouble, "it does not keep up"))
+}
+
+// Lanes returns the databases that have lanes, in order.
+func (in *Table) Lanes() (services []string) {
+	for _, l := range in.allLanes() {
+		services = append(services, l.Service)
+	}
+	return services
+}
+
+// silentUs is for how long a lane's database has owed a verdict, or an answer as another lane's participant.
+func (in *Table) silentUs(l *lane) int64 {
+	us := in.oldestAgeUs(l)
+	for other := range in.lanes.All() {
+		if p := other.awaited(l.Service); p != nil {
+			us = max(us, in.log.ClockUs-p.FirstUs)
+		}
+	}
+	return us
+}
+
+func (in *Table) oldestAgeUs(l *lane) int64 {
+	if len(l.intents) == 0 {
+		return 0
+	}
+	return in.log.ClockUs - in.rows.Get(l.intents[0].Born).SinceUs
+}

@@ -1,0 +1,50 @@
+package intents
+
+import "cmp"
+
+// A lane takes no more intents than it can decide in a short time: its **window**. An intent keeps its records locked, and
+// cannot be overtaken, so a slow lane that took all that fit would keep itself slow:
+//
+//	256 intents take a lane 3 s               other programs change half of their rows meanwhile, so those are sent again
+//	a popular record gets one turn in 3 s     its queue grows, and so do the queues of all that those workflows hold
+//
+// A seal that waits for room locks nothing, and repairs go before it.
+
+const (
+	// windowUs is how long an intent should be in its lane.
+	windowUs = 250_000
+	// A database that is far away needs large batches, so its intents may take this many times as long as the quickest did.
+	windowTrips          = 4
+	minWindow, maxWindow = 8, 2048
+)
+
+// window grows by itself where batches have a fixed cost, since a small one is decided in far less than windowUs.
+func (l *lane) window() int {
+	if l.TurnUs == 0 {
+		return LaneIntents
+	}
+	return int(min(max(max(windowUs, windowTrips*l.QuickestUs)/l.TurnUs, minWindow), maxWindow))
+}
+
+// measure comes before a report's verdicts are applied. A turn is the time in which the lane had intents, over its verdicts.
+func (in *Table) measure(l *lane, verdicts int) {
+	if verdicts = min(verdicts, len(l.intents)); verdicts == 0 || in.hasFixedWindows() {
+		return
+	}
+	tookUs, sinceLastUs := in.oldestAgeUs(l), in.log.ClockUs-l.ReportedUs
+	// A few intents that waited for no others show what a trip takes now, even if the database has moved further away.
+	if tookUs < l.QuickestUs || tookUs <= sinceLastUs && verdicts <= minWindow {
+		l.QuickestUs = tookUs
+	}
+	l.ReportedUs = in.log.ClockUs
+	if !l.hasRoom() {
+		l.FilledUs = in.log.ClockUs
+	}
+	l.MeasuredUs += min(tookUs, sinceLastUs)
+	l.MeasuredVerdicts += int64(verdicts)
+	if l.MeasuredUs >= 2*windowUs {
+		// It at most doubles, or one stall would make the lane look full just when it has a backlog to take.
+		l.TurnUs = min(max(1, l.MeasuredUs/l.MeasuredVerdicts), 2*cmp.Or(l.TurnUs, windowUs/LaneIntents))
+		l.MeasuredUs, l.MeasuredVerdicts = 0, 0
+	}
+}

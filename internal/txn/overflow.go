@@ -1,0 +1,186 @@
+package txn
+
+import (
+	"strings"
+
+	"sluice/api"
+	"sluice/internal/transport/wire"
+	"sluice/internal/txn/attempts"
+	"sluice/internal/txn/claims"
+	"sluice/internal/txn/intents"
+	"sluice/internal/txn/overflow"
+)
+
+// A workflow that a record or a lane cannot take does no more work until it can (P17). This file joins package overflow to attempts.
+//
+//	the queue                 is met by                                            which then
+//	a full record             a run's first seal                                   is turned away
+//	a full lane               a run's first call to it, or first reversible call   waits to be called
+//	a stalled lane            those, and its first seal                            waits for the lane to move
+//	a stopped lane            the same                                             is turned away
+//	one that turned it away   the next Begin of its id                             waits to be called
+//
+// To be turned away is to abort, and to keep a place. Whoever has been called passes every full queue, so it is undone at most once.
+
+const (
+	// laneOverflow starts the name of a lane's overflow. A record's has the record's name.
+	laneOverflow = "(lane) "
+	// These start the resources of the two kinds of wait.
+	roomAt     = "(room at) "
+	recoveryOf = "(recovery of) "
+
+	// maxOverflowWaitUs is how long one command waits before it is turned away, so that its caller hears why. It bounds a retry hint too.
+	maxOverflowWaitUs = 30_000_000
+)
+
+// awaitRoom returns what a command that has just arrived, or has waited only here, must wait for. It may abort the attempt instead.
+func (m *Machine) awaitRoom(t *attempts.Attempt, w *wire.Wait) *claims.Blocker {
+	switch body := w.Command.Body.(type) {
+	case *wire.Command_Begin:
+		if queue := m.awaitedAtBegin(t); queue != "" {
+			return m.awaitCall(t, w, queue)
+		}
+	case *wire.Command_UseLane:
+		service := body.UseLane
+		if m.intents.State(service) == intents.Full && !m.overflow.IsCalled(t.Id.Workflow) {
+			return m.awaitCall(t, w, laneOverflow+service)
+		}
+		return m.awaitRecovery(t, w, service)
+	case *wire.Command_Seal:
+		// As an intent it could not be aborted until the database was back. A repair or a yes has cost too much to be turned away.
+		isNew := t.Repairs == 0 && body.Seal.Ask == nil
+		if decider := body.Seal.Decider; decider != nil && decider.Kind == wire.Decider_LANE && isNew && !m.refusesWithoutCalling() {
+			for _, service := range decider.Databases {
+				if m.intents.State(service).Halted() {
+					return m.awaitRecovery(t, w, service)
+				}
+			}
+			return m.awaitRecovery(t, w, decider.Service)
+		}
+	}
+	return nil
+}
+
+// awaitedAtBegin returns the queue that has yet to call an attempt's id, or "" if there is none or the attempt is under way.
+func (m *Machine) awaitedAtBegin(t *attempts.Attempt) string {
+	if t.Incarnation > 0 || t.Timestamp != 0 || len(t.PendingCalls) > 0 {
+		return ""
+	}
+	return m.overflow.Awaited(t.Id.Workflow)
+}
+
+func (m *Machine) awaitCall(t *attempts.Attempt, w *wire.Wait, queue string) *claims.Blocker {
+	hasPlace := m.overflow.Join(queue, t.Id.Workflow)
+	// One that arrives long before its turn waits in its caller, so that an overflow does not collect open attempts.
+	early := w.SinceUs == m.log.ClockUs && m.overflow.SoonestUs(t.Id.Workflow) > m.log.Settings.QueueUs
+	if !hasPlace || early || !m.mayWait(t, w, queue) {
+		m.turnAway(t, queue)
+		return nil
+	}
+	return &claims.Blocker{Resource: roomAt + queue, InOverflow: true}
+}
+
+func (m *Machine) awaitRecovery(t *attempts.Attempt, w *wire.Wait, service string) *claims.Blocker {
+	if !m.intents.State(service).Halted() {
+		return nil
+	}
+	if queue := laneOverflow + service; !m.mayWait(t, w, queue) {
+		m.turnAway(t, queue)
+		return nil
+	}
+	return &claims.Blocker{Resource: recoveryOf + service, InOverflow: true}
+}
+
+// mayWait is false for a submitted workflow that is not sealed. That waits as a submission, with its recorded steps.
+// Otherwise those that need one database would take every slot of their workers.
+func (m *Machine) mayWait(t *attempts.Attempt, w *wire.Wait, queue string) bool {
+	if service, isLane := strings.CutPrefix(queue, laneOverflow); isLane && m.intents.State(service) == intents.Stopped {
+		return false
+	}
+	return (t.Id.Grant == 0 || w.Command.GetSeal() != nil) && !m.hasWaitedEnough(t, w)
+}
+
+// hasWaitedEnough leaves half of an attempt's time for its work.
+func (m *Machine) hasWaitedEnough(t *attempts.Attempt, w *wire.Wait) bool {
+	return m.log.ClockUs-w.SinceUs >= min(maxOverflowWaitUs, (t.Id.DeadlineUs-w.SinceUs)/2)
+}
+
+// overflows reports whether a seal is a newcomer to a record that has too many repairs queued already.
+func (m *Machine) overflows(t *attempts.Attempt, w *wire.Wait) bool {
+	others, limit := m.claims.SealQueue(w)
+	return t.Repairs == 0 && limit > 0 && others >= limit && !m.overflow.IsCalled(t.Id.Workflow)
+}
+
+func (m *Machine) turnAway(t *attempts.Attempt, queue string) {
+	m.overflow.Join(queue, t.Id.Workflow)
+	m.submissions.NoteRefusal(queue, t.Id.Workflow)
+	reason := tooManyOverwrites(queue)
+	if service, isLane := strings.CutPrefix(queue, laneOverflow); isLane {
+		reason = m.intents.Refusal(service)
+	}
+	if t.Id.Grant == 0 { // a submission is started when it is called
+		afterUs := min(m.overflow.SoonestUs(t.Id.Workflow), maxOverflowWaitUs)
+		m.overflow.ExpectAfter(t.Id.Workflow, afterUs)
+		reason.RetryAfterMs = max(reason.RetryAfterMs, uint32(afterUs/1000))
+	}
+	m.abort(t, reason)
+}
+
+func tooManyOverwrites(record string) *api.Error {
+	return api.Errorf(api.Error_OVERLOADED, "too many workflows are waiting to overwrite %s", record)
+}
+
+// closedLanes lists the databases for which a gateway must log a run's use.
+func (m *Machine) closedLanes() (services []string) {
+	for _, service := range m.intents.Lanes() {
+		if m.intents.State(service) != intents.Open && !m.refusesWithoutCalling() {
+			services = append(services, service)
+		}
+	}
+	return services
+}
+
+// tendOverflows is part of each sweep, and comes before SweptUs moves.
+func (m *Machine) tendOverflows() {
+	m.overflow.Sweep()
+	for _, service := range m.intents.Lanes() {
+		if m.intents.State(service) != intents.Stalled {
+			m.claims.WakeWaitersOnName(recoveryOf + service)
+		}
+	}
+}
+
+// wakeThoseThatWaitedEnough looks at every wait, so it is done only once a second.
+func (m *Machine) wakeThoseThatWaitedEnough() {
+	for w, t := range m.claims.Waiting() {
+		if w.InOverflow && m.hasWaitedEnough(t, w) {
+			m.claims.Wake(t)
+		}
+	}
+}
+
+func (m *Machine) paceOf(queue string) (pace overflow.Pace) {
+	service, isLane := strings.CutPrefix(queue, laneOverflow)
+	if !isLane {
+		pace.WaitUs, pace.TurnUs = m.claims.Pace(queue)
+		return pace
+	}
+	pace.Halted = m.intents.State(service).Halted()
+	pace.WaitUs, pace.TurnUs = m.intents.Pace(service)
+	return pace
+}
+
+func (m owner) PaceOf(queue string) overflow.Pace { return m.paceOf(queue) }
+
+func (m owner) Present(workflow string) bool {
+	return len(m.attempts.Branches(workflow)) > 0 || m.submissions.Get(workflow) != nil
+}
+
+func (m owner) AwaitsCall(workflow string) bool { return m.overflow.Awaited(workflow) != "" }
+
+func (m owner) Called(workflow string) {
+	for _, t := range m.attempts.Branches(workflow) {
+		m.claims.Wake(t)
+	}
+	m.submissions.Call(workflow)
+}

@@ -1,0 +1,86 @@
+package overflow
+
+import (
+	"cmp"
+	"slices"
+
+	"sluice/internal/transport/wire"
+)
+
+// A queue calls one place for each of its turns while it is under half full, and one in every eight turns above that.
+//
+// Newcomers get the rest, although they came later. A newcomer to a record has done its work when it is refused, so strict
+// order would have every workflow run twice. Cores that were over half busy before a burst would then never catch up.
+const turnsPerCallWhenBusy = 8
+
+// expectedBackUs is how long an absent workflow counts as on its way. To call one that has gone takes no turn.
+const expectedBackUs = 8_000_000
+
+// Pace is how a queue is moving.
+type Pace struct {
+	Halted bool  // it takes nobody
+	WaitUs int64 // how long a newcomer can expect to wait in it
+	TurnUs int64 // how long it takes for each, or 0 if that is not known
+}
+
+// SoonestUs estimates how long a workflow must wait for its call, if its queue gets no newcomers. It is 0 while that is halted.
+// The places ahead are not counted, but taken to be spread evenly over their positions.
+func (o *Table) SoonestUs(workflow string) int64 {
+	p := o.find(workflow)
+	waiting := o.waiting[p.GetQueue()]
+	if waiting == nil {
+		return 0
+	}
+	pace := o.owner.PaceOf(p.Queue)
+	first, _ := waiting.Min()
+	last, _ := waiting.Max()
+	if pace.Halted || first == last {
+		return 0
+	}
+	ahead := uint64(waiting.Len()-1) * (p.Position - first.Position) / (last.Position - first.Position)
+	return int64(ahead) * pace.TurnUs
+}
+
+func (o *Table) callAll() {
+	if o.queues.Len() == 0 {
+		return
+	}
+	for _, q := range slices.SortedFunc(o.queues.All(), func(a, b *wire.OverflowRow) int { return cmp.Compare(a.Queue, b.Queue) }) {
+		o.queues.Edit(q.Queue)
+		o.call(q, o.owner.PaceOf(q.Queue))
+		if o.waiting[q.Queue] == nil {
+			o.queues.Delete(q.Queue)
+		}
+	}
+}
+
+func (o *Table) call(q *wire.OverflowRow, pace Pace) {
+	nowUs := o.log.ClockUs
+	if pace.Halted {
+		q.CalledUs, q.BusyUs = nowUs, nowUs
+		return
+	}
+	if pace.WaitUs > 0 {
+		q.BusyUs = nowUs
+	}
+	everyUs := callEveryUs(pace, nowUs-q.BusyUs, o.log.Settings.QueueUs)
+	q.CalledUs = max(q.CalledUs, o.log.SweptUs-everyUs) // the time that passed at a slower pace is not made up for
+	for calls := 0; calls < maxSweptPlaces && o.waiting[q.Queue] != nil && q.CalledUs+everyUs <= nowUs; calls++ {
+		p, _ := o.waiting[q.Queue].Min()
+		if nowUs-p.SeenUs < expectedBackUs || o.owner.Present(p.Workflow) {
+			q.CalledUs += everyUs
+		}
+		o.see(p, "", nowUs)
+		o.owner.Called(p.Workflow)
+	}
+}
+
+// callEveryUs is the time between two calls, for a queue in which nobody has waited for idleUs, and that is full at a wait of fullUs.
+//
+// A turn is measured only while workflows take turns. So an idle queue calls ever faster, or it would keep the pace of its worst moment.
+func callEveryUs(pace Pace, idleUs, fullUs int64) int64 {
+	if pace.WaitUs > fullUs/2 {
+		return pace.TurnUs * turnsPerCallWhenBusy
+	}
+	return pace.TurnUs / (1 + idleUs/max(1, fullUs))
+}
