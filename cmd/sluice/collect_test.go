@@ -17,32 +17,52 @@ import (
 	"sluice/internal/lab/workload"
 )
 
+// machines stands for those of a run in parts.
+type machines struct {
+	t           *testing.T
+	binary, dir string
+	env         []string
+	ports       *cluster.Group
+}
+
+func newMachines(t *testing.T) *machines {
+	m := &machines{t: t, binary: testbuild.Sluice(t), dir: t.TempDir(), env: os.Environ()}
+	var err error
+	m.ports, _, err = cluster.NewGroup(t.Context(), m.binary, m.dir)
+	m.must(err)
+	return m
+}
+
+func (m *machines) must(err error) {
+	m.t.Helper()
+	if err != nil {
+		m.t.Fatal(err)
+	}
+}
+
+func (m *machines) free() string {
+	addr, err := m.ports.FreeAddr()
+	m.must(err)
+	return addr
+}
+
+func (m *machines) start(ctx context.Context, format string, args ...any) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, m.binary, strings.Fields(fmt.Sprintf(format, args...))...)
+	cmd.Env, cmd.Stdout, cmd.Stderr = m.env, m.t.Output(), m.t.Output()
+	if cmd.Args[1] == "database" { // which has data to remove
+		cmd.Cancel = func() error { return cmd.Process.Signal(os.Interrupt) }
+	}
+	m.must(cmd.Start())
+	m.t.Cleanup(func() { _ = cmd.Wait() })
+	return cmd
+}
+
 // The commands are those of "On separate machines" in docs/bench.md, with a directory in place of each machine.
 func TestARunInPartsIsCollectedAndChecked(t *testing.T) {
 	t.Parallel()
-	must := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-	dir := t.TempDir()
-	binary, config, reportPath := testbuild.Sluice(t), filepath.Join(dir, "sluice.toml"), filepath.Join(dir, "report.json")
-	ports, _, err := cluster.NewGroup(t.Context(), binary, dir)
-	must(err)
-	free := func() string {
-		addr, err := ports.FreeAddr()
-		must(err)
-		return addr
-	}
-	collector, gateway, env := free(), free(), os.Environ()
-	start := func(ctx context.Context, format string, args ...any) *exec.Cmd {
-		cmd := exec.CommandContext(ctx, binary, strings.Fields(fmt.Sprintf(format, args...))...)
-		cmd.Env, cmd.Stdout, cmd.Stderr = env, t.Output(), t.Output()
-		must(cmd.Start())
-		t.Cleanup(func() { _ = cmd.Wait() })
-		return cmd
-	}
+	m := newMachines(t)
+	must, free, start, binary, dir := m.must, m.free, m.start, m.binary, m.dir
+	collector, gateway, config, reportPath := free(), free(), filepath.Join(dir, "sluice.toml"), filepath.Join(dir, "report.json")
 	const file, size = "--workload testdata/parts.toml", "--ramp 20,40 --step 1500ms"
 	ctx, on := t.Context(), func(machine string) string { return "--collector " + collector + " --machine " + machine }
 
@@ -50,7 +70,7 @@ func TestARunInPartsIsCollectedAndChecked(t *testing.T) {
 	for _, service := range workload.ServiceNames {
 		addr, frontend := free(), free()
 		stubs, frontends = append(stubs, service+"=http://"+addr), append(frontends, service+"="+frontend)
-		env = append(env, strings.ToUpper(service)+"_URL=http://"+frontend)
+		m.env = append(m.env, strings.ToUpper(service)+"_URL=http://"+frontend)
 		start(ctx, "stub %s %s %s --seed 1 --listen %s --out %s/s", service, on("s"), file, addr, dir)
 	}
 	start(ctx, "stub-frontend %s --stubs %s --listen %s", on("f"), strings.Join(stubs, ","), strings.Join(frontends, ","))

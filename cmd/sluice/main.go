@@ -54,7 +54,8 @@ func rootCommand() *cobra.Command {
 	addGroup(root, "See and steer it:", append(adminCommands(), recordsCommand())...)
 	addGroup(root, "Measure and check it:", benchCommand(), checkCommand(), simCommand(), cliffsCommand(), ageCommand())
 	addGroup(root, "The parts of a bench, for separate machines:",
-		collectCommand(), monitorCommand(), workerCommand(), stubCommand(), stubFrontendCommand(), stubConfigCommand())
+		collectCommand(), monitorCommand(), workerCommand(), stubCommand(), stubFrontendCommand(), stubConfigCommand(),
+		databaseCommand(), inZoneCommand())
 	return root
 }
 

@@ -43,6 +43,8 @@ func collectCommand() *cobra.Command {
 	}
 	runFlags(cmd, &c.Setup, &c.GatewayAddrs)
 	stubsFlag(cmd, &c.Stubs)
+	databasesFlag(cmd, &c.Databases)
+	durableFlag(cmd, &c.Setup)
 	claimsFlag(cmd, &c.Claims)
 	reportFlags(cmd, &c.Options)
 	flags := cmd.Flags()
@@ -127,6 +129,9 @@ func workerCommand() *cobra.Command {
 			if options.Workload, _, err = setup.Load(); err != nil {
 				return err
 			}
+			if options.Caller {
+				options.Name, options.Workers = bench.Caller, bench.CallerConnections(options.Workload)
+			}
 			if options.Workers == nil {
 				options.Workers = load.Part(load.AllWorkers(options.Workload), i, n)
 			}
@@ -136,10 +141,11 @@ func workerCommand() *cobra.Command {
 			p.Role, p.Name = cluster.Worker, options.Name
 			return p.run(cmd.Context(), options.Dir, func() (err error) {
 				if p.Collector != "" {
-					options.RunInterpreter = p.RunChild
+					options.RunInterpreter, options.Exposed = p.RunChild, len(options.Workload.Faults) > 0
 					if options.Start, err = bench.AskStart(cmd.Context(), &p.Monitor, setup, n); err != nil {
 						return err
 					}
+					go bench.AwaitDismissal(cmd.Context(), &p.Monitor, options.Dir)
 				}
 				return load.Run(cmd.Context(), options)
 			})
@@ -200,6 +206,7 @@ func stubCommand() *cobra.Command {
 			fmt.Fprintf(cmd.OutOrStdout(), "%s stub on http://%s\n", args[0], listener.Addr())
 			return p.run(cmd.Context(), out, func() error {
 				if p.Collector != "" {
+					server.RTT = 0 // The network is real.
 					return server.ServeUntilFinished(cmd.Context(), listener)
 				}
 				return server.Serve(cmd.Context(), listener)
@@ -229,7 +236,7 @@ func stubFrontendCommand() *cobra.Command {
 			"See docs/bench.md.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			p.Role, p.Name = cluster.Frontend, "frontend-"+listen[workload.Ledger]
+			p.Role, p.Name = cluster.Frontend, "frontend-"+listen[workload.Carrier]
 			return p.run(cmd.Context(), "", func() error { return stubs.ServeFrontends(cmd.Context(), listen) })
 		},
 	}
@@ -243,6 +250,7 @@ func stubFrontendCommand() *cobra.Command {
 func stubConfigCommand() *cobra.Command {
 	var stubs bench.Stubs
 	var setup bench.Setup
+	var databases bench.Databases
 	var claims string
 	cmd := &cobra.Command{
 		Use:   "stub-config",
@@ -255,7 +263,7 @@ func stubConfigCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			config, err := stubs.Config(w, claims)
+			config, err := stubs.Config(w, databases, claims)
 			if err != nil {
 				return err
 			}
@@ -266,6 +274,7 @@ func stubConfigCommand() *cobra.Command {
 	cmd.Flags().StringVar(&setup.File, "workload", "", "the workload `file`")
 	sizeFlags(cmd, &setup)
 	stubsFlag(cmd, &stubs)
+	databasesFlag(cmd, &databases)
 	claimsFlag(cmd, &claims)
 	requireFlags(cmd, "workload")
 	return cmd

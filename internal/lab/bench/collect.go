@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,14 +12,18 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"sluice/api"
 	"sluice/internal/lab/cluster"
+	"sluice/internal/lab/fault"
 	"sluice/internal/lab/history"
-	"sluice/internal/lab/workload"
+	"sluice/internal/lab/load"
 )
 
 // Collection describes a run whose parts are started by hand, on any machines.
@@ -28,6 +33,7 @@ type Collection struct {
 	Parts        int // how many processes of workers there are
 	GatewayAddrs []string
 	Stubs        Stubs
+	Databases    Databases
 	// ClockError is the least that the checker allows. It allows more if the parts' probes call for that.
 	ClockError time.Duration
 	// UnseenFaults says that things may be broken in ways that stop no process, such as a slow disk or a partial
@@ -36,18 +42,19 @@ type Collection struct {
 }
 
 // Collect is the end at which a run on separate machines comes together. It sets the start of the load once every part
-// is ready, records what the parts report, waits for the drain, takes in the logs, checks the run and prints its
-// figures. It starts and stops no process.
+// is ready, plays the outsiders, records what the parts report, waits for the drain, takes in the logs, checks the run
+// and prints its figures. It starts and stops no process.
 func Collect(ctx context.Context, c Collection) error {
-	if err := c.Stubs.validate(); err != nil {
-		return err
-	}
 	if c.Parts < 1 {
 		return fmt.Errorf("--parts must be at least 1, not %d", c.Parts)
 	}
+	c.RTT = new(time.Duration) // The network is real.
 	return inDirectory(ctx, c.Options, func(r *run) (err error) {
-		if !RunsInParts(r.workload) {
-			return ErrLocalOnly
+		if r.hosts, err = c.Databases.hosts(r.workload); err != nil {
+			return err
+		}
+		if err := c.Stubs.validate(r.workload); err != nil {
+			return err
 		}
 		if r.admin, err = cluster.DialAdmin(c.GatewayAddrs, nil); err != nil {
 			return err
@@ -81,7 +88,9 @@ func (k *collector) routes() http.Handler {
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /clock", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, history.Now()) })
 	routes.HandleFunc("POST /readings", func(_ http.ResponseWriter, r *http.Request) { k.parts.listen(r.Body) })
-	routes.HandleFunc("GET /start/{name}/{setup}", k.tellStart)
+	routes.HandleFunc("GET /start", k.tellStart)
+	routes.HandleFunc("GET /start/{name}/{setup}", k.admit)
+	routes.HandleFunc("GET /caller-finished", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, k.hasSeen("workers/"+Caller)) })
 	routes.HandleFunc("PUT /logs/{kind}/{name}", k.takeLog)
 	return routes
 }
@@ -102,7 +111,7 @@ func (k *collector) record(ctx context.Context) error {
 	watching.Go(func() { manifest.Samples = k.sample(watch, k.parts.sample) })
 	watching.Go(func() { changes = k.watchReplicas(watch) })
 	watching.Go(func() { manifest.Counters = k.count(watch, k.parts.counts) })
-	err := k.awaitAll(ctx, "workers", k.workerNames(), k.workload.Duration()+k.workload.Patience+10*time.Minute)
+	played, err := k.awaitLoad(ctx)
 	var settled history.Manifest
 	if err == nil {
 		k.announce("every workflow has ended; waiting for the last effects")
@@ -114,17 +123,40 @@ func (k *collector) record(ctx context.Context) error {
 		return err
 	}
 	manifest.Stuck, manifest.Parked = settled.Stuck, settled.Parked
-	manifest.Faults = k.parts.faults(k.start)
+	manifest.Faults = append(k.parts.faults(k.start), played.Faults...)
+	slices.SortFunc(manifest.Faults, func(a, b history.Fault) int { return cmp.Compare(a.At, b.At) })
 	manifest.ClockError = max(k.settings.ClockError, k.parts.clockError(k.start))
 	manifest.Notes = append(manifest.Notes, fmt.Sprintf("the checker allowed the clocks to differ by %v", manifest.ClockError))
-	manifest.Notes = append(manifest.Notes, changes...)
-	if err := errors.Join(history.WriteManifest(k.dir, manifest), k.stubs.Finish(ctx)); err != nil {
+	manifest.Notes = slices.Concat(manifest.Notes, changes, played.Notes)
+	if err := errors.Join(history.WriteManifest(k.dir, manifest), k.stubs.Finish(ctx), k.readDatabases(ctx)); err != nil {
 		return err
 	}
-	return k.awaitAll(ctx, "stubs", workload.ServiceNames, 10*time.Minute)
+	return k.awaitAll(ctx, "stubs", k.workload.Stubs(), 10*time.Minute)
+}
+
+// awaitLoad returns once every process of workers has sent its log, with the faults that the databases have played.
+func (k *collector) awaitLoad(ctx context.Context) (played fault.Record, err error) {
+	databases := map[string]*fault.Database{}
+	for service, hosts := range k.hosts {
+		databases[service] = &fault.Database{Elsewhere: hosts}
+	}
+	loading, ctx := errgroup.WithContext(ctx)
+	loading.Go(func() error { return k.playOutsiders(ctx) })
+	loading.Go(func() (err error) {
+		played, err = fault.PlayOnDatabases(ctx, k.workload, k.start, databases, k.announce)
+		return err
+	})
+	loading.Go(func() error {
+		return k.awaitAll(ctx, "workers", k.workerNames(), k.workload.Duration()+k.workload.Patience+10*time.Minute)
+	})
+	err = loading.Wait()
+	return played, err
 }
 
 func (k *collector) workerNames() (names []string) {
+	if k.workload.Durable {
+		names = []string{Caller}
+	}
 	for i := range k.settings.Parts {
 		names = append(names, fmt.Sprint("workers-", i+1))
 	}
@@ -132,6 +164,11 @@ func (k *collector) workerNames() (names []string) {
 }
 
 func (k *collector) awaitReadiness(ctx context.Context) error {
+	for _, hosts := range k.hosts {
+		if err := hosts.AwaitReady(ctx); err != nil {
+			return err
+		}
+	}
 	for _, url := range k.stubs {
 		if err := cluster.AwaitHTTP(ctx, url+"/control/health"); err != nil {
 			return err
@@ -183,17 +220,25 @@ func (k *collector) note(what string) bool {
 	return isNew
 }
 
-// tellStart answers a process of workers once all parts are ready. It refuses one that would repeat arrivals.
-func (k *collector) tellStart(w http.ResponseWriter, r *http.Request) {
-	ours, err := k.Setup.fingerprint(k.settings.Parts)
+// admit answers a process of workers once all parts are ready. It refuses one that would repeat arrivals.
+func (k *collector) admit(w http.ResponseWriter, r *http.Request) {
+	parts, makesArrivals := k.settings.Parts, !k.workload.Durable
+	if r.PathValue("name") == Caller {
+		parts, makesArrivals = 1, true
+	}
+	ours, err := k.Setup.fingerprint(parts)
 	if err != nil || ours != r.PathValue("setup") {
 		http.Error(w, "the collector has another workload, seed, size, SDK or number of parts", http.StatusConflict)
 		return
 	}
-	if !k.note("ready/" + r.PathValue("name")) {
+	if !k.note("ready/"+r.PathValue("name")) && makesArrivals {
 		http.Error(w, "a process of that name has started already, and would send the same workflows", http.StatusConflict)
 		return
 	}
+	k.tellStart(w, r)
+}
+
+func (k *collector) tellStart(w http.ResponseWriter, r *http.Request) {
 	select {
 	case <-k.started:
 		fmt.Fprint(w, k.start.UnixMilli())
@@ -207,7 +252,21 @@ func AskStart(ctx context.Context, monitor *cluster.Monitor, setup Setup, parts 
 	if err != nil {
 		return time.Time{}, err
 	}
-	answer, err := cluster.Fetch(ctx, http.MethodGet, monitor.URL("start/"+monitor.Name+"/"+fingerprint), nil)
+	return awaitStart(ctx, monitor.URL("start/"+monitor.Name+"/"+fingerprint))
+}
+
+// AwaitDismissal tells the workers of a run directory to stop, once their caller has finished.
+func AwaitDismissal(ctx context.Context, monitor *cluster.Monitor, dir string) {
+	for cluster.Sleep(ctx, 500*time.Millisecond) == nil {
+		answer, _ := cluster.Fetch(ctx, http.MethodGet, monitor.URL("caller-finished"), nil) // The next try will do.
+		if string(answer) == "true" && load.Dismiss(dir) == nil {
+			return
+		}
+	}
+}
+
+func awaitStart(ctx context.Context, url string) (time.Time, error) {
+	answer, err := cluster.Fetch(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return time.Time{}, err
 	}
@@ -217,12 +276,15 @@ func AskStart(ctx context.Context, monitor *cluster.Monitor, setup Setup, parts 
 
 // fingerprint stands for all that decides which workflows a process of workers runs.
 func (s Setup) fingerprint(parts int) (string, error) {
-	_, content, err := s.Load()
-	sum := crc32.ChecksumIEEE(fmt.Appendln(content, s.Seed, s.Scale, s.For, s.Ramp.Rates, s.Ramp.Step, s.SDK, parts))
-	return fmt.Sprintf("%08x", sum), err
+	w, content, err := s.Load()
+	if err != nil {
+		return "", err
+	}
+	sum := crc32.ChecksumIEEE(fmt.Appendln(content, s.Seed, s.Scale, s.For, s.Ramp.Rates, s.Ramp.Step, s.SDK, w.Durable, parts))
+	return fmt.Sprintf("%08x", sum), nil
 }
 
-var logName = regexp.MustCompile(`^(workers|stubs)/[\w-]+$`)
+var logName = regexp.MustCompile(`^(workers|stubs)/[\w-]+(\.\d+)?$`)
 
 func (k *collector) takeLog(w http.ResponseWriter, r *http.Request) {
 	what := r.PathValue("kind") + "/" + r.PathValue("name")

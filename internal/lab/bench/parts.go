@@ -117,7 +117,7 @@ func (ps *parts) counts(context.Context) (all []history.ProcessCounts) {
 	return all
 }
 
-// faults lists, in order, the times since a moment at which one of the runtime's processes fell silent.
+// faults lists the times since a moment at which one of the runtime's processes fell silent.
 func (ps *parts) faults(from time.Time) (all []history.Fault) {
 	ps.each(func(p *part) {
 		if !cluster.Role(p.Process.Role).Runtime() {
@@ -129,9 +129,7 @@ func (ps *parts) faults(from time.Time) (all []history.Fault) {
 			all = append(all, p.gap(workload.Kill, history.At(p.heard)))
 		}
 	})
-	all = slices.DeleteFunc(all, func(f history.Fault) bool { return f.At < history.At(from) })
-	slices.SortFunc(all, func(a, b history.Fault) int { return cmp.Compare(a.At, b.At) })
-	return all
+	return slices.DeleteFunc(all, func(f history.Fault) bool { return f.At < history.At(from) })
 }
 
 // clockError is the most by which the clocks of two machines that write the history can have differed since a moment.

@@ -10,14 +10,7 @@ import (
 
 	"sluice/internal/lab/fault"
 	"sluice/internal/lab/postgres"
-	"sluice/internal/lab/workload"
 )
-
-// ErrLocalOnly is the answer to a workload that needs parts which only `sluice bench` starts.
-var ErrLocalOnly = errors.New("a workload with PostgreSQL or outsiders cannot be run in parts: use sluice bench")
-
-// RunsInParts reports whether the workload needs nothing but stubs and workers.
-func RunsInParts(w *workload.Workload) bool { return w.Store == workload.Stub && len(w.Outsiders) == 0 }
 
 // startDatabases starts and fills each service that is in PostgreSQL.
 func (r *run) startDatabases(ctx context.Context) (err error) {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/http"
 	"strings"
@@ -20,15 +21,21 @@ import (
 // Stubs holds the URL of each stub service, by its name.
 type Stubs map[string]string
 
-// Config returns the gateways' configuration for these stubs, or for front ends if there are none.
-func (s Stubs) Config(w *workload.Workload, claims string) ([]byte, error) {
-	if !RunsInParts(w) {
-		return nil, ErrLocalOnly
+// Config returns the gateways' configuration for some databases and these stubs, or front ends if there are no stubs.
+func (s Stubs) Config(w *workload.Workload, databases Databases, claims string) ([]byte, error) {
+	hosts, err := databases.hosts(w)
+	if err = errors.Join(err, checkClaims(claims)); err != nil {
+		return nil, err
+	}
+	urls := map[string]string{}
+	maps.Copy(urls, s)
+	for service := range hosts {
+		urls[service] = hosts[service].URL()
 	}
 	if len(s) == 0 {
-		return stub.FrontendConfig(w, nil, claims), checkClaims(claims)
+		return stub.FrontendConfig(w, urls, claims), nil
 	}
-	return stub.Config(w, s, claims), errors.Join(s.validate(), checkClaims(claims))
+	return stub.Config(w, urls, claims), s.validate(w)
 }
 
 func checkClaims(claims string) error {
@@ -38,8 +45,8 @@ func checkClaims(claims string) error {
 	return nil
 }
 
-func (s Stubs) validate() error {
-	for _, name := range workload.ServiceNames {
+func (s Stubs) validate(w *workload.Workload) error {
+	for _, name := range w.Stubs() {
 		if s[name] == "" {
 			return fmt.Errorf("--stubs lacks %s=URL", name)
 		}

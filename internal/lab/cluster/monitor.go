@@ -15,6 +15,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -32,7 +33,7 @@ const (
 )
 
 // Monitor reports on one process of a run on separate machines, and on its machine, to the run's collector.
-// It only sends: a collector's answers are a clock reading and the start of the load, and never an instruction.
+// It only sends: a collector's answers are a clock reading and the start and end of the load, and never an instruction.
 type Monitor struct {
 	Collector string // host:port
 	Machine   string // the default is the host's name
@@ -94,15 +95,28 @@ func (m *Monitor) Follow(pid int) { m.pid.Store(int64(pid)) }
 
 // RunChild runs a program to its end, and reports on it in place of this process. SIGTERM is passed on when ctx ends.
 func (m *Monitor) RunChild(ctx context.Context, cmd *exec.Cmd) error {
-	runtime.LockOSThread() // Linux signals the child when the thread that forked it ends.
-	defer runtime.UnlockOSThread()
-	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = os.Stdout, os.Stderr, childAttributes()
-	if err := cmd.Start(); err != nil {
+	exited, err := StartChild(ctx, cmd)
+	if err != nil {
 		return err
 	}
 	m.Follow(cmd.Process.Pid)
-	defer context.AfterFunc(ctx, func() { _ = cmd.Process.Signal(syscall.SIGTERM) })()
-	return cmd.Wait()
+	return <-exited
+}
+
+// StartChild starts a program that shares this process's output. It gets SIGTERM when ctx ends, and on Linux it dies with this process.
+func StartChild(ctx context.Context, cmd *exec.Cmd) (exited <-chan error, err error) {
+	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = os.Stdout, os.Stderr, childAttributes()
+	started, ended := make(chan error), make(chan error, 1)
+	go func() {
+		runtime.LockOSThread() // Linux signals the child when the thread that forked it ends.
+		err := cmd.Start()
+		started <- err
+		if err == nil {
+			defer context.AfterFunc(ctx, func() { _ = cmd.Process.Signal(syscall.SIGTERM) })()
+			ended <- cmd.Wait()
+		}
+	}()
+	return ended, <-started
 }
 
 // URL is that of a path on the collector.
@@ -209,14 +223,22 @@ func (m *Monitor) probeClock(ctx context.Context) {
 	}
 }
 
+// sendLogs sends the log of each of the process's lives. The first goes last, since that is the one which the collector waits for.
 func (m *Monitor) sendLogs(ctx context.Context, dir string) error {
-	path := history.LogPath(dir, m.Role == Worker, m.Name)
+	later, err := filepath.Glob(history.LogPath(dir, m.Role == Worker, m.Name+".*"))
+	for _, path := range append(later, history.LogPath(dir, m.Role == Worker, m.Name)) {
+		err = errors.Join(err, m.sendLog(ctx, path))
+	}
+	return err
+}
+
+func (m *Monitor) sendLog(ctx context.Context, path string) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	_, err = Fetch(ctx, http.MethodPut, m.URL("logs/"+filepath.Base(filepath.Dir(path))+"/"+m.Name), file)
+	_, err = Fetch(ctx, http.MethodPut, m.URL("logs/"+filepath.Base(filepath.Dir(path))+"/"+strings.TrimSuffix(filepath.Base(path), ".log")), file)
 	return err
 }
 

@@ -28,6 +28,7 @@ const (
 	Gateway  Role = "gateway"
 	Home     Role = "home" // a replica of a home
 	Stub     Role = "stub"
+	Database Role = "database"
 	Frontend Role = "frontend" // of the stubs
 	Worker   Role = "worker"
 )

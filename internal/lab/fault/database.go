@@ -16,6 +16,8 @@ import (
 // Database is those servers of a service in PostgreSQL that run on this machine. Either may be nil.
 type Database struct {
 	Primary, Standby *postgres.Server
+	// Elsewhere is set to only watch a database whose servers play its faults themselves.
+	Elsewhere postgres.Hosts
 
 	down       sync.Mutex // held from a fault until the database is back
 	failedOver bool
@@ -32,6 +34,13 @@ func (d *Database) serving() *postgres.Server {
 		return d.Standby
 	}
 	return d.Primary
+}
+
+// PlayOnDatabases plays only those of a workload's faults that hit some databases.
+func PlayOnDatabases(ctx context.Context, w *workload.Workload, start time.Time, databases map[string]*Database, say func(string)) (Record, error) {
+	schedule := NewSchedule(w, 0) // None of these has a target to draw.
+	schedule.Events = slices.DeleteFunc(schedule.Events, func(e Event) bool { return databases[string(e.Target)] == nil })
+	return (&Injector{Schedule: schedule, Start: start, Databases: databases, Say: say}).Run(ctx)
 }
 
 // playOnDatabase plays a kill, an outage or a failover. The fault counts as undone once the database
@@ -77,6 +86,8 @@ func (d *Database) do(action workload.Action) {
 
 func (d *Database) undo(ctx context.Context, action workload.Action) error {
 	switch server := d.serving(); {
+	case d.Elsewhere != nil:
+		return d.Elsewhere.AwaitWritable(ctx)
 	case server == nil:
 	case action == workload.Kill:
 		return server.Start(ctx)

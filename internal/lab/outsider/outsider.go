@@ -52,7 +52,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		if p.pools[service], err = pgxpool.New(ctx, hosts.WritableURL()+"&application_name=outsider&pool_max_conns=100"); err != nil {
 			return err
 		}
-		defer p.pools[service].Close()
+		defer func() { go p.pools[service].Close() }() // which waits a long time for a frozen primary
 	}
 	if p.log, err = history.CreateOutsiderLog(p.Dir); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,7 +31,7 @@ var settings = []string{
 
 // Server is one PostgreSQL server. It is safe for concurrent use.
 type Server struct {
-	Addr string
+	Addr string // at which this machine reaches it
 	// URL connects as the superuser.
 	URL string
 
@@ -44,11 +45,13 @@ type Server struct {
 
 // NewServer makes the directory of a server that will serve on addr and log to logPath. Call Lead or Follow next.
 func NewServer(addr, logPath string) (*Server, error) {
-	s := &Server{Addr: addr, URL: Hosts{addr}.URL(), logPath: logPath}
+	s := &Server{logPath: logPath}
 	var err error
 	if s.host, s.port, err = net.SplitHostPort(addr); err != nil {
 		return nil, err
 	}
+	s.Addr = net.JoinHostPort(cmp.Or(s.host, "127.0.0.1"), s.port)
+	s.URL = Hosts{s.Addr}.URL()
 	if s.binaries, err = findBinaries(); err != nil {
 		return nil, err
 	}
@@ -139,7 +142,7 @@ func (s *Server) Start(ctx context.Context) error {
 func (s *Server) launch() (exited <-chan struct{}, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	args := []string{"-h", s.host, "-p", s.port}
+	args := []string{"-h", cmp.Or(s.host, "*"), "-p", s.port}
 	for _, setting := range settings {
 		args = append(args, "-c", setting)
 	}

@@ -38,16 +38,30 @@ const (
 
 // AwaitReady waits until the primary has been filled, and its commits wait for the standby if it has one.
 func (h Hosts) AwaitReady(ctx context.Context) error {
+	if len(h) > 1 {
+		return h.await(ctx, h[:1].URL(), hasStandby)
+	}
+	return h.await(ctx, h.URL(), isFilled)
+}
+
+// AwaitWritable waits until one of the servers takes writes. It asks each on its own, since one may be frozen.
+func (h Hosts) AwaitWritable(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan error, len(h))
+	for _, addr := range h {
+		go func() { answers <- h.await(ctx, Hosts{addr}.URL(), "SELECT NOT pg_is_in_recovery()") }()
+	}
+	return <-answers
+}
+
+func (h Hosts) await(ctx context.Context, url, question string) error {
 	const patience = 10 * time.Minute
 	ctx, cancel := context.WithTimeoutCause(ctx, patience, fmt.Errorf("PostgreSQL at %s was not ready within %v", h, patience))
 	defer cancel()
-	question := isFilled
-	if len(h) > 1 {
-		question = hasStandby
-	}
 	for {
 		var ready bool
-		failure := connected(ctx, h[:1].URL(), func(conn *pgx.Conn) error { return conn.QueryRow(ctx, question).Scan(&ready) })
+		failure := connected(ctx, url, func(conn *pgx.Conn) error { return conn.QueryRow(ctx, question).Scan(&ready) })
 		if ready {
 			return nil
 		}
