@@ -25,10 +25,18 @@ const dependentsSQL = `FROM pg_depend d LEFT JOIN pg_constraint k ON (d.classid,
 	LEFT JOIN pg_index i ON (d.classid, d.objid) = (c.tableoid, i.indexrelid)
 	WHERE (d.refclassid, d.refobjid, d.refobjsubid) = (c.tableoid, c.oid, a.attnum)`
 
+// stampSQL is fingerprintSQL for the table c, if that folds. It takes a fifth of the time, since no partition or type of the user's can matter.
+// Every trigger, rule, constraint, index and default depends on its table, and so does a foreign key that refers to it.
+const stampSQL = `concat_ws(' ', c.oid, c.xmin, ` + overloadsSQL + `,
+	ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum),
+	ARRAY(SELECT objid FROM pg_depend WHERE refclassid = c.tableoid AND refobjid = c.oid ORDER BY 1))`
+
+const sameStampSQL = `SELECT sluice_unexpected() WHERE (SELECT ` + stampSQL + ` FROM pg_class c WHERE c.oid = to_regclass($1)) IS DISTINCT FROM $2`
+
 // foldingSQL describes the table named $1, as a folding struct in JSON. $2 lists its configured columns.
 // Unlike describeSQL, it may wait for a lock on the table.
 const foldingSQL = `SELECT json_build_object(
-	'OID', c.oid::int8,
+	'OID', c.oid::int8, 'Stamp', ` + stampSQL + `,
 	'Writes', c.relkind = 'r' AND NOT c.relispartition AND NOT ` + triggersSQL + `
 		AND NOT EXISTS (SELECT FROM pg_publication, pg_get_publication_tables(pubname::text) WHERE relid = c.oid)
 		AND NOT EXISTS (SELECT FROM (SELECT conbin::text FROM pg_constraint WHERE conrelid = c.oid
@@ -64,8 +72,9 @@ const foldingSQL = `SELECT json_build_object(
 		FROM pg_attribute a WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped))
 	FROM pg_class c WHERE c.oid = to_regclass($1)`
 
-// folding is what a folded batch needs to know of a table. The table's fingerprint covers it.
+// folding is what a folded batch needs to know of a table. A fold compares Stamp before it commits.
 type folding struct {
+	Stamp                    string
 	OID                      uint32
 	Writes, Inserts, Deletes bool                         // may be folded
 	Dated                    bool                         // a default may read the time at which its transaction began

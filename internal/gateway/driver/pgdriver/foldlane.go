@@ -30,6 +30,7 @@ const (
 )
 
 var (
+	errAltered   = errors.New("a table has been altered")
 	errSurprised = errors.New("a row is not as the fold has assumed")
 	// errMisjudged is an error in the driver. The next request finds the verdicts that were stored.
 	errMisjudged = errors.New("a fold has committed on a forecast that its rows do not bear out")
@@ -87,6 +88,12 @@ func (r *foldRun) failed(ctx context.Context, err error) error {
 	case errors.Is(err, errSurprised):
 		r.session.folds.surprised = r.batch.After + 1
 		return errRedo
+	case errors.Is(err, errAltered):
+		for _, p := range r.parts {
+			for _, t := range p.tables {
+				p.driver.tables.Delete(t.described.records)
+			}
+		}
 	case causeOf(err) == causeSession && !errors.Is(err, errUnfoldable):
 		d.foldLost.Store(r.batch.Intents[0].ID)
 		return err

@@ -202,7 +202,8 @@ func (p *foldPart) write(doubts []doubt) (queries []query) {
 		queries = updated.appendQuery(queries, query{sql: t.sql.update})
 		inserts = inserted.appendQuery(inserts, query{sql: t.sql.insert})
 		deletes = deleted.appendQuery(deletes, query{sql: t.sql.delete})
-		guards = append(absent.appendQuery(guards, query{sql: t.sql.absent}), t.described.unaltered())
+		unaltered := query{sql: sameStampSQL, params: texts(t.described.name, t.Stamp), guards: errAltered}
+		guards = append(absent.appendQuery(guards, query{sql: t.sql.absent}), unaltered)
 	}
 	if len(inserts) > 0 {
 		inserts = append(inserts, query{sql: checkConstraintsSQL})
