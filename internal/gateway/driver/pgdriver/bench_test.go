@@ -5,6 +5,7 @@ package pgdriver_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"sluice/internal/gateway/driver"
@@ -98,6 +99,56 @@ func BenchmarkSellOut(b *testing.B) {
 			trips, _ := l.driver.LaneTraffic()
 			b.ReportMetric(float64(b.N*60)/b.Elapsed().Seconds(), "intents/s")
 			b.ReportMetric(float64(trips)/float64(b.N), "trips/batch")
+		})
+	}
+}
+
+// BenchmarkJointLane decides the commonest workflow of workloads/real-day.toml. It also moves money
+// from a customer's account to one that all share, in a second database, with an entry for each.
+func BenchmarkJointLane(b *testing.B) {
+	const rows = 200_000
+	first, second := pgtest.Start(b), pgtest.Start(b)
+	for _, server := range []*pgtest.Database{first, second} {
+		server.Run(b, "ALTER SYSTEM SET fsync = on")
+		server.Run(b, "SELECT pg_reload_conf()")
+	}
+	for _, c := range []struct {
+		size int
+		path string
+	}{{1, "folded"}, {25, "folded"}, {256, "folded"}, {1, "unfolded"}, {25, "unfolded"}} {
+		b.Run(fmt.Sprintf("batch=%d/%s", c.size, c.path), func(b *testing.B) {
+			all := newDatabases(b, first, second)
+			for _, db := range all {
+				db.Run(b, fmt.Sprintf(`ALTER TABLE stock DROP CONSTRAINT stock_n_check, ADD CHECK (n >= 0);
+					INSERT INTO stock SELECT i, 1e6 FROM generate_series(0, %d) i; ANALYZE stock;`, 2*rows)+entriesSchema)
+			}
+			r := all.relay(b, 1, nil, strings.Replace(entriesConfig, "'s'", "'p'", 1))
+			if c.path == "unfolded" {
+				r.driver.NeverFold()
+			}
+			random, orders := rand.New(rand.NewPCG(1, 1)), make([]int, rows)
+			var batches []*driver.Batch
+			for range b.N {
+				var intents []steps
+				for range c.size {
+					order, customer, entry := random.IntN(rows), random.IntN(rows), random.Uint64()
+					key, seen := fmt.Sprint("s/", order), -1
+					if random.IntN(100) >= 3 {
+						seen = 1e6 + orders[order]
+						orders[order]++
+					}
+					intents = append(intents, steps{r.saw(key, fmt.Sprintf(`{"n":%d}`, seen)), r.add(fmt.Sprint("s/", rows+random.IntN(rows)), -1),
+						r.add(fmt.Sprint("p/", customer), -1), r.put(fmt.Sprint("entries/c", entry), fmt.Sprintf(`{"item":"%d","n":-1}`, customer)),
+						r.add("p/a", 1), r.put(fmt.Sprint("entries/r", entry), `{"item":"a","n":1}`), r.put(key, fmt.Sprintf(`{"n":%d}`, seen+1))})
+				}
+				batches = append(batches, r.batch(intents...))
+				r.after += uint64(c.size)
+			}
+			b.ResetTimer()
+			for _, batch := range batches {
+				r.finish(batch)
+			}
+			b.ReportMetric(float64(b.N*c.size)/b.Elapsed().Seconds(), "intents/s")
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package pgdriver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -44,48 +45,68 @@ type foldMemory struct {
 	forgotten uint64 // as in the lane's row, or less
 }
 
-// foldRun is one try at a fold.
+// foldRun is one try at a fold. A batch on one database is a joint batch with no participant.
 type foldRun struct {
 	*fold
+	joint   *joint
 	session *laneSession
 	batch   *driver.Batch
 }
 
 // decideFolded is decideOnce for a batch whose first intents fold. Otherwise it
-// fails with errUnfoldable, and leaves no transaction open. It leaves every kind of trouble to the other path.
-func (d *Driver) decideFolded(ctx context.Context, s *laneSession, batch *driver.Batch) ([]*wire.Verdict, error) {
+// fails with errUnfoldable, and leaves no transaction open. It leaves every kind of trouble to the other paths.
+func (d *Driver) decideFolded(ctx context.Context, s *laneSession, batch *driver.Batch) (_ []*wire.Verdict, err error) {
 	if d.neverFolds || batch.After < s.folds.unfolded || d.foldLost.Load() == batch.Intents[0].ID || d.suspects.of(batch).singly {
 		return nil, errUnfoldable
 	}
-	intents := batch.Intents[:min(len(batch.Intents), max(s.folds.size, alwaysFolded))]
-	f, err := forecast(ctx, intents, []*foldPart{d.newFoldPart(s)})
-	if err != nil && causeOf(err) == causeSession {
+	first := *batch
+	first.Intents = batch.Intents[:min(len(batch.Intents), max(s.folds.size, alwaysFolded))]
+	r := &foldRun{fold: &fold{}, joint: d.newJoint(s, &first, false), session: s, batch: &first}
+	began := time.Now()
+	if err := r.end(ctx, r.try(ctx)); err != nil {
 		return nil, err
-	} else if err != nil || len(f.intents) < min(len(intents), minFolded) {
-		return nil, errUnfoldable
 	}
-	f.joinWaiters()
-	defer f.leaveWaiters(ctx)
-	run, began := &foldRun{fold: f, session: s, batch: batch}, time.Now()
-	if err := run.decide(ctx); err != nil {
-		return nil, run.failed(ctx, err)
+	each := max(1, time.Since(began)/time.Duration(len(r.intents)))
+	if len(r.intents) >= alwaysFolded {
+		s.folds.size = int(foldTime / each)
 	}
-	if len(f.intents) >= alwaysFolded {
-		s.folds.size = int(time.Duration(len(f.intents)) * foldTime / time.Since(began))
-	}
-	s.rowCreated = true
-	d.long.charge(intents[0].Steps, time.Since(began)/time.Duration(len(f.intents))) // so that slow kinds make way for these
-	f.queueForBusyRows()
-	return f.verdicts, nil
+	d.long.charge(first.Intents[0].Steps, each) // so that slow kinds make way for these
+	r.queueForBusyRows()
+	return r.verdicts, nil
 }
 
-// failed returns what Decide must make of an error.
-func (r *foldRun) failed(ctx context.Context, err error) error {
-	d := r.parts[0].driver
-	switch {
-	case errors.Is(err, errRedo), errors.Is(err, errUnreplicated), errors.Is(err, errMisjudged):
+func (r *foldRun) try(ctx context.Context) error {
+	if err := r.connect(ctx); err != nil {
 		return err
-	case errors.Is(err, errSurprised):
+	}
+	if err := r.forecast(ctx, r.batch.Intents, r.joint.foregone); err != nil {
+		return err
+	}
+	if len(r.intents) < min(len(r.batch.Intents), minFolded) {
+		r.intents = nil
+		return errUnfoldable
+	}
+	r.joinWaiters()
+	if len(r.parts) > 1 {
+		return r.decideAcross(ctx)
+	}
+	return r.decide(ctx)
+}
+
+// end rolls back all that is undecided, and returns what Decide must make of the try's error.
+func (r *foldRun) end(ctx context.Context, err error) error {
+	r.leaveWaiters(ctx)
+	r.endSubordinates(ctx)
+	switch {
+	case err == nil:
+		r.session.rowCreated = true
+		return nil
+	case errors.Is(err, errRedo), errors.Is(err, errMisjudged), errors.Is(r.joint.parts[0].err, errUnreplicated):
+		return err
+	case r.session.conn.IsClosed(), ctx.Err() != nil:
+		r.joint.parts[0].driver.foldLost.Store(r.batch.Intents[0].ID)
+		return err
+	case errors.Is(err, errSurprised) && !r.isCareful():
 		r.session.folds.surprised = r.batch.After + 1
 		return errRedo
 	case errors.Is(err, errAltered):
@@ -94,32 +115,24 @@ func (r *foldRun) failed(ctx context.Context, err error) error {
 				p.driver.tables.Delete(t.described.records)
 			}
 		}
-	case causeOf(err) == causeSession && !errors.Is(err, errUnfoldable):
-		d.foldLost.Store(r.batch.Intents[0].ID)
-		return err
 	}
 	r.session.folds.unfolded = r.batch.After + uint64(len(r.intents)+1)/2
-	if err := r.session.rollBack(ctx); err != nil {
-		return err
-	}
-	return errUnfoldable
+	return cmp.Or(r.session.rollBack(ctx), errUnfoldable)
 }
 
+func (r *foldRun) isCareful() bool { return r.session.folds.surprised == r.batch.After+1 }
+
+// decide is for one database.
 func (r *foldRun) decide(ctx context.Context) error {
-	p, fence := r.parts[0], r.session.fence(r.batch)
-	fence = append(fence, r.session.lookAroundFolded(p.driver, r.batch.Intents[:len(r.intents)])...)
-	queries := slices.Concat(fence, p.lockAndRead(r.fold))
-	reads, atOnce := len(queries), r.certain && len(r.intents) <= maxAtOnce
+	p, atOnce := r.parts[0], r.certain && len(r.intents) <= maxAtOnce
+	var rest []query
 	if atOnce { // The savepoint keeps the locks if the forecast is wrong. It writes nothing, so it takes no transaction id.
 		guard := []query{{sql: "SAVEPOINT forecast"}, {sql: unsurprisedSQL, guards: errSurprised}, {sql: "RELEASE forecast"}}
-		queries = slices.Concat(queries, guard, p.write(nil), r.commit())
+		rest = slices.Concat(guard, p.write(nil), r.record(), []query{{sql: "COMMIT"}})
 	}
-	succeeded, err := exchange(ctx, p.conn, queries...)
-	switch {
+	switch err := p.begin(ctx, r.fold, r.follow(), rest...); {
 	case errors.Is(err, errSurprised):
 		p.pending = []query{{sql: "ROLLBACK TO forecast"}, {sql: "RELEASE forecast"}}
-	case err != nil && len(fence) <= succeeded && succeeded < reads:
-		return p.failedToRead(err)
 	case err != nil:
 		return err
 	case atOnce:
@@ -128,24 +141,29 @@ func (r *foldRun) decide(ctx context.Context) error {
 	if err := r.settle(ctx); err != nil {
 		return err
 	}
-	return p.send(ctx, append(p.write(r.doubts), r.commit()...))
+	return p.send(ctx, slices.Concat(p.write(r.doubts), r.record(), []query{{sql: "COMMIT"}}))
 }
 
-// fence returns the queries that begin a fold's transaction.
-func (s *laneSession) fence(batch *driver.Batch) []query {
-	queries := []query{{sql: "BEGIN"}}
+// follow returns the queries that lock the lane's row.
+func (r *foldRun) follow() (queries []query) {
+	s := r.session
 	if !s.rowCreated {
 		queries = append(queries, query{sql: createLaneSQL, params: texts(s.lane)})
 	}
-	return append(queries, query{
-		sql: followSQL, params: texts(s.lane, number(batch.After), number(batch.AfterID), number(batch.Grant)),
+	queries = append(queries, query{
+		sql: followSQL, params: texts(s.lane, number(r.batch.After), number(r.batch.AfterID), number(r.batch.Grant)),
 		onRow: func(_ []pgconn.FieldDescription, c [][]byte) { s.folds.forgotten = parseNumber(c[0]) },
 	})
+	return append(queries, r.lookAround(r.parts[0])...)
 }
 
-// commit returns the queries that store the verdicts and end the transaction.
-func (r *foldRun) commit() []query {
-	return append(r.session.record(r.batch, r.session.folds.forgotten, r.verdicts), query{sql: durableSQL}, query{sql: "COMMIT"})
+func (r *foldRun) lookAround(p *foldPart) []query {
+	return p.session.lookAroundFolded(p.driver, r.batch.Intents[:len(r.intents)])
+}
+
+// record returns the queries that store the verdicts.
+func (r *foldRun) record() []query {
+	return append(r.session.record(r.batch, r.session.folds.forgotten, r.verdicts), query{sql: durableSQL})
 }
 
 // describeCommitted gives the verdicts of a forecast that has committed their rows.
@@ -160,10 +178,9 @@ func (r *foldRun) describeCommitted() error {
 
 // settle judges the intents, until the doubts that are left can be sent with the writes.
 func (r *foldRun) settle(ctx context.Context) error {
-	careful := r.session.folds.surprised == r.batch.After+1
 	for pass := 0; ; pass++ {
 		r.judge()
-		i := slices.IndexFunc(r.doubts, func(d doubt) bool { return careful || d.guessed || d.row.flawed })
+		i := slices.IndexFunc(r.doubts, func(d doubt) bool { return r.isCareful() || d.guessed || d.row.flawed })
 		switch {
 		case len(r.verdicts) == 0:
 			return errUnfoldable
@@ -172,7 +189,7 @@ func (r *foldRun) settle(ctx context.Context) error {
 		case pass >= maxPasses:
 			r.intents = r.intents[:r.doubts[i].intent]
 		default:
-			if err := r.parts[0].send(ctx, r.parts[0].probe(r.doubts)); err != nil {
+			if err := r.inEach(func(p *foldPart) error { return p.send(ctx, p.probe(r.doubts)) }); err != nil {
 				return err
 			}
 		}

@@ -12,9 +12,8 @@ import (
 
 // foldPart is what a fold does in one database. It makes the queries of each phase, and its caller sends them.
 type foldPart struct {
-	driver  *Driver
-	session *laneSession
-	waiter  *laneSession   // whose transaction it uses instead, or nil
+	*part
+	waiter  *laneSession   // which the waiters get back, if it uses the transaction of one
 	conn    *pgconn.PgConn // of the one that it uses
 	tables  []*foldedTable
 	pending []query // which go with the next round trip
@@ -36,26 +35,39 @@ type assignment struct {
 	member string
 }
 
-func (d *Driver) newFoldPart(s *laneSession) *foldPart {
-	return &foldPart{driver: d, session: s, conn: s.conn, skips: d.locks.stalledLately() || d.waiters.exist()}
+func newFoldPart(p *part) *foldPart {
+	return &foldPart{part: p, conn: p.session.conn, skips: p.driver.locks.stalledLately() || p.driver.waiters.exist()}
+}
+
+func (p *foldPart) exchange(ctx context.Context, queries []query) (succeeded int) {
+	p.err = p.within(ctx, 1, func(ctx context.Context) (err error) {
+		succeeded, err = exchange(ctx, p.conn, queries...)
+		return err
+	})
+	return succeeded
 }
 
 func (p *foldPart) send(ctx context.Context, queries []query) error {
 	if len(queries) == 0 {
 		return nil
 	}
-	_, err := exchange(ctx, p.conn, append(p.pending, queries...)...)
+	p.exchange(ctx, append(p.pending, queries...))
 	p.pending = nil
-	return err
+	return p.err
 }
 
-// failedToRead takes the error of lockAndRead. If that has waited for a lock in vain, the next try skips the row.
-func (p *foldPart) failedToRead(err error) error {
-	if causeOf(err) != causeLock || p.skips {
-		return err
+// begin runs a fence, locks and reads the rows, and may go on. If it waits for one of those in vain, the next try skips it.
+func (p *foldPart) begin(ctx context.Context, f *fold, fence []query, rest ...query) error {
+	if p.waiter == nil {
+		fence = slices.Insert(fence, 0, query{sql: "BEGIN"})
 	}
-	p.driver.noteBlocked(nil, -1)
-	return errRedo
+	reads := p.lockAndRead(f)
+	read := p.exchange(ctx, slices.Concat(fence, reads, rest)) - len(fence)
+	if 0 <= read && read < len(reads) && causeOf(p.err) == causeLock && !p.skips {
+		p.driver.noteBlocked(nil, -1)
+		return errRedo
+	}
+	return p.err
 }
 
 func (p *foldPart) table(ctx context.Context, records *catalog.Records) (*foldedTable, error) {
@@ -64,15 +76,16 @@ func (p *foldPart) table(ctx context.Context, records *catalog.Records) (*folded
 			return t, nil
 		}
 	}
-	described, err := p.driver.table(ctx, p.conn, records)
+	t := &foldedTable{part: p, spellings: map[assignment]string{}}
+	err := p.within(ctx, 1, func(ctx context.Context) (err error) {
+		if t.described, err = p.driver.table(ctx, p.conn, records); err == nil {
+			t.folding, err = foldingOf(ctx, p.conn, t.described)
+		}
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	folding, err := foldingOf(ctx, p.conn, described)
-	if err != nil {
-		return nil, err
-	}
-	t := &foldedTable{folding: folding, described: described, part: p, spellings: map[assignment]string{}}
 	p.tables = append(p.tables, t)
 	return t, nil
 }

@@ -28,15 +28,18 @@ var assumeNothing = assumption{bounded: -1, low: math.MinInt64, high: math.MaxIn
 // unknownMember differs from all JSON.
 const unknownMember = "?"
 
-// forecast returns a fold of the first intents, which may be none.
-func forecast(ctx context.Context, intents []driver.Intent, parts []*foldPart) (*fold, error) {
-	f := &fold{parts: parts, rows: make(map[lockName]*foldedRow, 4*len(intents)), certain: true}
+// forecast takes the first of some intents, as far as they fold. Those with a foregone verdict are not applied.
+func (f *fold) forecast(ctx context.Context, intents []driver.Intent, foregone []*wire.Verdict) (err error) {
+	f.rows, f.certain = make(map[lockName]*foldedRow, 4*len(intents)), true
 	for i := range intents {
-		in, err := f.admit(ctx, &intents[i])
+		in := &foldedIntent{Intent: &intents[i], foregone: foregone[i]}
+		if in.foregone == nil {
+			err = f.admit(ctx, in)
+		}
 		if errors.Is(err, errUnfoldable) || errors.Is(err, errMisfit) {
 			break
 		} else if err != nil {
-			return nil, err
+			return err
 		}
 		doubts := len(f.doubts)
 		if !f.judgeIntent(in, f.foresee) {
@@ -53,21 +56,16 @@ func forecast(ctx context.Context, intents []driver.Intent, parts []*foldPart) (
 			r.listed, r.writes = true, r.writes || u.writes
 		}
 	}
-	return f, nil
+	return nil
 }
 
 // admit finds an intent's rows.
-func (f *fold) admit(ctx context.Context, intent *driver.Intent) (in *foldedIntent, err error) {
-	in = &foldedIntent{Intent: intent}
-	if intent.Revoked {
-		in.foregone = &wire.Verdict{Kind: wire.Verdict_REVOKED}
-		return in, nil
+func (f *fold) admit(ctx context.Context, in *foldedIntent) error {
+	if slices.ContainsFunc(in.Steps, func(step driver.Step) bool { return step.Call != nil }) || isJointRehearsal(*in.Intent) {
+		return errUnfoldable
 	}
-	if slices.ContainsFunc(intent.Steps, func(step driver.Step) bool { return step.Call != nil || f.partOf(&step) == nil }) {
-		return nil, errUnfoldable
-	}
-	tables := make([]*foldedTable, 0, len(intent.Steps))
-	uses, distinct, _, err := usages(intent.Steps, func(step *driver.Step) (*table, error) {
+	tables := make([]*foldedTable, 0, len(in.Steps))
+	uses, distinct, _, err := usages(in.Steps, func(step *driver.Step) (*table, error) {
 		t, err := f.partOf(step).table(ctx, step.Records)
 		if err != nil {
 			return nil, err
@@ -79,23 +77,23 @@ func (f *fold) admit(ctx context.Context, intent *driver.Intent) (in *foldedInte
 		return t.described, nil
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for i, t := range tables {
-		if _, lock := t.part.driver.locks.blocker(intent.Steps[i:i+1], lockName{}); lock.wholeTable {
-			return nil, errUnfoldable
+		if _, lock := t.part.driver.locks.blocker(in.Steps[i:i+1], lockName{}); lock.wholeTable {
+			return errUnfoldable
 		}
 	}
 	in.uses, in.distinct, in.rows = uses, distinct, make([]*foldedRow, len(uses))
 	for i, u := range uses {
-		name := nameOf(&intent.Steps[i])
+		name := nameOf(&in.Steps[i])
 		if in.rows[i] = f.rows[name]; in.rows[i] == nil {
 			in.rows[i] = &foldedRow{row: u.row, in: tables[i], assumption: assumeNothing}
 			f.rows[name] = in.rows[i]
-			f.assume(&intent.Steps[i], u, in.rows[i])
+			f.assume(&in.Steps[i], u, in.rows[i])
 		}
 	}
-	return in, nil
+	return nil
 }
 
 func (f *fold) partOf(step *driver.Step) *foldPart {

@@ -120,10 +120,8 @@ func (j *joint) begin(ctx context.Context) error {
 	coordinator := j.parts[0]
 	var decisions []query
 	for _, p := range j.parts[1:] {
-		if p.session == nil || !p.session.rowCreated {
-			if err := createRow(ctx, coordinator.session.conn, p.decisionName()); err != nil {
-				return err
-			}
+		if err := p.createDecision(ctx); err != nil {
+			return err
 		}
 		decisions = append(decisions, readRow(p.decisionName(), &p.decision))
 	}
@@ -199,14 +197,26 @@ func (j *joint) prepare(ctx context.Context) error {
 // commit makes the decision, and then commits the subordinates.
 func (j *joint) commit(ctx context.Context) ([]*wire.Verdict, error) {
 	coordinator := j.parts[0]
-	prepared := slices.DeleteFunc(slices.Clone(j.parts), func(p *part) bool { return !p.prepared })
-	var decisions []query
-	for _, p := range prepared {
-		decisions = append(decisions, j.mark(p.decisionName()))
-	}
 	verdicts := j.verdicts()
 	coordinator.t.verdicts = verdicts
-	err := coordinator.session.commit(ctx, coordinator.t, j.batch, coordinator.at, j.suspicion, decisions...)
+	err := coordinator.session.commit(ctx, coordinator.t, j.batch, coordinator.at, j.suspicion, j.decisions()...)
+	j.commitSubordinates(ctx, verdicts, err)
+	return verdicts, err
+}
+
+// decisions returns the queries by which the coordinator commits the subordinates that have written.
+func (j *joint) decisions() (marks []query) {
+	for _, p := range j.parts[1:] {
+		if p.hasWritten() {
+			marks = append(marks, j.mark(p.decisionName()))
+		}
+	}
+	return marks
+}
+
+// commitSubordinates follows the coordinator's COMMIT, and takes its error.
+func (j *joint) commitSubordinates(ctx context.Context, verdicts []*wire.Verdict, err error) {
+	prepared := slices.DeleteFunc(slices.Clone(j.parts), func(p *part) bool { return !p.prepared })
 	inEach(prepared, func(p *part) error {
 		p.prepared = false
 		if err != nil {
@@ -221,7 +231,6 @@ func (j *joint) commit(ctx context.Context) ([]*wire.Verdict, error) {
 			}
 		}
 	}
-	return verdicts, err
 }
 
 // mark writes the try's token, and its last number, in a vote or a decision.

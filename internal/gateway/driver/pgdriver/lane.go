@@ -55,6 +55,11 @@ type progress struct {
 	forgotten                uint64 // the verdicts up to here are deleted
 }
 
+// scanProgress takes the result of lockLaneSQL.
+func scanProgress(c [][]byte) *progress {
+	return &progress{parseNumber(c[0]), parseNumber(c[1]), parseNumber(c[2]), parseNumber(c[3])}
+}
+
 // laneSession is the connection on which one grant decides. It is not one of the pool's, so that loads cannot
 // starve the lane, and its application_name has the grant, so that a successor can find and end it.
 type laneSession struct {
@@ -95,10 +100,6 @@ func (d *Driver) Decide(ctx context.Context, deadline time.Time, batch *driver.B
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	decideOnce := d.decideOnce
-	if len(batch.Participants) > 0 {
-		decideOnce = d.decideJointly
-	}
 	for _, intent := range batch.Intents {
 		for _, step := range intent.Steps {
 			d.driverOf(batch, &step).settingReaders.note(step)
@@ -110,7 +111,7 @@ func (d *Driver) Decide(ctx context.Context, deadline time.Time, batch *driver.B
 	}
 	for replaced := 0; ; {
 		began := time.Now()
-		verdicts, answer, err := decideOnce(ctx, session, batch, replaced < maxReplaced)
+		verdicts, answer, err := d.decideOnce(ctx, session, batch, replaced < maxReplaced)
 		if answer.Kind == driver.Done && answer.Reason == "" {
 			answer.Reason = d.explainDelay(ctx, session.conn, time.Since(began), len(batch.Intents)-len(verdicts))
 		}
@@ -154,10 +155,13 @@ func (s *laneSession) rollBack(ctx context.Context) error {
 // decideOnce makes one transaction. It may leave that open, for the caller to roll back.
 // With mayAge it fails if it would run the user's code in a session that has aged.
 func (d *Driver) decideOnce(ctx context.Context, s *laneSession, batch *driver.Batch, mayAge bool) ([]*wire.Verdict, driver.Answer, error) {
-	if verdicts, err := d.decideFolded(ctx, s, batch); err == nil {
+	switch verdicts, err := d.decideFolded(ctx, s, batch); {
+	case err == nil:
 		return verdicts, driver.Answer{Kind: driver.Done}, nil
-	} else if !errors.Is(err, errUnfoldable) {
+	case !errors.Is(err, errUnfoldable):
 		return nil, driver.Answer{}, err
+	case len(batch.Participants) > 0:
+		return d.decideJointly(ctx, s, batch, mayAge)
 	}
 	t := d.newTransaction(s)
 	at, unnamable, err := s.begin(ctx, t, len(batch.Intents) > 1)
@@ -246,7 +250,7 @@ func (s *laneSession) begin(ctx context.Context, t *transaction, shared bool, al
 	}
 	queries = append(queries,
 		query{sql: lockLaneSQL, params: texts(s.lane), onRow: func(_ []pgconn.FieldDescription, c [][]byte) {
-			at = &progress{parseNumber(c[0]), parseNumber(c[1]), parseNumber(c[2]), parseNumber(c[3])}
+			at = scanProgress(c)
 		}},
 		query{sql: immediateSQL, onRow: func(_ []pgconn.FieldDescription, c [][]byte) {
 			if string(c[1]) == "t" {

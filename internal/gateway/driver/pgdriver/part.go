@@ -91,39 +91,47 @@ func (p *part) asLane() *driver.Batch {
 }
 
 func (p *part) beginSubordinate(ctx context.Context) error {
-	return p.within(ctx, 1, func(ctx context.Context) (err error) {
-		if p.opened = p.session == nil || !p.driver.primary.has(p.session.conn); p.opened {
-			p.session.close()
-			if p.session, err = p.driver.openSession(ctx, p.asLane()); err != nil {
-				return err
-			}
-		}
-		if !p.session.rowCreated {
-			if err := createRow(ctx, p.session.conn, p.voteName()); err != nil {
-				return err
-			}
-			p.session.rowCreated = true
+	return p.within(ctx, 1, func(ctx context.Context) error {
+		if err := p.connect(ctx); err != nil {
+			return err
 		}
 		return p.begin(ctx)
 	})
 }
 
+// createDecision precedes connect.
+func (p *part) createDecision(ctx context.Context) error {
+	if p.session != nil && p.session.rowCreated {
+		return nil
+	}
+	return createRow(ctx, p.joint.parts[0].session.conn, p.decisionName())
+}
+
+// connect gives a subordinate a session and a vote.
+func (p *part) connect(ctx context.Context) (err error) {
+	if p.opened = p.session == nil || !p.driver.primary.has(p.session.conn); p.opened {
+		p.session.close()
+		if p.session, err = p.driver.openSession(ctx, p.asLane()); err != nil {
+			return err
+		}
+	}
+	if !p.session.rowCreated {
+		if err := createRow(ctx, p.session.conn, p.voteName()); err != nil {
+			return err
+		}
+		p.session.rowCreated = true
+	}
+	return nil
+}
+
 // prepare ends a subordinate that has written nothing instead. Its answer shows that it still held its locks when every other part had theirs.
 func (p *part) prepare(ctx context.Context) error {
-	wrote := false
-	for i := range p.joint.size {
-		wrote = wrote || p.wrote(i)
-	}
-	queries := append(p.t.lastChecks(), query{sql: "ROLLBACK"})
-	if wrote {
-		queries = append(queries[:len(queries)-1], p.joint.mark(p.voteName()), query{sql: durableSessionSQL},
-			query{sql: "PREPARE TRANSACTION " + subordinateLiteral(p.voteName(), p.joint.token), parseAgain: true})
-	}
+	queries := append(p.t.lastChecks(), p.ending()...)
 	return p.within(ctx, 1, func(ctx context.Context) error {
 		succeeded, err := p.t.send(ctx, queries...)
 		switch {
 		case err == nil:
-			p.prepared, p.session.redescribed, p.session.replaced = wrote, 0, 0
+			p.prepared, p.session.redescribed, p.session.replaced = p.hasWritten(), 0, 0
 		case hasCode(err, guardFailed) && p.session.altersItsTables(p.t):
 			return failedBatch{alteredEachTime()}
 		case hasCode(err, guardFailed):
@@ -133,6 +141,24 @@ func (p *part) prepare(ctx context.Context) error {
 		}
 		return err
 	})
+}
+
+func (p *part) hasWritten() bool {
+	for i := range p.joint.size {
+		if p.wrote(i) {
+			return true
+		}
+	}
+	return false
+}
+
+// ending returns a subordinate's last queries.
+func (p *part) ending() []query {
+	if !p.hasWritten() {
+		return []query{{sql: "ROLLBACK"}}
+	}
+	return []query{p.joint.mark(p.voteName()), {sql: durableSessionSQL},
+		{sql: "PREPARE TRANSACTION " + subordinateLiteral(p.voteName(), p.joint.token), parseAgain: true}}
 }
 
 // unprepared returns the verdict on an intent whose subordinate the server would not prepare.

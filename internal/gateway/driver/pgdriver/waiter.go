@@ -125,7 +125,7 @@ func (w *waiter) lockQueries(wait time.Duration) []query {
 		announcements = append(announcements, query{sql: announceSQL, params: texts(u.resource())})
 		wait = longestTurn / time.Duration(len(w.rows))
 	}
-	return append(queries, announcements...)
+	return slices.Concat(queries, announcements, []query{{sql: "SET LOCAL lock_timeout = " + milliseconds(laneLockTimeout)}})
 }
 
 // giveBack ends the use of a waiter's session, which may be nil.
@@ -187,6 +187,9 @@ func (f *fold) joinWaiters() {
 			}
 			if p.waiter = p.driver.waiters.take(r.row, p.session); p.waiter != nil {
 				p.conn, f.certain = p.waiter.conn, false
+				if p != f.parts[0] { // The session that prepares must also commit, so the two change places.
+					p.session, p.waiter, p.waiter.rowCreated = p.waiter, p.session, true
+				}
 			}
 		}
 	}
@@ -196,7 +199,10 @@ func (f *fold) joinWaiters() {
 func (f *fold) leaveWaiters(ctx context.Context) {
 	for _, p := range f.parts {
 		if p.waiter != nil {
-			p.driver.giveBack(ctx, p.waiter)
+			_ = p.within(ctx, 1, func(ctx context.Context) error {
+				p.driver.giveBack(ctx, p.waiter)
+				return nil
+			})
 		}
 	}
 }
@@ -210,7 +216,7 @@ func (f *fold) queueForBusyRows() {
 		in := f.intents[i]
 		for _, p := range f.parts {
 			isOthers := func(u *usage) bool { return in.rows[u.firstStep].state != rowBusy || in.rows[u.firstStep].in.part != p }
-			if busy := slices.DeleteFunc(slices.Clone(in.distinct), isOthers); len(busy) > 0 {
+			if busy := slices.DeleteFunc(slices.Clone(in.distinct), isOthers); len(busy) > 0 && p.session != nil {
 				p.driver.queueFor(busy, p.session)
 			}
 		}
