@@ -128,6 +128,9 @@ func (t *Attempt) submit(ctx context.Context, seal *wire.Seal) (reply *wire.Repl
 		if size := ask.Preview.SizeVT(); size > maxPreviewBytes {
 			return nil, api.Errorf(api.Error_TOO_LARGE, "the effects to approve take %d bytes, and the limit is %d", size, maxPreviewBytes)
 		}
+		if t.id.Grant != 0 { // The request will end the grant.
+			t.unlocked(func() { t.gateway.FlushSteps(ctx) })
+		}
 		t.asked.Store(true)
 		sinceUs, graceUs := t.gateway.clockUs.Load(), t.graceUs.Swap(endlessUs)
 		defer func() {

@@ -89,6 +89,8 @@ type Gateway struct {
 	unsent []*wire.Command // LogCalls whose jobs came after StopNonIdempotent
 
 	outdated outdatedLeases
+
+	steps gatheredSteps
 }
 
 // Join announces a gateway to the cluster, and returns once that is logged. The gateway works until life ends.

@@ -49,3 +49,6 @@ func forLevel3(submit *wire.Submit) *wire.Submit {
 func (g *Gateway) isCallersOwn(a *api.Assignment) bool {
 	return a.InputDigest == g.inputDigest(a.Workflow, a.Name, a.InputJson)
 }
+
+// logsStepsSingly is the rule of level 3, whose log has no command for the steps of several workflows.
+func (g *Gateway) logsStepsSingly() bool { return !g.atLevel(4) }

@@ -18,7 +18,7 @@ type overloadedLeader struct {
 func (overloadedLeader) Backlog() int { return maxBacklogForSteps + 1 }
 
 func (l overloadedLeader) Start(_ context.Context, c *wire.Command, done func(*wire.Reply, error)) func() {
-	for _, step := range c.GetRecordSteps().Steps {
+	for _, step := range c.GetGatheredSteps().Records[0].Steps {
 		*l.results = append(*l.results, "<"+step.ResultJson+">")
 	}
 	return func() { done(&wire.Reply{}, nil) }
@@ -31,7 +31,8 @@ func TestAnOverloadDropsAStepsEventsButNotTheirMark(t *testing.T) {
 		r.gateway.LeaderClient = overloadedLeader{r.gateway.LeaderClient, &sent}
 		for _, result := range []string{"0", "", `[["show","a draft"]]`} {
 			steps := []*api.RecordedStep{{Key: make([]byte, submissions.KeyBytes), ResultJson: result}}
-			r.gateway.RecordSteps(r.Context(), &api.RecordSteps{Workflow: "a", Grant: 1, Steps: steps}, r.must)()
+			r.gateway.RecordSteps(&api.RecordSteps{Workflow: "a", Grant: 1, Steps: steps}, func() {})
+			r.gateway.FlushSteps(r.Context())
 		}
 		r.want("the log is sent", sent, "[<0> <>]")
 	})

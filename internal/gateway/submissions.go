@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"google.golang.org/protobuf/proto"
 
@@ -21,16 +20,11 @@ import (
 )
 
 const (
-	// maxStepBytes is the largest result that is recorded, and maxRecordBytes the most that one request may bring.
-	maxStepBytes   = 1 << 20
-	maxRecordBytes = 4 << 20
-	// maxBacklogForSteps is where steps are dropped. They only save work, so they give way long before workflows are refused.
-	maxBacklogForSteps = maxLeaderClientBacklog / 2
-	maxDelayMs         = 100 * 365 * 24 * 3600 * 1000
-	maxAtMs            = 253402300799999
-	maxReleaseBytes    = 4000
-	maxOfferedNames    = 1024
-	maxBranches        = 128 // as in the log
+	maxDelayMs      = 100 * 365 * 24 * 3600 * 1000
+	maxAtMs         = 253402300799999
+	maxReleaseBytes = 4000
+	maxOfferedNames = 1024
+	maxBranches     = 128 // as in the log
 	// watchAgainAfter is the wait of a watcher that others have crowded out.
 	watchAgainAfter = 500 * time.Millisecond
 )
@@ -277,31 +271,6 @@ func (g *Gateway) Take(ctx context.Context, r *api.Take, owner string) ([]*api.A
 	return reply.GetAssignments(), err
 }
 
-// RecordSteps sends steps to the log ahead of any later command, without blocking. done and wait are as in
-// LeaderClient.Start. Steps that are too large, are not text, or come in an overload, are dropped.
-//
-// An overload spares a mark, which has at most one byte, and by which an SDK says that a step has streamed events. Otherwise:
-//
-//	the mark and the events are dropped     the overload ends, and the step's result is recorded
-//	a later run reuses the result           it streams nothing, so its user never sees the events
-func (g *Gateway) RecordSteps(ctx context.Context, r *api.RecordSteps, done func(error)) (wait func()) {
-	kept := &api.RecordSteps{Workflow: r.Workflow, Grant: r.Grant}
-	limit, overloaded := maxStepBytes, g.LeaderClient.Backlog() > maxBacklogForSteps
-	if overloaded {
-		limit = 1
-	}
-	for _, step := range wire.Cut(r.Steps, maxRecordBytes) {
-		if len(step.ResultJson) <= limit && utf8.ValidString(step.ResultJson) && checkStepKey(step.Key) == nil {
-			kept.Steps = append(kept.Steps, step)
-		}
-	}
-	if checkName("workflow", r.Workflow) != nil || overloaded && len(kept.Steps) == 0 {
-		return func() { done(nil) }
-	}
-	command := &wire.Command{Body: &wire.Command_RecordSteps{RecordSteps: kept}}
-	return g.LeaderClient.Start(ctx, command, func(_ *wire.Reply, err error) { done(err) })
-}
-
 // Release ends a worker's grant. t is the attempt that it ran, or nil if this gateway does not have that.
 func (g *Gateway) Release(ctx context.Context, r *api.Release, t *Attempt) error {
 	r.Reason = clip(r.Reason)
@@ -317,6 +286,9 @@ func (g *Gateway) Release(ctx context.Context, r *api.Release, t *Attempt) error
 	}
 	if err := g.checkBeforeRelease(ctx, r); err != nil {
 		return err
+	}
+	if r.Kind != api.Release_FAIL {
+		g.FlushSteps(ctx)
 	}
 	command := &wire.Command{Body: &wire.Command_Release{Release: r}}
 	if r.Kind == api.Release_PAUSE && t != nil && t.id.Grant == r.Grant {

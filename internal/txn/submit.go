@@ -25,9 +25,9 @@ func (m *Machine) serveSubmission(gateway uint64, command *wire.Command) (reply 
 	case *wire.Command_Steer:
 		return m.steer(body.Steer), true
 	case *wire.Command_RecordSteps:
-		if row := m.submissions.Holds(body.RecordSteps.Workflow, body.RecordSteps.Grant); row != nil {
-			m.submissions.Record(row, body.RecordSteps.Steps)
-		}
+		m.recordSteps(body.RecordSteps)
+	case *wire.Command_GatheredSteps:
+		m.recordSteps(body.GatheredSteps.GetRecords()...)
 	case *wire.Command_Release:
 		m.releaseGrant(body.Release, nil)
 	case *wire.Command_PauseWithReads:
@@ -40,6 +40,14 @@ func (m *Machine) serveSubmission(gateway uint64, command *wire.Command) (reply 
 		return nil, false
 	}
 	return m.blank(), true
+}
+
+func (m *Machine) recordSteps(records ...*api.RecordSteps) {
+	for _, r := range records {
+		if row := m.submissions.Holds(r.GetWorkflow(), r.GetGrant()); row != nil {
+			m.submissions.Record(row, r.GetSteps())
+		}
+	}
 }
 
 // submitWorkflow adds a submission, unless its id is known. Like an attempt, it needs the word of the id's homes.

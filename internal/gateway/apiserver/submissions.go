@@ -135,18 +135,17 @@ func (st *stream) take(r *api.Take) ([]*api.Assignment, error) {
 	return assignments, err
 }
 
-// recordSteps does not block, so the steps are in the log before the seal or the pause that follows them on the stream.
+// gatherStepsFor is how long a recorded step waits for others. It is lost only if its worker and its gateway both die meanwhile.
+const gatherStepsFor = 20 * time.Millisecond
+
+// recordSteps does not block, so the gateway has the steps before the seal or the pause that follows them on the stream.
 func (st *stream) recordSteps(id uint64, r *api.RecordSteps, release func()) {
 	r.Workflow = st.caller.Workflow(r.Workflow)
-	var failure error
-	wait := st.gateway.RecordSteps(st.ctx, r, func(err error) { failure = err })
-	go func() {
-		wait()
+	first := st.gateway.RecordSteps(r, func() {
 		release()
-		if response := (&api.Response{Id: id, Body: acknowledged}); failure != nil {
-			st.respond(response, failure)
-		} else {
-			st.buffer(response) // nobody waits for it
-		}
-	}()
+		st.buffer(&api.Response{Id: id, Body: acknowledged}) // nobody waits for it
+	})
+	if first {
+		time.AfterFunc(gatherStepsFor, func() { st.gateway.FlushSteps(st.ctx) })
+	}
 }

@@ -354,7 +354,14 @@ func (t *attempt) thinkOrRecall(s step) {
 	results := t.flow.submitted.results
 	results[string(step.Key)] = append(results[string(step.Key)], step.ResultJson)
 	record, d := &api.RecordSteps{Workflow: t.flow.id, Grant: t.assignment.Grant, Steps: []*api.RecordedStep{step}}, t.stream.session
-	t.stream.up.send(func() { t.world.spawn(d.process, func() { d.gateway.RecordSteps(d.ctx, record, func(error) {})() }) })
+	t.stream.up.send(func() {
+		t.world.spawn(d.process, func() {
+			if d.gateway.RecordSteps(record, func() {}) {
+				_ = t.world.sleep(context.Background(), 20*ms)
+				d.gateway.FlushSteps(d.ctx)
+			}
+		})
+	})
 }
 
 // granted checks an assignment at the moment that the log makes it, or tells of it again.

@@ -125,7 +125,7 @@ func (x Op_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Op_Kind.Descriptor instead.
 func (Op_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{34, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{35, 0}
 }
 
 type Decider_Kind int32
@@ -174,7 +174,7 @@ func (x Decider_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decider_Kind.Descriptor instead.
 func (Decider_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{45, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{46, 0}
 }
 
 type Verdict_Kind int32
@@ -232,7 +232,7 @@ func (x Verdict_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Verdict_Kind.Descriptor instead.
 func (Verdict_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{53, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{54, 0}
 }
 
 // What a json or jsonb parameter of its statement, or of its undo, makes of a string.
@@ -282,7 +282,7 @@ func (x Payload_Strings) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Payload_Strings.Descriptor instead.
 func (Payload_Strings) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78, 0}
 }
 
 type Links_Followers int32
@@ -331,7 +331,7 @@ func (x Links_Followers) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Links_Followers.Descriptor instead.
 func (Links_Followers) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80, 0}
 }
 
 type AskPermit_Need int32
@@ -383,7 +383,7 @@ func (x AskPermit_Need) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AskPermit_Need.Descriptor instead.
 func (AskPermit_Need) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{85, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86, 0}
 }
 
 type Result_Kind int32
@@ -435,7 +435,7 @@ func (x Result_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Kind.Descriptor instead.
 func (Result_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{91, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{92, 0}
 }
 
 // Entry is the payload of one Raft entry, and the only way that time reaches
@@ -591,6 +591,7 @@ type Command struct {
 	//	*Command_Steer
 	//	*Command_Take
 	//	*Command_RecordSteps
+	//	*Command_GatheredSteps
 	//	*Command_Release
 	//	*Command_PauseWithReads
 	//	*Command_Excuse
@@ -819,6 +820,15 @@ func (x *Command) GetRecordSteps() *api.RecordSteps {
 	if x != nil {
 		if x, ok := x.Body.(*Command_RecordSteps); ok {
 			return x.RecordSteps
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetGatheredSteps() *GatheredSteps {
+	if x != nil {
+		if x, ok := x.Body.(*Command_GatheredSteps); ok {
+			return x.GatheredSteps
 		}
 	}
 	return nil
@@ -1088,7 +1098,11 @@ type Command_Take struct {
 }
 
 type Command_RecordSteps struct {
-	RecordSteps *api.RecordSteps `protobuf:"bytes,404,opt,name=record_steps,json=recordSteps,proto3,oneof"`
+	RecordSteps *api.RecordSteps `protobuf:"bytes,404,opt,name=record_steps,json=recordSteps,proto3,oneof"` // at level 3
+}
+
+type Command_GatheredSteps struct {
+	GatheredSteps *GatheredSteps `protobuf:"bytes,1221,opt,name=gathered_steps,json=gatheredSteps,proto3,oneof"`
 }
 
 type Command_Release struct {
@@ -1210,6 +1224,8 @@ func (*Command_Steer) isCommand_Body() {}
 func (*Command_Take) isCommand_Body() {}
 
 func (*Command_RecordSteps) isCommand_Body() {}
+
+func (*Command_GatheredSteps) isCommand_Body() {}
 
 func (*Command_Release) isCommand_Body() {}
 
@@ -3281,6 +3297,51 @@ func (x *Watch) GetAnew() bool {
 	return false
 }
 
+// GatheredSteps is from all of a gateway's workers: see gateway/steps.go.
+type GatheredSteps struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Records       []*api.RecordSteps     `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GatheredSteps) Reset() {
+	*x = GatheredSteps{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GatheredSteps) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GatheredSteps) ProtoMessage() {}
+
+func (x *GatheredSteps) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GatheredSteps.ProtoReflect.Descriptor instead.
+func (*GatheredSteps) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *GatheredSteps) GetRecords() []*api.RecordSteps {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
 type Watched struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Resource string                 `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
@@ -3293,7 +3354,7 @@ type Watched struct {
 
 func (x *Watched) Reset() {
 	*x = Watched{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[21]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3305,7 +3366,7 @@ func (x *Watched) String() string {
 func (*Watched) ProtoMessage() {}
 
 func (x *Watched) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[21]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3318,7 +3379,7 @@ func (x *Watched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watched.ProtoReflect.Descriptor instead.
 func (*Watched) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{21}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Watched) GetResource() string {
@@ -3355,7 +3416,7 @@ type OpaqueRead struct {
 
 func (x *OpaqueRead) Reset() {
 	*x = OpaqueRead{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[22]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3367,7 +3428,7 @@ func (x *OpaqueRead) String() string {
 func (*OpaqueRead) ProtoMessage() {}
 
 func (x *OpaqueRead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[22]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3380,7 +3441,7 @@ func (x *OpaqueRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpaqueRead.ProtoReflect.Descriptor instead.
 func (*OpaqueRead) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{22}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *OpaqueRead) GetResources() []string {
@@ -3426,7 +3487,7 @@ type LogCall struct {
 
 func (x *LogCall) Reset() {
 	*x = LogCall{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[23]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3438,7 +3499,7 @@ func (x *LogCall) String() string {
 func (*LogCall) ProtoMessage() {}
 
 func (x *LogCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[23]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3451,7 +3512,7 @@ func (x *LogCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogCall.ProtoReflect.Descriptor instead.
 func (*LogCall) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{23}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LogCall) GetPendingCall() *PendingCall {
@@ -3485,7 +3546,7 @@ type ErasingTools struct {
 
 func (x *ErasingTools) Reset() {
 	*x = ErasingTools{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[24]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3497,7 +3558,7 @@ func (x *ErasingTools) String() string {
 func (*ErasingTools) ProtoMessage() {}
 
 func (x *ErasingTools) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[24]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3510,7 +3571,7 @@ func (x *ErasingTools) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasingTools.ProtoReflect.Descriptor instead.
 func (*ErasingTools) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{24}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ErasingTools) GetRoutes() []string {
@@ -3556,7 +3617,7 @@ type PendingCall struct {
 
 func (x *PendingCall) Reset() {
 	*x = PendingCall{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[25]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3568,7 +3629,7 @@ func (x *PendingCall) String() string {
 func (*PendingCall) ProtoMessage() {}
 
 func (x *PendingCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[25]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3581,7 +3642,7 @@ func (x *PendingCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingCall.ProtoReflect.Descriptor instead.
 func (*PendingCall) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{25}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PendingCall) GetName() []byte {
@@ -3783,7 +3844,7 @@ type Undo struct {
 
 func (x *Undo) Reset() {
 	*x = Undo{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[26]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3795,7 +3856,7 @@ func (x *Undo) String() string {
 func (*Undo) ProtoMessage() {}
 
 func (x *Undo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[26]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3808,7 +3869,7 @@ func (x *Undo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undo.ProtoReflect.Descriptor instead.
 func (*Undo) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{26}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Undo) GetEffects() []uint64 {
@@ -3860,7 +3921,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[27]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3872,7 +3933,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[27]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3885,7 +3946,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{27}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Seal) GetNumber() uint32 {
@@ -4111,7 +4172,7 @@ type Told struct {
 
 func (x *Told) Reset() {
 	*x = Told{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[28]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4123,7 +4184,7 @@ func (x *Told) String() string {
 func (*Told) ProtoMessage() {}
 
 func (x *Told) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[28]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4136,7 +4197,7 @@ func (x *Told) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Told.ProtoReflect.Descriptor instead.
 func (*Told) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{28}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Told) GetRoute() string {
@@ -4177,7 +4238,7 @@ type Answers struct {
 
 func (x *Answers) Reset() {
 	*x = Answers{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[29]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4189,7 +4250,7 @@ func (x *Answers) String() string {
 func (*Answers) ProtoMessage() {}
 
 func (x *Answers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[29]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4202,7 +4263,7 @@ func (x *Answers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answers.ProtoReflect.Descriptor instead.
 func (*Answers) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{29}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Answers) GetWorkflow() string {
@@ -4232,7 +4293,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[30]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4244,7 +4305,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[30]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4257,7 +4318,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{30}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Standing) GetCalls() []*Standing_Call {
@@ -4303,7 +4364,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[31]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4315,7 +4376,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[31]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4328,7 +4389,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{31}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Ask) GetPreview() *api.Preview {
@@ -4390,7 +4451,7 @@ type Access struct {
 
 func (x *Access) Reset() {
 	*x = Access{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[32]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4402,7 +4463,7 @@ func (x *Access) String() string {
 func (*Access) ProtoMessage() {}
 
 func (x *Access) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[32]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4415,7 +4476,7 @@ func (x *Access) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Access.ProtoReflect.Descriptor instead.
 func (*Access) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{32}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Access) GetBase() *Base {
@@ -4490,7 +4551,7 @@ type Search struct {
 
 func (x *Search) Reset() {
 	*x = Search{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[33]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4502,7 +4563,7 @@ func (x *Search) String() string {
 func (*Search) ProtoMessage() {}
 
 func (x *Search) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[33]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4515,7 +4576,7 @@ func (x *Search) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Search.ProtoReflect.Descriptor instead.
 func (*Search) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{33}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Search) GetCollection() string {
@@ -4582,7 +4643,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[34]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4594,7 +4655,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[34]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4607,7 +4668,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{34}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Op) GetKind() Op_Kind {
@@ -4685,7 +4746,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4697,7 +4758,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4710,7 +4771,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{35}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Held) GetService() string {
@@ -4847,7 +4908,7 @@ type Stale struct {
 
 func (x *Stale) Reset() {
 	*x = Stale{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4859,7 +4920,7 @@ func (x *Stale) String() string {
 func (*Stale) ProtoMessage() {}
 
 func (x *Stale) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4872,7 +4933,7 @@ func (x *Stale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stale.ProtoReflect.Descriptor instead.
 func (*Stale) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{36}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Stale) GetHadClaims() bool {
@@ -4977,7 +5038,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4989,7 +5050,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5002,7 +5063,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{37}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Refusal) GetBound() string {
@@ -5030,7 +5091,7 @@ type KeepAlive struct {
 
 func (x *KeepAlive) Reset() {
 	*x = KeepAlive{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5042,7 +5103,7 @@ func (x *KeepAlive) String() string {
 func (*KeepAlive) ProtoMessage() {}
 
 func (x *KeepAlive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5055,7 +5116,7 @@ func (x *KeepAlive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAlive.ProtoReflect.Descriptor instead.
 func (*KeepAlive) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{38}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *KeepAlive) GetAbsent() bool {
@@ -5087,7 +5148,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5099,7 +5160,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5112,7 +5173,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{39}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Abort) GetReason() *api.Error {
@@ -5169,7 +5230,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5181,7 +5242,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5194,7 +5255,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{40}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Submit) GetRequest() *api.SubmitRequest {
@@ -5229,7 +5290,7 @@ type Excuse struct {
 
 func (x *Excuse) Reset() {
 	*x = Excuse{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5241,7 +5302,7 @@ func (x *Excuse) String() string {
 func (*Excuse) ProtoMessage() {}
 
 func (x *Excuse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5254,7 +5315,7 @@ func (x *Excuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Excuse.ProtoReflect.Descriptor instead.
 func (*Excuse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{41}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Excuse) GetWorkflow() string {
@@ -5282,7 +5343,7 @@ type PauseWithReads struct {
 
 func (x *PauseWithReads) Reset() {
 	*x = PauseWithReads{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5294,7 +5355,7 @@ func (x *PauseWithReads) String() string {
 func (*PauseWithReads) ProtoMessage() {}
 
 func (x *PauseWithReads) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5307,7 +5368,7 @@ func (x *PauseWithReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseWithReads.ProtoReflect.Descriptor instead.
 func (*PauseWithReads) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{42}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PauseWithReads) GetRelease() *api.Release {
@@ -5339,7 +5400,7 @@ type BuriedRead struct {
 
 func (x *BuriedRead) Reset() {
 	*x = BuriedRead{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5351,7 +5412,7 @@ func (x *BuriedRead) String() string {
 func (*BuriedRead) ProtoMessage() {}
 
 func (x *BuriedRead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5364,7 +5425,7 @@ func (x *BuriedRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuriedRead.ProtoReflect.Descriptor instead.
 func (*BuriedRead) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{43}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *BuriedRead) GetName() []byte {
@@ -5414,7 +5475,7 @@ type Take struct {
 
 func (x *Take) Reset() {
 	*x = Take{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5426,7 +5487,7 @@ func (x *Take) String() string {
 func (*Take) ProtoMessage() {}
 
 func (x *Take) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5439,7 +5500,7 @@ func (x *Take) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Take.ProtoReflect.Descriptor instead.
 func (*Take) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{44}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Take) GetRequest() *api.Take {
@@ -5479,7 +5540,7 @@ type Decider struct {
 
 func (x *Decider) Reset() {
 	*x = Decider{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5491,7 +5552,7 @@ func (x *Decider) String() string {
 func (*Decider) ProtoMessage() {}
 
 func (x *Decider) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5504,7 +5565,7 @@ func (x *Decider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decider.ProtoReflect.Descriptor instead.
 func (*Decider) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{45}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Decider) GetKind() Decider_Kind {
@@ -5565,7 +5626,7 @@ type Intents struct {
 
 func (x *Intents) Reset() {
 	*x = Intents{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5577,7 +5638,7 @@ func (x *Intents) String() string {
 func (*Intents) ProtoMessage() {}
 
 func (x *Intents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5590,7 +5651,7 @@ func (x *Intents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intents.ProtoReflect.Descriptor instead.
 func (*Intents) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{46}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Intents) GetService() string {
@@ -5654,7 +5715,7 @@ type ParticipantMark struct {
 
 func (x *ParticipantMark) Reset() {
 	*x = ParticipantMark{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5666,7 +5727,7 @@ func (x *ParticipantMark) String() string {
 func (*ParticipantMark) ProtoMessage() {}
 
 func (x *ParticipantMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5679,7 +5740,7 @@ func (x *ParticipantMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantMark.ProtoReflect.Descriptor instead.
 func (*ParticipantMark) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{47}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ParticipantMark) GetService() string {
@@ -5718,7 +5779,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5730,7 +5791,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5743,7 +5804,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{48}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Intent) GetNumber() uint64 {
@@ -5802,7 +5863,7 @@ type StoppedIntent struct {
 
 func (x *StoppedIntent) Reset() {
 	*x = StoppedIntent{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5814,7 +5875,7 @@ func (x *StoppedIntent) String() string {
 func (*StoppedIntent) ProtoMessage() {}
 
 func (x *StoppedIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5827,7 +5888,7 @@ func (x *StoppedIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedIntent.ProtoReflect.Descriptor instead.
 func (*StoppedIntent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{49}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *StoppedIntent) GetService() string {
@@ -5881,7 +5942,7 @@ type Verdicts struct {
 
 func (x *Verdicts) Reset() {
 	*x = Verdicts{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5893,7 +5954,7 @@ func (x *Verdicts) String() string {
 func (*Verdicts) ProtoMessage() {}
 
 func (x *Verdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5906,7 +5967,7 @@ func (x *Verdicts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdicts.ProtoReflect.Descriptor instead.
 func (*Verdicts) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{50}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Verdicts) GetService() string {
@@ -5968,7 +6029,7 @@ type Steps struct {
 
 func (x *Steps) Reset() {
 	*x = Steps{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5980,7 +6041,7 @@ func (x *Steps) String() string {
 func (*Steps) ProtoMessage() {}
 
 func (x *Steps) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5993,7 +6054,7 @@ func (x *Steps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Steps.ProtoReflect.Descriptor instead.
 func (*Steps) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{51}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Steps) GetSteps() []*Step {
@@ -6023,7 +6084,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6035,7 +6096,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6048,7 +6109,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Step) GetResource() string {
@@ -6121,7 +6182,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6133,7 +6194,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6146,7 +6207,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{53}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Verdict) GetKind() Verdict_Kind {
@@ -6222,7 +6283,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6234,7 +6295,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6247,7 +6308,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{54}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Row) GetResource() string {
@@ -6277,7 +6338,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6289,7 +6350,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6302,7 +6363,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{55}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Join) GetSettings() *Settings {
@@ -6347,7 +6408,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6359,7 +6420,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6372,7 +6433,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Configure) GetRequest() *api.ConfigureRequest {
@@ -6424,7 +6485,7 @@ type EarlierSchema struct {
 
 func (x *EarlierSchema) Reset() {
 	*x = EarlierSchema{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6436,7 +6497,7 @@ func (x *EarlierSchema) String() string {
 func (*EarlierSchema) ProtoMessage() {}
 
 func (x *EarlierSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6449,7 +6510,7 @@ func (x *EarlierSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierSchema.ProtoReflect.Descriptor instead.
 func (*EarlierSchema) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *EarlierSchema) GetTool() string {
@@ -6498,7 +6559,7 @@ type EarlierRequests struct {
 
 func (x *EarlierRequests) Reset() {
 	*x = EarlierRequests{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6510,7 +6571,7 @@ func (x *EarlierRequests) String() string {
 func (*EarlierRequests) ProtoMessage() {}
 
 func (x *EarlierRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6523,7 +6584,7 @@ func (x *EarlierRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierRequests.ProtoReflect.Descriptor instead.
 func (*EarlierRequests) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *EarlierRequests) GetRequest() []string {
@@ -6551,7 +6612,7 @@ type EarlierOutcomeMemory struct {
 
 func (x *EarlierOutcomeMemory) Reset() {
 	*x = EarlierOutcomeMemory{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6563,7 +6624,7 @@ func (x *EarlierOutcomeMemory) String() string {
 func (*EarlierOutcomeMemory) ProtoMessage() {}
 
 func (x *EarlierOutcomeMemory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6576,7 +6637,7 @@ func (x *EarlierOutcomeMemory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierOutcomeMemory.ProtoReflect.Descriptor instead.
 func (*EarlierOutcomeMemory) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *EarlierOutcomeMemory) GetRaisedWallMs() int64 {
@@ -6615,7 +6676,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6627,7 +6688,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6640,7 +6701,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Configuration) GetVersion() uint64 {
@@ -6751,7 +6812,7 @@ type Declare struct {
 
 func (x *Declare) Reset() {
 	*x = Declare{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6763,7 +6824,7 @@ func (x *Declare) String() string {
 func (*Declare) ProtoMessage() {}
 
 func (x *Declare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6776,7 +6837,7 @@ func (x *Declare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declare.ProtoReflect.Descriptor instead.
 func (*Declare) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Declare) GetReplaces() uint64 {
@@ -6846,7 +6907,7 @@ type DroppedTool struct {
 
 func (x *DroppedTool) Reset() {
 	*x = DroppedTool{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6858,7 +6919,7 @@ func (x *DroppedTool) String() string {
 func (*DroppedTool) ProtoMessage() {}
 
 func (x *DroppedTool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6871,7 +6932,7 @@ func (x *DroppedTool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DroppedTool.ProtoReflect.Descriptor instead.
 func (*DroppedTool) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *DroppedTool) GetName() string {
@@ -6949,7 +7010,7 @@ type EarlierLifetime struct {
 
 func (x *EarlierLifetime) Reset() {
 	*x = EarlierLifetime{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6961,7 +7022,7 @@ func (x *EarlierLifetime) String() string {
 func (*EarlierLifetime) ProtoMessage() {}
 
 func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6974,7 +7035,7 @@ func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierLifetime.ProtoReflect.Descriptor instead.
 func (*EarlierLifetime) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *EarlierLifetime) GetService() string {
@@ -7010,7 +7071,7 @@ type LoweredLifetime struct {
 
 func (x *LoweredLifetime) Reset() {
 	*x = LoweredLifetime{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7022,7 +7083,7 @@ func (x *LoweredLifetime) String() string {
 func (*LoweredLifetime) ProtoMessage() {}
 
 func (x *LoweredLifetime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7035,7 +7096,7 @@ func (x *LoweredLifetime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoweredLifetime.ProtoReflect.Descriptor instead.
 func (*LoweredLifetime) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *LoweredLifetime) GetRoute() string {
@@ -7068,7 +7129,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7080,7 +7141,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7093,7 +7154,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
 }
 
 type Identity struct {
@@ -7106,7 +7167,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7118,7 +7179,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7131,7 +7192,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Identity) GetCluster() string {
@@ -7171,7 +7232,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7183,7 +7244,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7196,7 +7257,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Settings) GetLeaseUs() int64 {
@@ -7315,7 +7376,7 @@ type EmbeddedCollection struct {
 
 func (x *EmbeddedCollection) Reset() {
 	*x = EmbeddedCollection{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7327,7 +7388,7 @@ func (x *EmbeddedCollection) String() string {
 func (*EmbeddedCollection) ProtoMessage() {}
 
 func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7340,7 +7401,7 @@ func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmbeddedCollection.ProtoReflect.Descriptor instead.
 func (*EmbeddedCollection) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *EmbeddedCollection) GetName() string {
@@ -7373,7 +7434,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7385,7 +7446,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7398,7 +7459,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Route) GetName() string {
@@ -7464,7 +7525,7 @@ type ServiceLimits struct {
 
 func (x *ServiceLimits) Reset() {
 	*x = ServiceLimits{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7476,7 +7537,7 @@ func (x *ServiceLimits) String() string {
 func (*ServiceLimits) ProtoMessage() {}
 
 func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7489,7 +7550,7 @@ func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLimits.ProtoReflect.Descriptor instead.
 func (*ServiceLimits) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ServiceLimits) GetName() string {
@@ -7553,7 +7614,7 @@ type HeartbeatBatch struct {
 
 func (x *HeartbeatBatch) Reset() {
 	*x = HeartbeatBatch{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7565,7 +7626,7 @@ func (x *HeartbeatBatch) String() string {
 func (*HeartbeatBatch) ProtoMessage() {}
 
 func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7578,7 +7639,7 @@ func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatBatch.ProtoReflect.Descriptor instead.
 func (*HeartbeatBatch) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *HeartbeatBatch) GetLeases() []uint64 {
@@ -7655,7 +7716,7 @@ type Offers struct {
 
 func (x *Offers) Reset() {
 	*x = Offers{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7667,7 +7728,7 @@ func (x *Offers) String() string {
 func (*Offers) ProtoMessage() {}
 
 func (x *Offers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7680,7 +7741,7 @@ func (x *Offers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offers.ProtoReflect.Descriptor instead.
 func (*Offers) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Offers) GetNumber() uint64 {
@@ -7707,7 +7768,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7719,7 +7780,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7732,7 +7793,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Offer) GetService() string {
@@ -7766,7 +7827,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7778,7 +7839,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7791,7 +7852,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Forward) GetFrom() uint64 {
@@ -7854,7 +7915,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7866,7 +7927,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7879,7 +7940,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Ticket) GetReport() *Report {
@@ -7907,7 +7968,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7919,7 +7980,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7932,7 +7993,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Grant) GetWorker() string {
@@ -7962,7 +8023,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7974,7 +8035,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7987,7 +8048,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Payload) GetTool() string {
@@ -8064,7 +8125,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8076,7 +8137,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8089,7 +8150,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Effect) GetId() uint64 {
@@ -8412,7 +8473,7 @@ type Links struct {
 
 func (x *Links) Reset() {
 	*x = Links{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8424,7 +8485,7 @@ func (x *Links) String() string {
 func (*Links) ProtoMessage() {}
 
 func (x *Links) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8437,7 +8498,7 @@ func (x *Links) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Links.ProtoReflect.Descriptor instead.
 func (*Links) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Links) GetInherited() bool {
@@ -8907,7 +8968,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8919,7 +8980,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8932,7 +8993,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Write) GetResource() string {
@@ -8968,7 +9029,7 @@ type Reference struct {
 
 func (x *Reference) Reset() {
 	*x = Reference{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8980,7 +9041,7 @@ func (x *Reference) String() string {
 func (*Reference) ProtoMessage() {}
 
 func (x *Reference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8993,7 +9054,7 @@ func (x *Reference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reference.ProtoReflect.Descriptor instead.
 func (*Reference) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Reference) GetIndex() uint32 {
@@ -9039,7 +9100,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9051,7 +9112,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9064,7 +9125,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Job) GetGrant() uint64 {
@@ -9114,7 +9175,7 @@ type Assigned struct {
 
 func (x *Assigned) Reset() {
 	*x = Assigned{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9126,7 +9187,7 @@ func (x *Assigned) String() string {
 func (*Assigned) ProtoMessage() {}
 
 func (x *Assigned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9139,7 +9200,7 @@ func (x *Assigned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assigned.ProtoReflect.Descriptor instead.
 func (*Assigned) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{83}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Assigned) GetGateway() uint64 {
@@ -9179,7 +9240,7 @@ type Send struct {
 
 func (x *Send) Reset() {
 	*x = Send{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9191,7 +9252,7 @@ func (x *Send) String() string {
 func (*Send) ProtoMessage() {}
 
 func (x *Send) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9204,7 +9265,7 @@ func (x *Send) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Send.ProtoReflect.Descriptor instead.
 func (*Send) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{84}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Send) GetEffect() uint64 {
@@ -9266,7 +9327,7 @@ type AskPermit struct {
 
 func (x *AskPermit) Reset() {
 	*x = AskPermit{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9278,7 +9339,7 @@ func (x *AskPermit) String() string {
 func (*AskPermit) ProtoMessage() {}
 
 func (x *AskPermit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9291,7 +9352,7 @@ func (x *AskPermit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskPermit.ProtoReflect.Descriptor instead.
 func (*AskPermit) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{85}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *AskPermit) GetService() string {
@@ -9361,7 +9422,7 @@ type Throttled struct {
 
 func (x *Throttled) Reset() {
 	*x = Throttled{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9373,7 +9434,7 @@ func (x *Throttled) String() string {
 func (*Throttled) ProtoMessage() {}
 
 func (x *Throttled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9386,7 +9447,7 @@ func (x *Throttled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Throttled.ProtoReflect.Descriptor instead.
 func (*Throttled) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Throttled) GetSlowedUs() int64 {
@@ -9417,7 +9478,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9429,7 +9490,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9442,7 +9503,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Permit) GetGranted() bool {
@@ -9497,7 +9558,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9509,7 +9570,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9522,7 +9583,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Report) GetEffect() uint64 {
@@ -9597,7 +9658,7 @@ type Postponement struct {
 
 func (x *Postponement) Reset() {
 	*x = Postponement{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9609,7 +9670,7 @@ func (x *Postponement) String() string {
 func (*Postponement) ProtoMessage() {}
 
 func (x *Postponement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9622,7 +9683,7 @@ func (x *Postponement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
 func (*Postponement) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{89}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Postponement) GetPauseUs() int64 {
@@ -9693,7 +9754,7 @@ type Failing struct {
 
 func (x *Failing) Reset() {
 	*x = Failing{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9705,7 +9766,7 @@ func (x *Failing) String() string {
 func (*Failing) ProtoMessage() {}
 
 func (x *Failing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9718,7 +9779,7 @@ func (x *Failing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failing.ProtoReflect.Descriptor instead.
 func (*Failing) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{90}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Failing) GetCount() uint32 {
@@ -9809,7 +9870,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9821,7 +9882,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9834,7 +9895,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{91}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Result) GetKind() Result_Kind {
@@ -9956,7 +10017,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9968,7 +10029,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9981,7 +10042,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{92}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *Receipt) GetBase() *Base {
@@ -10031,7 +10092,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10043,7 +10104,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10056,7 +10117,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{93}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *Digest) GetLeadership() uint64 {
@@ -10093,7 +10154,7 @@ type Standing_Call struct {
 
 func (x *Standing_Call) Reset() {
 	*x = Standing_Call{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10105,7 +10166,7 @@ func (x *Standing_Call) String() string {
 func (*Standing_Call) ProtoMessage() {}
 
 func (x *Standing_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10118,7 +10179,7 @@ func (x *Standing_Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing_Call.ProtoReflect.Descriptor instead.
 func (*Standing_Call) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{30, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{31, 0}
 }
 
 func (x *Standing_Call) GetEffect() uint64 {
@@ -10171,7 +10232,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"leadership\"S\n" +
 	"\x05Batch\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x120\n" +
-	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\x91\x12\n" +
+	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xd7\x12\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\aattempt\x18\x02 \x01(\v2\x14.sluice.wire.AttemptR\aattempt\x12+\n" +
@@ -10196,7 +10257,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05watch\x18\x91\x03 \x01(\v2\x1f.sluice.v1.GetSubmissionRequestH\x00R\x05watch\x120\n" +
 	"\x05steer\x18\x92\x03 \x01(\v2\x17.sluice.v1.SteerRequestH\x00R\x05steer\x12(\n" +
 	"\x04take\x18\x93\x03 \x01(\v2\x11.sluice.wire.TakeH\x00R\x04take\x12<\n" +
-	"\frecord_steps\x18\x94\x03 \x01(\v2\x16.sluice.v1.RecordStepsH\x00R\vrecordSteps\x12/\n" +
+	"\frecord_steps\x18\x94\x03 \x01(\v2\x16.sluice.v1.RecordStepsH\x00R\vrecordSteps\x12D\n" +
+	"\x0egathered_steps\x18\xc5\t \x01(\v2\x1a.sluice.wire.GatheredStepsH\x00R\rgatheredSteps\x12/\n" +
 	"\arelease\x18\x95\x03 \x01(\v2\x12.sluice.v1.ReleaseH\x00R\arelease\x12H\n" +
 	"\x10pause_with_reads\x18\x9a\x03 \x01(\v2\x1b.sluice.wire.PauseWithReadsH\x00R\x0epauseWithReads\x12.\n" +
 	"\x06excuse\x18\xae\x03 \x01(\v2\x13.sluice.wire.ExcuseH\x00R\x06excuse\x12$\n" +
@@ -10416,7 +10478,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05watch\x18\xe8\a \x01(\v2\x12.sluice.wire.WatchR\x05watchJ\x04\b\x02\x10\x03\"K\n" +
 	"\x05Watch\x12.\n" +
 	"\aanswers\x18\x01 \x03(\v2\x14.sluice.wire.WatchedR\aanswers\x12\x12\n" +
-	"\x04anew\x18\x02 \x01(\bR\x04anew\"\x7f\n" +
+	"\x04anew\x18\x02 \x01(\bR\x04anew\"A\n" +
+	"\rGatheredSteps\x120\n" +
+	"\arecords\x18\x01 \x03(\v2\x16.sluice.v1.RecordStepsR\arecords\"\x7f\n" +
 	"\aWatched\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12+\n" +
 	"\x06bounds\x18\x02 \x01(\v2\x13.sluice.wire.AccessR\x06bounds\x12+\n" +
@@ -11136,7 +11200,7 @@ func file_internal_transport_wire_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 97)
+var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 98)
 var file_internal_transport_wire_log_proto_goTypes = []any{
 	(Base_State)(0),                     // 0: sluice.wire.Base.State
 	(Op_Kind)(0),                        // 1: sluice.wire.Op.Kind
@@ -11167,319 +11231,322 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*Probe)(nil),                       // 26: sluice.wire.Probe
 	(*Read)(nil),                        // 27: sluice.wire.Read
 	(*Watch)(nil),                       // 28: sluice.wire.Watch
-	(*Watched)(nil),                     // 29: sluice.wire.Watched
-	(*OpaqueRead)(nil),                  // 30: sluice.wire.OpaqueRead
-	(*LogCall)(nil),                     // 31: sluice.wire.LogCall
-	(*ErasingTools)(nil),                // 32: sluice.wire.ErasingTools
-	(*PendingCall)(nil),                 // 33: sluice.wire.PendingCall
-	(*Undo)(nil),                        // 34: sluice.wire.Undo
-	(*Seal)(nil),                        // 35: sluice.wire.Seal
-	(*Told)(nil),                        // 36: sluice.wire.Told
-	(*Answers)(nil),                     // 37: sluice.wire.Answers
-	(*Standing)(nil),                    // 38: sluice.wire.Standing
-	(*Ask)(nil),                         // 39: sluice.wire.Ask
-	(*Access)(nil),                      // 40: sluice.wire.Access
-	(*Search)(nil),                      // 41: sluice.wire.Search
-	(*Op)(nil),                          // 42: sluice.wire.Op
-	(*Held)(nil),                        // 43: sluice.wire.Held
-	(*Stale)(nil),                       // 44: sluice.wire.Stale
-	(*Refusal)(nil),                     // 45: sluice.wire.Refusal
-	(*KeepAlive)(nil),                   // 46: sluice.wire.KeepAlive
-	(*Abort)(nil),                       // 47: sluice.wire.Abort
-	(*Submit)(nil),                      // 48: sluice.wire.Submit
-	(*Excuse)(nil),                      // 49: sluice.wire.Excuse
-	(*PauseWithReads)(nil),              // 50: sluice.wire.PauseWithReads
-	(*BuriedRead)(nil),                  // 51: sluice.wire.BuriedRead
-	(*Take)(nil),                        // 52: sluice.wire.Take
-	(*Decider)(nil),                     // 53: sluice.wire.Decider
-	(*Intents)(nil),                     // 54: sluice.wire.Intents
-	(*ParticipantMark)(nil),             // 55: sluice.wire.ParticipantMark
-	(*Intent)(nil),                      // 56: sluice.wire.Intent
-	(*StoppedIntent)(nil),               // 57: sluice.wire.StoppedIntent
-	(*Verdicts)(nil),                    // 58: sluice.wire.Verdicts
-	(*Steps)(nil),                       // 59: sluice.wire.Steps
-	(*Step)(nil),                        // 60: sluice.wire.Step
-	(*Verdict)(nil),                     // 61: sluice.wire.Verdict
-	(*Row)(nil),                         // 62: sluice.wire.Row
-	(*Join)(nil),                        // 63: sluice.wire.Join
-	(*Configure)(nil),                   // 64: sluice.wire.Configure
-	(*EarlierSchema)(nil),               // 65: sluice.wire.EarlierSchema
-	(*EarlierRequests)(nil),             // 66: sluice.wire.EarlierRequests
-	(*EarlierOutcomeMemory)(nil),        // 67: sluice.wire.EarlierOutcomeMemory
-	(*Configuration)(nil),               // 68: sluice.wire.Configuration
-	(*Declare)(nil),                     // 69: sluice.wire.Declare
-	(*DroppedTool)(nil),                 // 70: sluice.wire.DroppedTool
-	(*EarlierLifetime)(nil),             // 71: sluice.wire.EarlierLifetime
-	(*LoweredLifetime)(nil),             // 72: sluice.wire.LoweredLifetime
-	(*Leave)(nil),                       // 73: sluice.wire.Leave
-	(*Identity)(nil),                    // 74: sluice.wire.Identity
-	(*Settings)(nil),                    // 75: sluice.wire.Settings
-	(*EmbeddedCollection)(nil),          // 76: sluice.wire.EmbeddedCollection
-	(*Route)(nil),                       // 77: sluice.wire.Route
-	(*ServiceLimits)(nil),               // 78: sluice.wire.ServiceLimits
-	(*HeartbeatBatch)(nil),              // 79: sluice.wire.HeartbeatBatch
-	(*Offers)(nil),                      // 80: sluice.wire.Offers
-	(*Offer)(nil),                       // 81: sluice.wire.Offer
-	(*Forward)(nil),                     // 82: sluice.wire.Forward
-	(*Ticket)(nil),                      // 83: sluice.wire.Ticket
-	(*Grant)(nil),                       // 84: sluice.wire.Grant
-	(*Payload)(nil),                     // 85: sluice.wire.Payload
-	(*Effect)(nil),                      // 86: sluice.wire.Effect
-	(*Links)(nil),                       // 87: sluice.wire.Links
-	(*Write)(nil),                       // 88: sluice.wire.Write
-	(*Reference)(nil),                   // 89: sluice.wire.Reference
-	(*Job)(nil),                         // 90: sluice.wire.Job
-	(*Assigned)(nil),                    // 91: sluice.wire.Assigned
-	(*Send)(nil),                        // 92: sluice.wire.Send
-	(*AskPermit)(nil),                   // 93: sluice.wire.AskPermit
-	(*Throttled)(nil),                   // 94: sluice.wire.Throttled
-	(*Permit)(nil),                      // 95: sluice.wire.Permit
-	(*Report)(nil),                      // 96: sluice.wire.Report
-	(*Postponement)(nil),                // 97: sluice.wire.Postponement
-	(*Failing)(nil),                     // 98: sluice.wire.Failing
-	(*Result)(nil),                      // 99: sluice.wire.Result
-	(*Receipt)(nil),                     // 100: sluice.wire.Receipt
-	(*Digest)(nil),                      // 101: sluice.wire.Digest
-	nil,                                 // 102: sluice.wire.Command.TimeoutsMsEntry
-	nil,                                 // 103: sluice.wire.Command.LifetimesMsEntry
-	(*Standing_Call)(nil),               // 104: sluice.wire.Standing.Call
-	(*api.GetSubmissionRequest)(nil),    // 105: sluice.v1.GetSubmissionRequest
-	(*api.SteerRequest)(nil),            // 106: sluice.v1.SteerRequest
-	(*api.RecordSteps)(nil),             // 107: sluice.v1.RecordSteps
-	(*api.Release)(nil),                 // 108: sluice.v1.Release
-	(*api.ResolveRequest)(nil),          // 109: sluice.v1.ResolveRequest
-	(*api.ApprovalDecision)(nil),        // 110: sluice.v1.ApprovalDecision
-	(*api.GetOutcomeRequest)(nil),       // 111: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 112: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 113: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 114: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 115: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 116: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 117: sluice.v1.ListSubmissionsRequest
-	(*api.ListResolutionsRequest)(nil),  // 118: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 119: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 120: sluice.v1.ListApprovalsRequest
-	(*api.Error)(nil),                   // 121: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 122: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 123: sluice.v1.Status
-	(*api.HotResource)(nil),             // 124: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 125: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 126: sluice.v1.ListWorkflowsResponse
-	(*api.Submission)(nil),              // 127: sluice.v1.Submission
-	(*api.Assignment)(nil),              // 128: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 129: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 130: sluice.v1.ListApprovalsResponse
-	(*api.Preview)(nil),                 // 131: sluice.v1.Preview
-	(*api.SubmitRequest)(nil),           // 132: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 133: sluice.v1.Take
-	(*api.ConfigureRequest)(nil),        // 134: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 135: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 136: sluice.v1.Declaration
-	(*api.Invocation)(nil),              // 137: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 138: sluice.v1.Return
+	(*GatheredSteps)(nil),               // 29: sluice.wire.GatheredSteps
+	(*Watched)(nil),                     // 30: sluice.wire.Watched
+	(*OpaqueRead)(nil),                  // 31: sluice.wire.OpaqueRead
+	(*LogCall)(nil),                     // 32: sluice.wire.LogCall
+	(*ErasingTools)(nil),                // 33: sluice.wire.ErasingTools
+	(*PendingCall)(nil),                 // 34: sluice.wire.PendingCall
+	(*Undo)(nil),                        // 35: sluice.wire.Undo
+	(*Seal)(nil),                        // 36: sluice.wire.Seal
+	(*Told)(nil),                        // 37: sluice.wire.Told
+	(*Answers)(nil),                     // 38: sluice.wire.Answers
+	(*Standing)(nil),                    // 39: sluice.wire.Standing
+	(*Ask)(nil),                         // 40: sluice.wire.Ask
+	(*Access)(nil),                      // 41: sluice.wire.Access
+	(*Search)(nil),                      // 42: sluice.wire.Search
+	(*Op)(nil),                          // 43: sluice.wire.Op
+	(*Held)(nil),                        // 44: sluice.wire.Held
+	(*Stale)(nil),                       // 45: sluice.wire.Stale
+	(*Refusal)(nil),                     // 46: sluice.wire.Refusal
+	(*KeepAlive)(nil),                   // 47: sluice.wire.KeepAlive
+	(*Abort)(nil),                       // 48: sluice.wire.Abort
+	(*Submit)(nil),                      // 49: sluice.wire.Submit
+	(*Excuse)(nil),                      // 50: sluice.wire.Excuse
+	(*PauseWithReads)(nil),              // 51: sluice.wire.PauseWithReads
+	(*BuriedRead)(nil),                  // 52: sluice.wire.BuriedRead
+	(*Take)(nil),                        // 53: sluice.wire.Take
+	(*Decider)(nil),                     // 54: sluice.wire.Decider
+	(*Intents)(nil),                     // 55: sluice.wire.Intents
+	(*ParticipantMark)(nil),             // 56: sluice.wire.ParticipantMark
+	(*Intent)(nil),                      // 57: sluice.wire.Intent
+	(*StoppedIntent)(nil),               // 58: sluice.wire.StoppedIntent
+	(*Verdicts)(nil),                    // 59: sluice.wire.Verdicts
+	(*Steps)(nil),                       // 60: sluice.wire.Steps
+	(*Step)(nil),                        // 61: sluice.wire.Step
+	(*Verdict)(nil),                     // 62: sluice.wire.Verdict
+	(*Row)(nil),                         // 63: sluice.wire.Row
+	(*Join)(nil),                        // 64: sluice.wire.Join
+	(*Configure)(nil),                   // 65: sluice.wire.Configure
+	(*EarlierSchema)(nil),               // 66: sluice.wire.EarlierSchema
+	(*EarlierRequests)(nil),             // 67: sluice.wire.EarlierRequests
+	(*EarlierOutcomeMemory)(nil),        // 68: sluice.wire.EarlierOutcomeMemory
+	(*Configuration)(nil),               // 69: sluice.wire.Configuration
+	(*Declare)(nil),                     // 70: sluice.wire.Declare
+	(*DroppedTool)(nil),                 // 71: sluice.wire.DroppedTool
+	(*EarlierLifetime)(nil),             // 72: sluice.wire.EarlierLifetime
+	(*LoweredLifetime)(nil),             // 73: sluice.wire.LoweredLifetime
+	(*Leave)(nil),                       // 74: sluice.wire.Leave
+	(*Identity)(nil),                    // 75: sluice.wire.Identity
+	(*Settings)(nil),                    // 76: sluice.wire.Settings
+	(*EmbeddedCollection)(nil),          // 77: sluice.wire.EmbeddedCollection
+	(*Route)(nil),                       // 78: sluice.wire.Route
+	(*ServiceLimits)(nil),               // 79: sluice.wire.ServiceLimits
+	(*HeartbeatBatch)(nil),              // 80: sluice.wire.HeartbeatBatch
+	(*Offers)(nil),                      // 81: sluice.wire.Offers
+	(*Offer)(nil),                       // 82: sluice.wire.Offer
+	(*Forward)(nil),                     // 83: sluice.wire.Forward
+	(*Ticket)(nil),                      // 84: sluice.wire.Ticket
+	(*Grant)(nil),                       // 85: sluice.wire.Grant
+	(*Payload)(nil),                     // 86: sluice.wire.Payload
+	(*Effect)(nil),                      // 87: sluice.wire.Effect
+	(*Links)(nil),                       // 88: sluice.wire.Links
+	(*Write)(nil),                       // 89: sluice.wire.Write
+	(*Reference)(nil),                   // 90: sluice.wire.Reference
+	(*Job)(nil),                         // 91: sluice.wire.Job
+	(*Assigned)(nil),                    // 92: sluice.wire.Assigned
+	(*Send)(nil),                        // 93: sluice.wire.Send
+	(*AskPermit)(nil),                   // 94: sluice.wire.AskPermit
+	(*Throttled)(nil),                   // 95: sluice.wire.Throttled
+	(*Permit)(nil),                      // 96: sluice.wire.Permit
+	(*Report)(nil),                      // 97: sluice.wire.Report
+	(*Postponement)(nil),                // 98: sluice.wire.Postponement
+	(*Failing)(nil),                     // 99: sluice.wire.Failing
+	(*Result)(nil),                      // 100: sluice.wire.Result
+	(*Receipt)(nil),                     // 101: sluice.wire.Receipt
+	(*Digest)(nil),                      // 102: sluice.wire.Digest
+	nil,                                 // 103: sluice.wire.Command.TimeoutsMsEntry
+	nil,                                 // 104: sluice.wire.Command.LifetimesMsEntry
+	(*Standing_Call)(nil),               // 105: sluice.wire.Standing.Call
+	(*api.GetSubmissionRequest)(nil),    // 106: sluice.v1.GetSubmissionRequest
+	(*api.SteerRequest)(nil),            // 107: sluice.v1.SteerRequest
+	(*api.RecordSteps)(nil),             // 108: sluice.v1.RecordSteps
+	(*api.Release)(nil),                 // 109: sluice.v1.Release
+	(*api.ResolveRequest)(nil),          // 110: sluice.v1.ResolveRequest
+	(*api.ApprovalDecision)(nil),        // 111: sluice.v1.ApprovalDecision
+	(*api.GetOutcomeRequest)(nil),       // 112: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 113: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 114: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 115: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 116: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 117: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 118: sluice.v1.ListSubmissionsRequest
+	(*api.ListResolutionsRequest)(nil),  // 119: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 120: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 121: sluice.v1.ListApprovalsRequest
+	(*api.Error)(nil),                   // 122: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 123: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 124: sluice.v1.Status
+	(*api.HotResource)(nil),             // 125: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 126: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 127: sluice.v1.ListWorkflowsResponse
+	(*api.Submission)(nil),              // 128: sluice.v1.Submission
+	(*api.Assignment)(nil),              // 129: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 130: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 131: sluice.v1.ListApprovalsResponse
+	(*api.Preview)(nil),                 // 132: sluice.v1.Preview
+	(*api.SubmitRequest)(nil),           // 133: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 134: sluice.v1.Take
+	(*api.ConfigureRequest)(nil),        // 135: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 136: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 137: sluice.v1.Declaration
+	(*api.Invocation)(nil),              // 138: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 139: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	9,   // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
 	10,  // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
 	23,  // 2: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
 	14,  // 3: sluice.wire.Command.lookup:type_name -> sluice.wire.Lookup
-	102, // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
-	103, // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
-	32,  // 6: sluice.wire.Command.erasing_tools:type_name -> sluice.wire.ErasingTools
+	103, // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
+	104, // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
+	33,  // 6: sluice.wire.Command.erasing_tools:type_name -> sluice.wire.ErasingTools
 	24,  // 7: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
 	27,  // 8: sluice.wire.Command.read:type_name -> sluice.wire.Read
-	30,  // 9: sluice.wire.Command.opaque_read:type_name -> sluice.wire.OpaqueRead
-	31,  // 10: sluice.wire.Command.log_call:type_name -> sluice.wire.LogCall
-	34,  // 11: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
-	35,  // 12: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
-	46,  // 13: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
-	47,  // 14: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
-	48,  // 15: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
-	105, // 16: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
-	106, // 17: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
-	52,  // 18: sluice.wire.Command.take:type_name -> sluice.wire.Take
-	107, // 19: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
-	108, // 20: sluice.wire.Command.release:type_name -> sluice.v1.Release
-	50,  // 21: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
-	49,  // 22: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
-	63,  // 23: sluice.wire.Command.join:type_name -> sluice.wire.Join
-	64,  // 24: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
-	69,  // 25: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
-	82,  // 26: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
-	79,  // 27: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
-	84,  // 28: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	92,  // 29: sluice.wire.Command.send:type_name -> sluice.wire.Send
-	93,  // 30: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
-	96,  // 31: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	109, // 32: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
-	11,  // 33: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	73,  // 34: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
-	45,  // 35: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
-	110, // 36: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
-	58,  // 37: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
-	22,  // 38: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
-	15,  // 39: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
-	16,  // 40: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
-	23,  // 41: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
-	14,  // 42: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
-	21,  // 43: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
-	23,  // 44: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
-	26,  // 45: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
-	41,  // 46: sluice.wire.Query.search:type_name -> sluice.wire.Search
-	30,  // 47: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	91,  // 48: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	111, // 49: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	112, // 50: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	113, // 51: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	114, // 52: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	115, // 53: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	116, // 54: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	117, // 55: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	118, // 56: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	119, // 57: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	120, // 58: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	37,  // 59: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
-	13,  // 60: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	121, // 61: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	122, // 62: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
-	25,  // 63: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
-	33,  // 64: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	90,  // 65: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
-	44,  // 66: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	85,  // 67: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
-	51,  // 68: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
-	38,  // 69: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
-	74,  // 70: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	68,  // 71: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	123, // 72: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	124, // 73: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	125, // 74: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	126, // 75: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	86,  // 76: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	57,  // 77: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	127, // 78: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	127, // 79: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	128, // 80: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	129, // 81: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	130, // 82: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
-	14,  // 83: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
-	18,  // 84: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
-	22,  // 85: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
-	19,  // 86: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	101, // 87: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
-	95,  // 88: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
-	17,  // 89: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
-	15,  // 90: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
-	20,  // 91: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
-	19,  // 92: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
-	19,  // 93: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
-	0,   // 94: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	25,  // 95: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	25,  // 96: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	25,  // 97: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	28,  // 98: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
-	29,  // 99: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
-	40,  // 100: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
-	41,  // 101: sluice.wire.Watched.search:type_name -> sluice.wire.Search
-	23,  // 102: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
-	33,  // 103: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	36,  // 104: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
-	99,  // 105: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
-	40,  // 106: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	30,  // 107: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
-	41,  // 108: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
-	43,  // 109: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	48,  // 110: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	121, // 111: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	39,  // 112: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	53,  // 113: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	51,  // 114: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
-	38,  // 115: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
-	36,  // 116: sluice.wire.Seal.told:type_name -> sluice.wire.Told
-	36,  // 117: sluice.wire.Answers.told:type_name -> sluice.wire.Told
-	104, // 118: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	131, // 119: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	25,  // 120: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	42,  // 121: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	1,   // 122: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	61,  // 123: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	121, // 124: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	85,  // 125: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
-	121, // 126: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
-	51,  // 127: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	132, // 128: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	108, // 129: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	51,  // 130: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	30,  // 131: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	99,  // 132: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	133, // 133: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	2,   // 134: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	56,  // 135: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	55,  // 136: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
-	61,  // 137: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	55,  // 138: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
-	60,  // 139: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	42,  // 140: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	99,  // 141: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	3,   // 142: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	62,  // 143: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	75,  // 144: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	74,  // 145: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	134, // 146: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	75,  // 147: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	65,  // 148: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	72,  // 149: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	70,  // 150: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	66,  // 151: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	77,  // 152: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	135, // 153: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	71,  // 154: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	72,  // 155: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	70,  // 156: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	65,  // 157: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	67,  // 158: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	136, // 159: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	136, // 160: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	75,  // 161: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	70,  // 162: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	78,  // 163: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	77,  // 164: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	76,  // 165: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	80,  // 166: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	101, // 167: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	81,  // 168: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	137, // 169: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	138, // 170: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	96,  // 171: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	92,  // 172: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	4,   // 173: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	88,  // 174: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	89,  // 175: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	99,  // 176: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	98,  // 177: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	87,  // 178: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	42,  // 179: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	33,  // 180: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	5,   // 181: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	86,  // 182: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	54,  // 183: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	82,  // 184: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	6,   // 185: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
-	94,  // 186: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
-	99,  // 187: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	97,  // 188: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	98,  // 189: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	99,  // 190: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	7,   // 191: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	61,  // 192: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	25,  // 193: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	30,  // 194: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	99,  // 195: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	196, // [196:196] is the sub-list for method output_type
-	196, // [196:196] is the sub-list for method input_type
-	196, // [196:196] is the sub-list for extension type_name
-	196, // [196:196] is the sub-list for extension extendee
-	0,   // [0:196] is the sub-list for field type_name
+	31,  // 9: sluice.wire.Command.opaque_read:type_name -> sluice.wire.OpaqueRead
+	32,  // 10: sluice.wire.Command.log_call:type_name -> sluice.wire.LogCall
+	35,  // 11: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
+	36,  // 12: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
+	47,  // 13: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
+	48,  // 14: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
+	49,  // 15: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
+	106, // 16: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
+	107, // 17: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
+	53,  // 18: sluice.wire.Command.take:type_name -> sluice.wire.Take
+	108, // 19: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
+	29,  // 20: sluice.wire.Command.gathered_steps:type_name -> sluice.wire.GatheredSteps
+	109, // 21: sluice.wire.Command.release:type_name -> sluice.v1.Release
+	51,  // 22: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
+	50,  // 23: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
+	64,  // 24: sluice.wire.Command.join:type_name -> sluice.wire.Join
+	65,  // 25: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
+	70,  // 26: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
+	83,  // 27: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
+	80,  // 28: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
+	85,  // 29: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	93,  // 30: sluice.wire.Command.send:type_name -> sluice.wire.Send
+	94,  // 31: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
+	97,  // 32: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	110, // 33: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	11,  // 34: sluice.wire.Command.query:type_name -> sluice.wire.Query
+	74,  // 35: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	46,  // 36: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
+	111, // 37: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
+	59,  // 38: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
+	22,  // 39: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
+	15,  // 40: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
+	16,  // 41: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
+	23,  // 42: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
+	14,  // 43: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
+	21,  // 44: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
+	23,  // 45: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
+	26,  // 46: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
+	42,  // 47: sluice.wire.Query.search:type_name -> sluice.wire.Search
+	31,  // 48: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
+	92,  // 49: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	112, // 50: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	113, // 51: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	114, // 52: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	115, // 53: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	116, // 54: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	117, // 55: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	118, // 56: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	119, // 57: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	120, // 58: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	121, // 59: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	38,  // 60: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
+	13,  // 61: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
+	122, // 62: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	123, // 63: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	25,  // 64: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
+	34,  // 65: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
+	91,  // 66: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	45,  // 67: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
+	86,  // 68: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
+	52,  // 69: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
+	39,  // 70: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
+	75,  // 71: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	69,  // 72: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	124, // 73: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	125, // 74: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	126, // 75: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	127, // 76: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	87,  // 77: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	58,  // 78: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
+	128, // 79: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	128, // 80: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	129, // 81: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	130, // 82: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	131, // 83: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	14,  // 84: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
+	18,  // 85: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
+	22,  // 86: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
+	19,  // 87: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
+	102, // 88: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	96,  // 89: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
+	17,  // 90: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
+	15,  // 91: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
+	20,  // 92: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
+	19,  // 93: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
+	19,  // 94: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
+	0,   // 95: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
+	25,  // 96: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	25,  // 97: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	25,  // 98: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	28,  // 99: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
+	30,  // 100: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
+	108, // 101: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
+	41,  // 102: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
+	42,  // 103: sluice.wire.Watched.search:type_name -> sluice.wire.Search
+	23,  // 104: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
+	34,  // 105: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
+	37,  // 106: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
+	100, // 107: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	41,  // 108: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	31,  // 109: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
+	42,  // 110: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
+	44,  // 111: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	49,  // 112: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	122, // 113: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	40,  // 114: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	54,  // 115: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	52,  // 116: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	39,  // 117: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
+	37,  // 118: sluice.wire.Seal.told:type_name -> sluice.wire.Told
+	37,  // 119: sluice.wire.Answers.told:type_name -> sluice.wire.Told
+	105, // 120: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	132, // 121: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	25,  // 122: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	43,  // 123: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	1,   // 124: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	62,  // 125: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	122, // 126: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	86,  // 127: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
+	122, // 128: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	52,  // 129: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
+	133, // 130: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	109, // 131: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	52,  // 132: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	31,  // 133: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	100, // 134: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	134, // 135: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	2,   // 136: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	57,  // 137: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	56,  // 138: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
+	62,  // 139: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	56,  // 140: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
+	61,  // 141: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	43,  // 142: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	100, // 143: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	3,   // 144: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	63,  // 145: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	76,  // 146: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	75,  // 147: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	135, // 148: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	76,  // 149: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	66,  // 150: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	73,  // 151: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	71,  // 152: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	67,  // 153: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	78,  // 154: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	136, // 155: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	72,  // 156: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	73,  // 157: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	71,  // 158: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	66,  // 159: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	68,  // 160: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	137, // 161: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	137, // 162: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	76,  // 163: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	71,  // 164: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	79,  // 165: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	78,  // 166: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	77,  // 167: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	81,  // 168: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	102, // 169: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	82,  // 170: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	138, // 171: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	139, // 172: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	97,  // 173: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	93,  // 174: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	4,   // 175: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	89,  // 176: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	90,  // 177: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	100, // 178: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	99,  // 179: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	88,  // 180: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	43,  // 181: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	34,  // 182: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	5,   // 183: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	87,  // 184: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	55,  // 185: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	83,  // 186: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	6,   // 187: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
+	95,  // 188: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
+	100, // 189: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	98,  // 190: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	99,  // 191: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	100, // 192: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	7,   // 193: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	62,  // 194: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	25,  // 195: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	31,  // 196: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	100, // 197: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	198, // [198:198] is the sub-list for method output_type
+	198, // [198:198] is the sub-list for method input_type
+	198, // [198:198] is the sub-list for extension type_name
+	198, // [198:198] is the sub-list for extension extendee
+	0,   // [0:198] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -11502,6 +11569,7 @@ func file_internal_transport_wire_log_proto_init() {
 		(*Command_Steer)(nil),
 		(*Command_Take)(nil),
 		(*Command_RecordSteps)(nil),
+		(*Command_GatheredSteps)(nil),
 		(*Command_Release)(nil),
 		(*Command_PauseWithReads)(nil),
 		(*Command_Excuse)(nil),
@@ -11549,20 +11617,20 @@ func file_internal_transport_wire_log_proto_init() {
 		(*Query_OfferedBy)(nil),
 		(*Query_HasReached)(nil),
 	}
-	file_internal_transport_wire_log_proto_msgTypes[25].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[27].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[34].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[78].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[26].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[28].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[35].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[79].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[88].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[91].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[80].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[89].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[92].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_log_proto_rawDesc), len(file_internal_transport_wire_log_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   97,
+			NumMessages:   98,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
