@@ -58,6 +58,7 @@ type Joiner interface {
 	Hindrance(ctx context.Context, deadline time.Time, write *Step) Hindrance
 	// Finish answers Done once a participant has committed every subordinate that the lane had accepted
 	// when it was called, and Mismatch if one of the two databases has lost its half of a batch.
+	// A failure is Particular if the participant has answered, and the coordinator has not.
 	Finish(ctx context.Context, deadline time.Time, lane string, participant Joiner) Answer
 	// Prepared lists the subordinates that are prepared in this database, oldest first.
 	Prepared(ctx context.Context, deadline time.Time) ([]Subordinate, Answer)

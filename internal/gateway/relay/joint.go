@@ -49,25 +49,33 @@ func (p *Pool) takeAwaited(l *lane, awaited []*wire.ParticipantMark) {
 
 // finish asks until a participant has committed the lane's accepted subordinates. If its report is lost, the log asks again.
 func (p *Pool) finish(l *lane, participant string) {
-	report := &wire.Verdicts{Service: l.service, Incarnation: l.incarnation, Grant: l.grant}
 	e := &retryLoop{Relay: p.relay, seed: l.grant}
-	for report.Finished == nil {
+	for {
 		p.mu.Lock()
 		mark := l.finishing[participant] // before the request, whose answer says nothing of later numbers
 		p.mu.Unlock()
-		switch answer := e.askParticipant(l, mark); {
-		case answer.Kind == driver.Done:
-			report.Finished = mark
-		case answer.Kind == driver.Mismatch:
-			report.Finished, report.Diverged, report.Trouble = mark, true, answer.Reason
-		case e.config.Clock.Sleep(l.life, e.jitter(firstBackoff*2)) != nil:
-			return
+		answer := e.askParticipant(l, mark)
+		if answer.Kind == driver.Done || answer.Kind == driver.Mismatch {
+			p.reportFinished(l, mark, answer)
+			break
+		}
+		if answer.Particular { // nothing is finished, but the log must not hold back the participant's own workflows
+			p.reportFinished(l, &wire.ParticipantMark{Service: participant}, answer)
+		}
+		if e.config.Clock.Sleep(l.life, e.jitter(firstBackoff*2)) != nil {
+			break
 		}
 	}
-	p.relay.config.Log.Send(&wire.Command{Body: &wire.Command_Verdicts{Verdicts: report}})
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	delete(l.finishing, participant)
+}
+
+func (p *Pool) reportFinished(l *lane, mark *wire.ParticipantMark, answer driver.Answer) {
+	p.relay.config.Log.Send(&wire.Command{Body: &wire.Command_Verdicts{Verdicts: &wire.Verdicts{
+		Service: l.service, Incarnation: l.incarnation, Grant: l.grant,
+		Finished: mark, Trouble: answer.Reason, Diverged: answer.Kind == driver.Mismatch,
+	}}})
 }
 
 func (e *retryLoop) askParticipant(l *lane, mark *wire.ParticipantMark) driver.Answer {

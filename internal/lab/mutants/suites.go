@@ -48,6 +48,7 @@ var suites = []suite{
 	{"simulator with homes", withBinary(simulator(sim.FirstSeedWithHomes))},
 	{"simulator with searches", withBinary(simulator(sim.FirstSeedWithSearches))},
 	{"simulator with parallel calls", withBinary(simulator(sim.FirstSeedWithParallelCalls))},
+	{"simulator with two databases", withBinary(simulator(sim.FirstSeedWithTwoDatabases))},
 	{benchSuite, withBinary(bench)},
 }
 

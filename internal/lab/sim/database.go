@@ -31,6 +31,8 @@ type decidingPlan struct {
 	Headroom     int64         // how far the constraint lets the stock rise
 	OtherEvery   time.Duration // how often another program writes or locks a row, or 0
 	Booking      bool          // the tool book decides
+	Joint        bool          // the board is a second database (joint.go)
+	Unprepared   string        // the one of the two that cannot prepare, if any
 	NeverRefuses bool          // the services that do not decide are declared to take every write
 }
 
@@ -53,6 +55,9 @@ func (p decidingPlan) InLane() bool { return p.Store == decidesInLane }
 func (p decidingPlan) configure(c *catalog.Catalog) {
 	store := c.Services["store"]
 	store.Decides, store.HasLane = p.Store != "", p.InLane()
+	if board := c.Services["board"]; p.Joint {
+		board.Decides, board.HasLane, board.Joins, store.Joins = true, true, true, true
+	}
 	for _, tool := range c.Tools {
 		tool.Rechecked = tool.Service.HasLane && tool.Records == nil && tool.Tier == catalog.Read
 	}
@@ -63,11 +68,9 @@ type database struct {
 	most   int64
 	locked [leaves]int // by the other program
 
-	// The lane's row, and the verdicts that it has stored. One that is missing stands for accepted.
-	applied, appliedID, grant uint64
-	stored                    map[uint64]*wire.Verdict
-	byKey                     map[string]*wire.Verdict
-	workflows                 map[string]*workflow // by the keys of their intents
+	tokens    uint64 // counts the tries of joint batches
+	byKey     map[string]*wire.Verdict
+	workflows map[string]*workflow // by the keys of their intents
 
 	// history is the stock after each transaction. Its rows are committed before the log knows.
 	history [][leaves]record
@@ -75,16 +78,31 @@ type database struct {
 	unplaced []transaction
 }
 
+// lane is a database's side of its lane.
+type lane struct {
+	// Its row, and the verdicts that it has stored. One that is missing stands for accepted.
+	applied, appliedID, grant uint64
+	stored                    map[uint64]*wire.Verdict
+
+	decision uint64 // the token of the last joint batch that it has committed
+	open     *part  // of the try that has its row
+	prepared *part  // of the other database's lane
+}
+
 // transaction is an accepted intent, or else the other program's.
 type transaction struct {
 	seal  int // its number among the commit requests
 	other func(*state)
+	rows  [leaves]bool // of the stock, that it uses
 }
 
 func (w *world) buildDatabase() {
 	plan := w.plan.Deciding
 	w.actual.rounds = plan.InLane()
-	w.db = database{stored: map[uint64]*wire.Verdict{}, byKey: map[string]*wire.Verdict{}, history: [][leaves]record{w.actual.stock}}
+	w.db = database{byKey: map[string]*wire.Verdict{}, history: [][leaves]record{w.actual.stock}}
+	for _, s := range w.services {
+		s.lane.stored = map[uint64]*wire.Verdict{}
+	}
 	w.db.workflows = map[string]*workflow{}
 	w.db.most = w.db.load(&w.actual, plan.Store) + plan.Headroom
 	if plan.OtherEvery > 0 {
@@ -110,6 +128,9 @@ func (w *world) otherWrites() {
 		return
 	}
 	leaf, n, adds := w.rand.IntN(w.plan.Keys), w.rand.Int64N(6), w.chance(0.5)
+	if w.lockedByALane(leaf) {
+		return
+	}
 	if w.chance(0.2) {
 		w.db.locked[leaf]++
 		w.after(nil, w.upTo(time.Second), func() { w.db.locked[leaf]-- })
@@ -128,7 +149,9 @@ func (w *world) otherWrites() {
 		w.count("database: another program wrote a row")
 		w.trace(w.services["store"].host, "another program leaves %v", after.stock)
 		w.actual.stock = after.stock
-		w.db.history, w.db.unplaced = append(w.db.history, after.stock), append(w.db.unplaced, transaction{other: write})
+		made := transaction{other: write}
+		made.rows[leaf] = true
+		w.db.history, w.db.unplaced = append(w.db.history, after.stock), append(w.db.unplaced, made)
 	}
 }
 
@@ -172,17 +195,19 @@ func (c caller) AwaitUnlocked(ctx context.Context, deadline time.Time, _ *catalo
 // Decide implements driver.Decider.
 func (c caller) Decide(ctx context.Context, deadline time.Time, batch *driver.Batch) ([]*wire.Verdict, driver.Answer) {
 	c.world.lag(ctx, writeLag)
+	if len(batch.Participants) > 0 {
+		return c.decideJointly(ctx, deadline, batch)
+	}
 	var replies [][]*wire.Verdict // one for each copy of the request that lands
 	answer := c.request(ctx, deadline, true, func() driver.Answer {
 		if batch.Lane == "" {
 			replies = append(replies, []*wire.Verdict{c.decideByKey(batch.Intents[0])})
-		} else if batch.Grant < c.world.db.grant {
-			c.world.count("database: turned a late relay away")
-			return driver.Answer{Kind: driver.Refused, Reason: "the lane has another relay"}
+			c.world.noteRefusals(batch, replies[len(replies)-1])
+		} else if answer := c.fence(batch); answer.Kind != driver.Done {
+			return answer
 		} else {
-			replies = append(replies, c.decideInLane(batch))
+			replies = append(replies, c.decideInLane(batch, 1+c.world.rand.IntN(len(batch.Intents)), c.transact))
 		}
-		c.world.noteRefusals(batch, replies[len(replies)-1])
 		return driver.Answer{Kind: driver.Done, Version: uint64(len(replies) - 1)}
 	})
 	if answer.Kind != driver.Done {
@@ -238,8 +263,19 @@ func (s *service) decideByKey(intent driver.Intent) *wire.Verdict {
 	return db.byKey[intent.Key]
 }
 
-func (s *service) decideInLane(batch *driver.Batch) (verdicts []*wire.Verdict) {
-	w, db := s.world, &s.world.db
+// fence turns a late relay away, and otherwise ends the transaction that has the lane's row.
+func (s *service) fence(batch *driver.Batch) driver.Answer {
+	if batch.Grant < s.lane.grant {
+		s.world.count("database: turned a late relay away")
+		return driver.Answer{Kind: driver.Refused, Reason: "the lane has another relay"}
+	}
+	s.lane.open = nil
+	return driver.Answer{Kind: driver.Done}
+}
+
+// decideInLane returns the verdicts on a batch's first intents. decide is asked about those that have none.
+func (s *service) decideInLane(batch *driver.Batch, count int, decide func(driver.Intent) *wire.Verdict) (verdicts []*wire.Verdict) {
+	w, db := s.world, &s.lane
 	ids := []uint64{batch.AfterID}
 	for _, intent := range batch.Intents {
 		ids = append(ids, intent.ID)
@@ -254,79 +290,112 @@ func (s *service) decideInLane(batch *driver.Batch) (verdicts []*wire.Verdict) {
 	}
 	db.grant = batch.Grant
 	maps.DeleteFunc(db.stored, func(number uint64, _ *wire.Verdict) bool { return number <= batch.Logged })
-	for _, intent := range batch.Intents[:1+w.rand.IntN(len(batch.Intents))] {
+	for _, intent := range batch.Intents[:count] {
 		v := &wire.Verdict{Kind: wire.Verdict_ACCEPTED, Number: intent.Number}
 		if intent.Number > db.applied {
-			v = s.decideNext(intent)
+			v = s.decideNext(intent, decide)
 		} else if stored := db.stored[intent.Number]; stored != nil {
 			w.count("database: gave a stored verdict again")
 			v.Kind = stored.Kind
 		}
 		verdicts = append(verdicts, v)
 	}
+	w.noteRefusals(batch, verdicts)
 	return verdicts
 }
 
-func (s *service) decideNext(intent driver.Intent) *wire.Verdict {
-	w, db := s.world, &s.world.db
+func (s *service) decideNext(intent driver.Intent, decide func(driver.Intent) *wire.Verdict) *wire.Verdict {
+	w, db := s.world, &s.lane
 	seal, logged := w.audit.intents[intent.ID]
 	if !logged || !w.audit.awaitsVerdict(w.sealed[seal].run.attempt) {
 		w.fail("the database is asked about intent %d, which the log does not have as pending", intent.Number)
 	}
-	v := &wire.Verdict{Kind: wire.Verdict_REVOKED}
-	if !intent.Revoked {
-		v = s.transact(intent)
-	}
+	v := decide(intent)
 	v.Number, db.applied, db.appliedID = intent.Number, intent.Number, intent.ID
 	if v.Kind != wire.Verdict_ACCEPTED {
 		db.stored[v.Number] = v
 	} else if !w.sealed[seal].declines {
-		db.unplaced = append(db.unplaced, transaction{seal: seal})
+		w.db.unplaced = append(w.db.unplaced, transaction{seal: seal, rows: stockOf(intent)})
 	}
 	w.count("database: a verdict of " + v.Kind.String())
 	return v
 }
 
+func stockOf(intent driver.Intent) (rows [leaves]bool) {
+	for _, step := range intent.Steps {
+		for leaf, to := spanOf(step); leaf < to && (step.Call == nil || step.Call.Tool.Name == "total"); leaf++ {
+			rows[leaf] = true
+		}
+	}
+	return rows
+}
+
 // transact applies an intent's steps, or none of them.
 func (s *service) transact(intent driver.Intent) *wire.Verdict {
-	w := s.world
-	after, v := w.actual, &wire.Verdict{Kind: wire.Verdict_ACCEPTED}
-	var made []*call
-	for i, step := range intent.Steps {
+	after := s.world.actual
+	v, made := s.judge(&after, intent)
+	if v.Kind == wire.Verdict_ACCEPTED {
+		s.world.keep(after, made)
+	}
+	return v
+}
+
+// keep commits a state, and the held calls that have led to it.
+func (w *world) keep(after state, made []*call) {
+	w.actual, w.db.history = after, append(w.db.history, after.stock)
+	for _, c := range made {
+		w.promises.early[*c]++
+	}
+}
+
+// judge changes a state if it accepts the intent.
+func (s *service) judge(now *state, intent driver.Intent) (*wire.Verdict, []*call) {
+	switch {
+	case intent.Revoked:
+		return &wire.Verdict{Kind: wire.Verdict_REVOKED}, nil
+	case s.meetsOtherLane(intent):
+		return &wire.Verdict{Kind: wire.Verdict_BUSY}, nil
+	}
+	w, after := s.world, *now
+	v, made := w.applySteps(&after, intent.Steps)
+	if v.Kind == wire.Verdict_ACCEPTED && w.db.load(&after, w.plan.Deciding.Store) > w.db.most {
+		v.Kind, v.Reason = wire.Verdict_REFUSED, "there is no room for so much stock"
+	}
+	if v.Kind == wire.Verdict_ACCEPTED {
+		*now = after
+	}
+	for _, step := range intent.Steps {
+		if step.Call == nil && !s.flake("database: left a row out of a verdict") {
+			row := now.stock[(&call{Path: step.Key}).leaf()].answer(driver.Done, "")
+			v.Rows = append(v.Rows, &wire.Row{Resource: "stock/" + step.Key, Value: row.Value})
+		}
+	}
+	w.trace(s.host, "intent %d %s is %s at step %d, and leaves %v", intent.Number, intent.Key, v.Kind, v.Step, now.stock)
+	return v, made
+}
+
+// applySteps stops at the first step that does not hold. It returns the held calls that it has made.
+func (w *world) applySteps(after *state, steps []driver.Step) (v *wire.Verdict, made []*call) {
+	v = &wire.Verdict{Kind: wire.Verdict_ACCEPTED}
+	for i, step := range steps {
 		if v.Kind != wire.Verdict_ACCEPTED {
 			break
 		}
 		v.Step = uint32(i + 1)
 		if step.Call == nil {
-			v.Kind, v.Found = w.operateOn(&after, step)
+			v.Kind, v.Found = w.operateOn(after, step)
 			continue
 		}
 		c := &call{tool: toolNamed(step.Call.Tool.Name)}
 		must(json.Unmarshal(step.Call.Arguments, c))
-		value, ok := c.tool.do(&after, c)
+		value, ok := c.tool.do(after, c)
 		if step.Result == nil {
 			made = append(made, c)
 		} else if ok != (step.Result.Kind == wire.Result_DONE) || ok && value != string(step.Result.Value) {
 			v.Kind = wire.Verdict_STALE
 		}
 	}
-	if v.Kind == wire.Verdict_ACCEPTED && w.db.load(&after, w.plan.Deciding.Store) > w.db.most {
-		v.Kind, v.Reason = wire.Verdict_REFUSED, "there is no room for so much stock"
-	}
-	if v.Kind == wire.Verdict_ACCEPTED {
-		w.actual, w.db.history = after, append(w.db.history, after.stock)
-		for _, c := range made {
-			w.promises.early[*c]++
-		}
-	}
-	for _, step := range intent.Steps {
-		if step.Call == nil && !s.flake("database: left a row out of a verdict") {
-			row := w.actual.stock[(&call{Path: step.Key}).leaf()].answer(driver.Done, "")
-			v.Rows = append(v.Rows, &wire.Row{Resource: "stock/" + step.Key, Value: row.Value})
-		}
-	}
-	w.trace(s.host, "intent %d %s is %s at step %d, and leaves %v", intent.Number, intent.Key, v.Kind, v.Step, w.actual.stock)
-	return v
+	return v, made
 }
 
 func (w *world) operateOn(s *state, step driver.Step) (kind wire.Verdict_Kind, found []byte) {
@@ -350,6 +419,7 @@ func (w *world) operateOn(s *state, step driver.Step) (kind wire.Verdict_Kind, f
 
 // placeOthers puts the other program's transactions into the serial order, as far as the one of a
 // commit request, if the lane has applied that. The log must commit them in the database's order.
+// With two databases it may pass some (I42), and the replay then shows whether that mattered.
 func (p *promises) placeOthers(seal int) {
 	db := &p.world.db
 	end := slices.IndexFunc(db.unplaced, func(t transaction) bool { return t.other == nil && t.seal == seal })
@@ -358,14 +428,24 @@ func (p *promises) placeOthers(seal int) {
 	} else if end < 0 {
 		end = len(db.unplaced)
 	}
+	var passed []transaction
+	var waiting [leaves]bool // the rows of those
 	for _, t := range db.unplaced[:end] {
-		if t.other == nil {
+		switch {
+		case t.other != nil && !waiting[slices.Index(t.rows[:], true)]:
+			t.other(&p.serial[len(p.serial)-1])
+			continue
+		case t.other == nil && (seal < 0 || !p.world.plan.Deciding.Joint):
 			p.world.fail("the database has applied %v, which the log has passed over", p.world.sealed[t.seal].run)
 			return
 		}
-		t.other(&p.serial[len(p.serial)-1])
+		p.world.count("joint: a commit passed an intent")
+		passed = append(passed, t)
+		for leaf, used := range t.rows {
+			waiting[leaf] = waiting[leaf] || used
+		}
 	}
-	db.unplaced = db.unplaced[min(end+1, len(db.unplaced)):]
+	db.unplaced = append(passed, db.unplaced[min(end+1, len(db.unplaced)):]...)
 }
 
 // noteIntents finds the seals in an entry that may become intents.

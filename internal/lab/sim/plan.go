@@ -75,6 +75,9 @@ func FreshSeed() uint64 {
 	if rand.IntN(8) == 0 {
 		return FirstSeedWithSickNodes + rand.Uint64N(seedsWithSickNodes)
 	}
+	if rand.IntN(8) == 0 {
+		return FirstSeedWithTwoDatabases + rand.Uint64N(1e12)
+	}
 	switch rand.IntN(6) {
 	case 5:
 		return FirstSeedWithExpiringHolds + rand.Uint64N(1e12)

@@ -103,6 +103,7 @@ func (p *promises) committed(outcome *api.Outcome) {
 	if !t.consent.asked { // which gives its claims up
 		p.checkOrder(r)
 	}
+	w.checkVisible(number)
 	p.placeOthers(number)
 	r.committedUnder = w.inForce
 	t.flow.committed, p.commits = r, append(p.commits, commit{r, outcome.Epoch})

@@ -24,6 +24,7 @@ type service struct {
 	*host
 	servicePlan
 	world    *world
+	lane     lane
 	outages  int
 	mutings  int                   // it serves requests, and all its answers are lost
 	closures int                   // it turns away the purchases of tickets, and serves all else

@@ -73,7 +73,8 @@ func TestAnySeeds(t *testing.T) {
 	const unused = 5e11 // no other test plays this part of a range
 	for name, r := range map[string]struct{ first, count uint64 }{
 		"plain": {0, 160}, "functions": {FirstSeedWithFunctions, 24}, "searches": {FirstSeedWithSearches, 12}, "parallel": {FirstSeedWithParallelCalls, 24},
-		"traces": {FirstSeedWithTraces, 12}, "deploys": {FirstSeedWithDeploys, 12}, "holds": {FirstSeedWithExpiringHolds, 12},
+		"two databases": {FirstSeedWithTwoDatabases, 12},
+		"traces":        {FirstSeedWithTraces, 12}, "deploys": {FirstSeedWithDeploys, 12}, "holds": {FirstSeedWithExpiringHolds, 12},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -133,6 +133,7 @@ func (w *world) build() {
 	w.plan.drawHosted(w.result.Seed)
 	w.plan.drawTraces(w.result.Seed)
 	w.plan.drawRates(w.result.Seed)
+	w.plan.drawTwoDatabases(w.result.Seed)
 	if w.scenario != nil {
 		w.scenario(w.plan)
 	}

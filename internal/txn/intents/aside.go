@@ -1,6 +1,7 @@
 package intents
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 
@@ -66,13 +67,24 @@ func (f *footprints) remove(t *attempts.Attempt) {
 }
 
 // conflict returns an intent that a seal may not pass, or 0, and the resource that they share.
-func (f *footprints) conflict(seal *wire.Seal) (frontier.Timestamp, string) {
+// Two readers conflict if another program has changed the record between them.
+func (in *Table) conflict(f *footprints, seal *wire.Seal) (frontier.Timestamp, string) {
 	if f.Empty() {
 		return 0, ""
 	}
 	for _, use := range footprintOf(frontier.Newest, seal) {
 		if timestamp := f.Blocker(use); timestamp != 0 {
 			return timestamp, use.Resource
+		}
+	}
+	for _, a := range seal.Records {
+		differs := func(other *wire.Access) bool {
+			return other.Base.Resource == a.Base.Resource && !bytes.Equal(other.Base.Value, a.Base.Value)
+		}
+		for timestamp := range f.Older(frontier.Claim{Timestamp: frontier.Newest, Resource: a.Base.Resource, Mode: frontier.Read}) {
+			if slices.ContainsFunc(in.byTimestamp[timestamp].Seal().Records, differs) {
+				return timestamp, a.Base.Resource
+			}
 		}
 	}
 	return 0, ""
@@ -87,7 +99,7 @@ func (in *Table) setAside(t *attempts.Attempt) {
 
 // awaitAside returns an intent that has been set aside, and that a seal may not pass.
 func (in *Table) awaitAside(seal *wire.Seal) *claims.Blocker {
-	timestamp, resource := in.aside.conflict(seal)
+	timestamp, resource := in.conflict(&in.aside, seal)
 	if timestamp == 0 {
 		return nil
 	}
@@ -118,7 +130,7 @@ func (in *Table) noteAwaited(l *lane, t *attempts.Attempt, v *wire.Verdict) {
 
 // concludeOrHold holds a verdict whose subordinate has not committed, or which may not pass one that is held.
 func (in *Table) concludeOrHold(l *lane, t *attempts.Attempt, v *wire.Verdict) {
-	earlier, _ := l.heldFootprints.conflict(t.Seal())
+	earlier, _ := in.conflict(&l.heldFootprints, t.Seal())
 	if earlier == 0 && len(v.Awaited) == 0 || v.Kind == wire.Verdict_BUSY || v.Kind == wire.Verdict_REVOKED {
 		in.owner.Conclude(t, v, nil)
 		return
@@ -148,6 +160,9 @@ func (in *Table) finishSubordinates(l *lane, report *wire.Verdicts) {
 	l.Awaited = slices.DeleteFunc(l.Awaited, func(p *wire.AwaitedParticipant) bool {
 		return p.Service == finished.Service && p.Number <= finished.Number
 	})
+	if p := l.awaited(finished.Service); p != nil {
+		p.FirstUs = in.log.ClockUs
+	}
 	held := l.held
 	l.held, l.heldFootprints = nil, footprints{}
 	for _, t := range held {

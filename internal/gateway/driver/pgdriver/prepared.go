@@ -120,7 +120,9 @@ func (d *Driver) Finish(ctx context.Context, deadline time.Time, lane string, ot
 	err := d.ask(ctx, query{sql: fenceSQL, params: texts(lane)}, readRow(decisionName(participant.service.Name, lane), &decision), query{sql: durableSQL})
 	switch {
 	case err != nil:
-		return d.unfinished(err)
+		answer := d.unfinished(err)
+		answer.Particular = true
+		return answer
 	case decision == nil || decision.decided < before.decided:
 		return d.lostItsHalf(participant, lane)
 	}

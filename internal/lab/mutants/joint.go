@@ -1,0 +1,25 @@
+package main
+
+// These break the rules for workflows over several databases.
+func init() {
+	const (
+		aside    = "internal/txn/intents/aside.go"
+		turns    = "internal/txn/intents/turns.go"
+		postgres = "internal/gateway/driver/pgdriver/"
+	)
+	one := func(name, file, from, to string) mutant {
+		return mutant{name: name, file: file, edits: []edit{{from, to}}}
+	}
+	mutants = append(mutants,
+		one("lanes-take-no-turns", turns, "other.uses[service] > 0 || ", ""),
+		one("verdict-awaits-no-participant", aside, "earlier == 0 && len(v.Awaited) == 0", "earlier == 0"),
+		one("verdict-passes-a-held-one", aside, "earlier == 0 && len(v.Awaited) == 0", "earlier >= 0 && len(v.Awaited) == 0"),
+		one("seal-passes-a-late-intent", aside, "if timestamp == 0 {", "if timestamp >= 0 {"),
+		one("old-word-finishes-a-subordinate", aside, "if v.Number <= finished.Number {", "if true {"),
+		one("resolver-always-commits", postgres+"prepared.go", "[token == decision.intentID]", "[true]"),
+		one("resolver-always-rolls-back", postgres+"prepared.go", "[token == decision.intentID]", "[false]"),
+		one("lost-subordinate-is-finished", postgres+"prepared.go", "after.decided < decision.decided", "false"),
+		one("unlocked-read-is-not-confirmed", postgres+"agree.go", "!p.accepted(i) || len(a.Participants) == 0", "!p.accepted(i) || true"),
+		one("lane-ignores-a-prepared-one", postgres+"beside.go", "!t.accompanied ||", "true ||"),
+	)
+}
