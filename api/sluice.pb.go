@@ -590,7 +590,7 @@ func (x Replica_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Replica_State.Descriptor instead.
 func (Replica_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{56, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{57, 0}
 }
 
 type Event_Kind int32
@@ -657,7 +657,7 @@ func (x Event_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Kind.Descriptor instead.
 func (Event_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{67, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{68, 0}
 }
 
 type ResolveRequest_Action int32
@@ -722,7 +722,7 @@ func (x ResolveRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ResolveRequest_Action.Descriptor instead.
 func (ResolveRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{77, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{78, 0}
 }
 
 type ApprovalDecision_Kind int32
@@ -771,7 +771,7 @@ func (x ApprovalDecision_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ApprovalDecision_Kind.Descriptor instead.
 func (ApprovalDecision_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{92, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{93, 0}
 }
 
 type ListHistoryRequest_State int32
@@ -826,7 +826,7 @@ func (x ListHistoryRequest_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ListHistoryRequest_State.Descriptor instead.
 func (ListHistoryRequest_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{94, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{95, 0}
 }
 
 type HistoryDelivery_Result int32
@@ -881,7 +881,7 @@ func (x HistoryDelivery_Result) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HistoryDelivery_Result.Descriptor instead.
 func (HistoryDelivery_Result) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{102, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{103, 0}
 }
 
 // Welcome tells a worker what it may call.
@@ -5557,11 +5557,12 @@ type Status struct {
 	// The accounts, or whole collections, whose service has contradicted sole_writer. It is no longer believed for them.
 	SoleWriterContradicted []string `protobuf:"bytes,230,rep,name=sole_writer_contradicted,json=soleWriterContradicted,proto3" json:"sole_writer_contradicted,omitempty"`
 	// Likewise, those whose service has refused an undo that the declared min and max allow. Their debits and credits now take turns.
-	BoundsContradicted []string `protobuf:"bytes,231,rep,name=bounds_contradicted,json=boundsContradicted,proto3" json:"bounds_contradicted,omitempty"`
-	Homes              []*Home  `protobuf:"bytes,300,rep,name=homes,proto3" json:"homes,omitempty"`                                                 // those that have been added; only with members
-	Level              uint32   `protobuf:"varint,700,opt,name=level,proto3" json:"level,omitempty"`                                                // of the protocol, which Upgrade raises
-	FinishingUpgrade   bool     `protobuf:"varint,1020,opt,name=finishing_upgrade,json=finishingUpgrade,proto3" json:"finishing_upgrade,omitempty"` // the orderer still has work that it began under the rules of the level before
-	OutdatedWorkers    []string `protobuf:"bytes,1041,rep,name=outdated_workers,json=outdatedWorkers,proto3" json:"outdated_workers,omitempty"`     // up to 20 whose SDKs are too old for the next level, so that Upgrade is refused
+	BoundsContradicted []string               `protobuf:"bytes,231,rep,name=bounds_contradicted,json=boundsContradicted,proto3" json:"bounds_contradicted,omitempty"`
+	Homes              []*Home                `protobuf:"bytes,300,rep,name=homes,proto3" json:"homes,omitempty"`                                                 // those that have been added; only with members
+	Level              uint32                 `protobuf:"varint,700,opt,name=level,proto3" json:"level,omitempty"`                                                // of the protocol, which Upgrade raises
+	FinishingUpgrade   bool                   `protobuf:"varint,1020,opt,name=finishing_upgrade,json=finishingUpgrade,proto3" json:"finishing_upgrade,omitempty"` // the orderer still has work that it began under the rules of the level before
+	OutdatedWorkers    []string               `protobuf:"bytes,1041,rep,name=outdated_workers,json=outdatedWorkers,proto3" json:"outdated_workers,omitempty"`     // up to 20 whose SDKs are too old for the next level, so that Upgrade is refused
+	Prepared           []*PreparedTransaction `protobuf:"bytes,1100,rep,name=prepared,proto3" json:"prepared,omitempty"`                                          // those that this gateway has failed to end; only with members
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -5778,6 +5779,90 @@ func (x *Status) GetOutdatedWorkers() []string {
 	return nil
 }
 
+func (x *Status) GetPrepared() []*PreparedTransaction {
+	if x != nil {
+		return x.Prepared
+	}
+	return nil
+}
+
+// PreparedTransaction is one database's part of a commit over several. It keeps its rows locked until it is ended.
+type PreparedTransaction struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`               // its gid in pg_prepared_xacts
+	Coordinator   string                 `protobuf:"bytes,3,opt,name=coordinator,proto3" json:"coordinator,omitempty"` // the service whose commit decides it
+	AgeMs         int64                  `protobuf:"varint,4,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	Trouble       string                 `protobuf:"bytes,5,opt,name=trouble,proto3" json:"trouble,omitempty"` // why it has not been ended
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PreparedTransaction) Reset() {
+	*x = PreparedTransaction{}
+	mi := &file_api_sluice_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PreparedTransaction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PreparedTransaction) ProtoMessage() {}
+
+func (x *PreparedTransaction) ProtoReflect() protoreflect.Message {
+	mi := &file_api_sluice_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PreparedTransaction.ProtoReflect.Descriptor instead.
+func (*PreparedTransaction) Descriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *PreparedTransaction) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *PreparedTransaction) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PreparedTransaction) GetCoordinator() string {
+	if x != nil {
+		return x.Coordinator
+	}
+	return ""
+}
+
+func (x *PreparedTransaction) GetAgeMs() int64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *PreparedTransaction) GetTrouble() string {
+	if x != nil {
+		return x.Trouble
+	}
+	return ""
+}
+
 // Home is a group of replicas that keeps a share of the outcomes, and has a share of the committed effects delivered.
 type Home struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -5796,7 +5881,7 @@ type Home struct {
 
 func (x *Home) Reset() {
 	*x = Home{}
-	mi := &file_api_sluice_proto_msgTypes[53]
+	mi := &file_api_sluice_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5808,7 +5893,7 @@ func (x *Home) String() string {
 func (*Home) ProtoMessage() {}
 
 func (x *Home) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[53]
+	mi := &file_api_sluice_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5821,7 +5906,7 @@ func (x *Home) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Home.ProtoReflect.Descriptor instead.
 func (*Home) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{53}
+	return file_api_sluice_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Home) GetNumber() uint32 {
@@ -5897,7 +5982,7 @@ type AddHomeRequest struct {
 
 func (x *AddHomeRequest) Reset() {
 	*x = AddHomeRequest{}
-	mi := &file_api_sluice_proto_msgTypes[54]
+	mi := &file_api_sluice_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5909,7 +5994,7 @@ func (x *AddHomeRequest) String() string {
 func (*AddHomeRequest) ProtoMessage() {}
 
 func (x *AddHomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[54]
+	mi := &file_api_sluice_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5922,7 +6007,7 @@ func (x *AddHomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHomeRequest.ProtoReflect.Descriptor instead.
 func (*AddHomeRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{54}
+	return file_api_sluice_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *AddHomeRequest) GetNumber() uint32 {
@@ -5947,7 +6032,7 @@ type AddHomeResponse struct {
 
 func (x *AddHomeResponse) Reset() {
 	*x = AddHomeResponse{}
-	mi := &file_api_sluice_proto_msgTypes[55]
+	mi := &file_api_sluice_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5959,7 +6044,7 @@ func (x *AddHomeResponse) String() string {
 func (*AddHomeResponse) ProtoMessage() {}
 
 func (x *AddHomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[55]
+	mi := &file_api_sluice_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5972,7 +6057,7 @@ func (x *AddHomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHomeResponse.ProtoReflect.Descriptor instead.
 func (*AddHomeResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{55}
+	return file_api_sluice_proto_rawDescGZIP(), []int{56}
 }
 
 // Replica is what a replica says of itself to the gateway that was asked.
@@ -5992,7 +6077,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_api_sluice_proto_msgTypes[56]
+	mi := &file_api_sluice_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6004,7 +6089,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[56]
+	mi := &file_api_sluice_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6017,7 +6102,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{56}
+	return file_api_sluice_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Replica) GetId() uint64 {
@@ -6092,7 +6177,7 @@ type ReplicaHealth struct {
 
 func (x *ReplicaHealth) Reset() {
 	*x = ReplicaHealth{}
-	mi := &file_api_sluice_proto_msgTypes[57]
+	mi := &file_api_sluice_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6104,7 +6189,7 @@ func (x *ReplicaHealth) String() string {
 func (*ReplicaHealth) ProtoMessage() {}
 
 func (x *ReplicaHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[57]
+	mi := &file_api_sluice_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6117,7 +6202,7 @@ func (x *ReplicaHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaHealth.ProtoReflect.Descriptor instead.
 func (*ReplicaHealth) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{57}
+	return file_api_sluice_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ReplicaHealth) GetSick() bool {
@@ -6177,7 +6262,7 @@ type UpgradeRequest struct {
 
 func (x *UpgradeRequest) Reset() {
 	*x = UpgradeRequest{}
-	mi := &file_api_sluice_proto_msgTypes[58]
+	mi := &file_api_sluice_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6189,7 +6274,7 @@ func (x *UpgradeRequest) String() string {
 func (*UpgradeRequest) ProtoMessage() {}
 
 func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[58]
+	mi := &file_api_sluice_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6202,7 +6287,7 @@ func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeRequest.ProtoReflect.Descriptor instead.
 func (*UpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{58}
+	return file_api_sluice_proto_rawDescGZIP(), []int{59}
 }
 
 type UpgradeResponse struct {
@@ -6214,7 +6299,7 @@ type UpgradeResponse struct {
 
 func (x *UpgradeResponse) Reset() {
 	*x = UpgradeResponse{}
-	mi := &file_api_sluice_proto_msgTypes[59]
+	mi := &file_api_sluice_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6226,7 +6311,7 @@ func (x *UpgradeResponse) String() string {
 func (*UpgradeResponse) ProtoMessage() {}
 
 func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[59]
+	mi := &file_api_sluice_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6239,7 +6324,7 @@ func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeResponse.ProtoReflect.Descriptor instead.
 func (*UpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{59}
+	return file_api_sluice_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *UpgradeResponse) GetLevel() uint32 {
@@ -6262,7 +6347,7 @@ type Gateway struct {
 
 func (x *Gateway) Reset() {
 	*x = Gateway{}
-	mi := &file_api_sluice_proto_msgTypes[60]
+	mi := &file_api_sluice_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6274,7 +6359,7 @@ func (x *Gateway) String() string {
 func (*Gateway) ProtoMessage() {}
 
 func (x *Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[60]
+	mi := &file_api_sluice_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6287,7 +6372,7 @@ func (x *Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
 func (*Gateway) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{60}
+	return file_api_sluice_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Gateway) GetName() string {
@@ -6340,7 +6425,7 @@ type ServiceStatus struct {
 
 func (x *ServiceStatus) Reset() {
 	*x = ServiceStatus{}
-	mi := &file_api_sluice_proto_msgTypes[61]
+	mi := &file_api_sluice_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6352,7 +6437,7 @@ func (x *ServiceStatus) String() string {
 func (*ServiceStatus) ProtoMessage() {}
 
 func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[61]
+	mi := &file_api_sluice_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6365,7 +6450,7 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{61}
+	return file_api_sluice_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ServiceStatus) GetName() string {
@@ -6427,7 +6512,7 @@ type GetActivityRequest struct {
 
 func (x *GetActivityRequest) Reset() {
 	*x = GetActivityRequest{}
-	mi := &file_api_sluice_proto_msgTypes[62]
+	mi := &file_api_sluice_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6439,7 +6524,7 @@ func (x *GetActivityRequest) String() string {
 func (*GetActivityRequest) ProtoMessage() {}
 
 func (x *GetActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[62]
+	mi := &file_api_sluice_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6452,7 +6537,7 @@ func (x *GetActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetActivityRequest.ProtoReflect.Descriptor instead.
 func (*GetActivityRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{62}
+	return file_api_sluice_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *GetActivityRequest) GetWindowMs() uint32 {
@@ -6485,7 +6570,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_api_sluice_proto_msgTypes[63]
+	mi := &file_api_sluice_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6497,7 +6582,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[63]
+	mi := &file_api_sluice_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6510,7 +6595,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{63}
+	return file_api_sluice_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Activity) GetWindowMs() int64 {
@@ -6568,7 +6653,7 @@ type HotResource struct {
 
 func (x *HotResource) Reset() {
 	*x = HotResource{}
-	mi := &file_api_sluice_proto_msgTypes[64]
+	mi := &file_api_sluice_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6580,7 +6665,7 @@ func (x *HotResource) String() string {
 func (*HotResource) ProtoMessage() {}
 
 func (x *HotResource) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[64]
+	mi := &file_api_sluice_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6593,7 +6678,7 @@ func (x *HotResource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotResource.ProtoReflect.Descriptor instead.
 func (*HotResource) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{64}
+	return file_api_sluice_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *HotResource) GetResource() string {
@@ -6640,7 +6725,7 @@ type GetTimelineRequest struct {
 
 func (x *GetTimelineRequest) Reset() {
 	*x = GetTimelineRequest{}
-	mi := &file_api_sluice_proto_msgTypes[65]
+	mi := &file_api_sluice_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6652,7 +6737,7 @@ func (x *GetTimelineRequest) String() string {
 func (*GetTimelineRequest) ProtoMessage() {}
 
 func (x *GetTimelineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[65]
+	mi := &file_api_sluice_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6665,7 +6750,7 @@ func (x *GetTimelineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimelineRequest.ProtoReflect.Descriptor instead.
 func (*GetTimelineRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{65}
+	return file_api_sluice_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *GetTimelineRequest) GetWorkflow() string {
@@ -6686,7 +6771,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_api_sluice_proto_msgTypes[66]
+	mi := &file_api_sluice_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6698,7 +6783,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[66]
+	mi := &file_api_sluice_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6711,7 +6796,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{66}
+	return file_api_sluice_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Timeline) GetEvents() []*Event {
@@ -6746,7 +6831,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_sluice_proto_msgTypes[67]
+	mi := &file_api_sluice_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6758,7 +6843,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[67]
+	mi := &file_api_sluice_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6771,7 +6856,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{67}
+	return file_api_sluice_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Event) GetKind() Event_Kind {
@@ -6845,7 +6930,7 @@ type ListLeasesRequest struct {
 
 func (x *ListLeasesRequest) Reset() {
 	*x = ListLeasesRequest{}
-	mi := &file_api_sluice_proto_msgTypes[68]
+	mi := &file_api_sluice_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6857,7 +6942,7 @@ func (x *ListLeasesRequest) String() string {
 func (*ListLeasesRequest) ProtoMessage() {}
 
 func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[68]
+	mi := &file_api_sluice_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6870,7 +6955,7 @@ func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesRequest.ProtoReflect.Descriptor instead.
 func (*ListLeasesRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{68}
+	return file_api_sluice_proto_rawDescGZIP(), []int{69}
 }
 
 type ListLeasesResponse struct {
@@ -6882,7 +6967,7 @@ type ListLeasesResponse struct {
 
 func (x *ListLeasesResponse) Reset() {
 	*x = ListLeasesResponse{}
-	mi := &file_api_sluice_proto_msgTypes[69]
+	mi := &file_api_sluice_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6894,7 +6979,7 @@ func (x *ListLeasesResponse) String() string {
 func (*ListLeasesResponse) ProtoMessage() {}
 
 func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[69]
+	mi := &file_api_sluice_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6907,7 +6992,7 @@ func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesResponse.ProtoReflect.Descriptor instead.
 func (*ListLeasesResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{69}
+	return file_api_sluice_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ListLeasesResponse) GetLeases() []*Lease {
@@ -6928,7 +7013,7 @@ type ListWorkflowsRequest struct {
 
 func (x *ListWorkflowsRequest) Reset() {
 	*x = ListWorkflowsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[70]
+	mi := &file_api_sluice_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6940,7 +7025,7 @@ func (x *ListWorkflowsRequest) String() string {
 func (*ListWorkflowsRequest) ProtoMessage() {}
 
 func (x *ListWorkflowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[70]
+	mi := &file_api_sluice_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6953,7 +7038,7 @@ func (x *ListWorkflowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkflowsRequest.ProtoReflect.Descriptor instead.
 func (*ListWorkflowsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{70}
+	return file_api_sluice_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ListWorkflowsRequest) GetWorkflow() string {
@@ -6986,7 +7071,7 @@ type ListWorkflowsResponse struct {
 
 func (x *ListWorkflowsResponse) Reset() {
 	*x = ListWorkflowsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[71]
+	mi := &file_api_sluice_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6998,7 +7083,7 @@ func (x *ListWorkflowsResponse) String() string {
 func (*ListWorkflowsResponse) ProtoMessage() {}
 
 func (x *ListWorkflowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[71]
+	mi := &file_api_sluice_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7011,7 +7096,7 @@ func (x *ListWorkflowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkflowsResponse.ProtoReflect.Descriptor instead.
 func (*ListWorkflowsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{71}
+	return file_api_sluice_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ListWorkflowsResponse) GetWorkflows() []*Workflow {
@@ -7041,7 +7126,7 @@ type Workflow struct {
 
 func (x *Workflow) Reset() {
 	*x = Workflow{}
-	mi := &file_api_sluice_proto_msgTypes[72]
+	mi := &file_api_sluice_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7053,7 +7138,7 @@ func (x *Workflow) String() string {
 func (*Workflow) ProtoMessage() {}
 
 func (x *Workflow) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[72]
+	mi := &file_api_sluice_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7066,7 +7151,7 @@ func (x *Workflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Workflow.ProtoReflect.Descriptor instead.
 func (*Workflow) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{72}
+	return file_api_sluice_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Workflow) GetWorkflow() string {
@@ -7158,7 +7243,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_api_sluice_proto_msgTypes[73]
+	mi := &file_api_sluice_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7170,7 +7255,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[73]
+	mi := &file_api_sluice_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7183,7 +7268,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{73}
+	return file_api_sluice_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Wait) GetResource() string {
@@ -7228,7 +7313,7 @@ type ListParkedRequest struct {
 
 func (x *ListParkedRequest) Reset() {
 	*x = ListParkedRequest{}
-	mi := &file_api_sluice_proto_msgTypes[74]
+	mi := &file_api_sluice_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7240,7 +7325,7 @@ func (x *ListParkedRequest) String() string {
 func (*ListParkedRequest) ProtoMessage() {}
 
 func (x *ListParkedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[74]
+	mi := &file_api_sluice_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7253,7 +7338,7 @@ func (x *ListParkedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListParkedRequest.ProtoReflect.Descriptor instead.
 func (*ListParkedRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{74}
+	return file_api_sluice_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ListParkedRequest) GetAfter() uint64 {
@@ -7293,7 +7378,7 @@ type ListParkedResponse struct {
 
 func (x *ListParkedResponse) Reset() {
 	*x = ListParkedResponse{}
-	mi := &file_api_sluice_proto_msgTypes[75]
+	mi := &file_api_sluice_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7305,7 +7390,7 @@ func (x *ListParkedResponse) String() string {
 func (*ListParkedResponse) ProtoMessage() {}
 
 func (x *ListParkedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[75]
+	mi := &file_api_sluice_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7318,7 +7403,7 @@ func (x *ListParkedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListParkedResponse.ProtoReflect.Descriptor instead.
 func (*ListParkedResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{75}
+	return file_api_sluice_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ListParkedResponse) GetParked() []*Parked {
@@ -7349,7 +7434,7 @@ type Parked struct {
 
 func (x *Parked) Reset() {
 	*x = Parked{}
-	mi := &file_api_sluice_proto_msgTypes[76]
+	mi := &file_api_sluice_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7361,7 +7446,7 @@ func (x *Parked) String() string {
 func (*Parked) ProtoMessage() {}
 
 func (x *Parked) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[76]
+	mi := &file_api_sluice_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7374,7 +7459,7 @@ func (x *Parked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parked.ProtoReflect.Descriptor instead.
 func (*Parked) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{76}
+	return file_api_sluice_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Parked) GetEffect() uint64 {
@@ -7484,7 +7569,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_api_sluice_proto_msgTypes[77]
+	mi := &file_api_sluice_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7496,7 +7581,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[77]
+	mi := &file_api_sluice_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7509,7 +7594,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{77}
+	return file_api_sluice_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ResolveRequest) GetService() string {
@@ -7562,7 +7647,7 @@ type ResolveResponse struct {
 
 func (x *ResolveResponse) Reset() {
 	*x = ResolveResponse{}
-	mi := &file_api_sluice_proto_msgTypes[78]
+	mi := &file_api_sluice_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7574,7 +7659,7 @@ func (x *ResolveResponse) String() string {
 func (*ResolveResponse) ProtoMessage() {}
 
 func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[78]
+	mi := &file_api_sluice_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7587,7 +7672,7 @@ func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveResponse.ProtoReflect.Descriptor instead.
 func (*ResolveResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{78}
+	return file_api_sluice_proto_rawDescGZIP(), []int{79}
 }
 
 type GetConfigurationRequest struct {
@@ -7598,7 +7683,7 @@ type GetConfigurationRequest struct {
 
 func (x *GetConfigurationRequest) Reset() {
 	*x = GetConfigurationRequest{}
-	mi := &file_api_sluice_proto_msgTypes[79]
+	mi := &file_api_sluice_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7610,7 +7695,7 @@ func (x *GetConfigurationRequest) String() string {
 func (*GetConfigurationRequest) ProtoMessage() {}
 
 func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[79]
+	mi := &file_api_sluice_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7623,7 +7708,7 @@ func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConfigurationRequest.ProtoReflect.Descriptor instead.
 func (*GetConfigurationRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{79}
+	return file_api_sluice_proto_rawDescGZIP(), []int{80}
 }
 
 // Configuration is the sluice.toml that every gateway of the cluster uses.
@@ -7639,7 +7724,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_api_sluice_proto_msgTypes[80]
+	mi := &file_api_sluice_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7651,7 +7736,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[80]
+	mi := &file_api_sluice_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7664,7 +7749,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{80}
+	return file_api_sluice_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Configuration) GetVersion() uint64 {
@@ -7705,7 +7790,7 @@ type ForgetRequest struct {
 
 func (x *ForgetRequest) Reset() {
 	*x = ForgetRequest{}
-	mi := &file_api_sluice_proto_msgTypes[81]
+	mi := &file_api_sluice_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7717,7 +7802,7 @@ func (x *ForgetRequest) String() string {
 func (*ForgetRequest) ProtoMessage() {}
 
 func (x *ForgetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[81]
+	mi := &file_api_sluice_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7730,7 +7815,7 @@ func (x *ForgetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetRequest.ProtoReflect.Descriptor instead.
 func (*ForgetRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{81}
+	return file_api_sluice_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ForgetRequest) GetTool() string {
@@ -7759,7 +7844,7 @@ type Revision struct {
 
 func (x *Revision) Reset() {
 	*x = Revision{}
-	mi := &file_api_sluice_proto_msgTypes[82]
+	mi := &file_api_sluice_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7771,7 +7856,7 @@ func (x *Revision) String() string {
 func (*Revision) ProtoMessage() {}
 
 func (x *Revision) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[82]
+	mi := &file_api_sluice_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7784,7 +7869,7 @@ func (x *Revision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revision.ProtoReflect.Descriptor instead.
 func (*Revision) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{82}
+	return file_api_sluice_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Revision) GetVersion() uint64 {
@@ -7830,7 +7915,7 @@ type ConfigureRequest struct {
 
 func (x *ConfigureRequest) Reset() {
 	*x = ConfigureRequest{}
-	mi := &file_api_sluice_proto_msgTypes[83]
+	mi := &file_api_sluice_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7842,7 +7927,7 @@ func (x *ConfigureRequest) String() string {
 func (*ConfigureRequest) ProtoMessage() {}
 
 func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[83]
+	mi := &file_api_sluice_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7855,7 +7940,7 @@ func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{83}
+	return file_api_sluice_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ConfigureRequest) GetText() string {
@@ -7902,7 +7987,7 @@ type ListResolutionsRequest struct {
 
 func (x *ListResolutionsRequest) Reset() {
 	*x = ListResolutionsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[84]
+	mi := &file_api_sluice_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7914,7 +7999,7 @@ func (x *ListResolutionsRequest) String() string {
 func (*ListResolutionsRequest) ProtoMessage() {}
 
 func (x *ListResolutionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[84]
+	mi := &file_api_sluice_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7927,7 +8012,7 @@ func (x *ListResolutionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResolutionsRequest.ProtoReflect.Descriptor instead.
 func (*ListResolutionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{84}
+	return file_api_sluice_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ListResolutionsRequest) GetLimit() uint32 {
@@ -7946,7 +8031,7 @@ type ListResolutionsResponse struct {
 
 func (x *ListResolutionsResponse) Reset() {
 	*x = ListResolutionsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[85]
+	mi := &file_api_sluice_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7958,7 +8043,7 @@ func (x *ListResolutionsResponse) String() string {
 func (*ListResolutionsResponse) ProtoMessage() {}
 
 func (x *ListResolutionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[85]
+	mi := &file_api_sluice_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7971,7 +8056,7 @@ func (x *ListResolutionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResolutionsResponse.ProtoReflect.Descriptor instead.
 func (*ListResolutionsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{85}
+	return file_api_sluice_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ListResolutionsResponse) GetResolutions() []*Resolution {
@@ -7996,7 +8081,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_api_sluice_proto_msgTypes[86]
+	mi := &file_api_sluice_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8008,7 +8093,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[86]
+	mi := &file_api_sluice_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8021,7 +8106,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{86}
+	return file_api_sluice_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Resolution) GetEffect() uint64 {
@@ -8076,7 +8161,7 @@ type ListApprovalsRequest struct {
 
 func (x *ListApprovalsRequest) Reset() {
 	*x = ListApprovalsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[87]
+	mi := &file_api_sluice_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8088,7 +8173,7 @@ func (x *ListApprovalsRequest) String() string {
 func (*ListApprovalsRequest) ProtoMessage() {}
 
 func (x *ListApprovalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[87]
+	mi := &file_api_sluice_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8101,7 +8186,7 @@ func (x *ListApprovalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApprovalsRequest.ProtoReflect.Descriptor instead.
 func (*ListApprovalsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{87}
+	return file_api_sluice_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ListApprovalsRequest) GetAfter() uint64 {
@@ -8128,7 +8213,7 @@ type ListApprovalsResponse struct {
 
 func (x *ListApprovalsResponse) Reset() {
 	*x = ListApprovalsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[88]
+	mi := &file_api_sluice_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8140,7 +8225,7 @@ func (x *ListApprovalsResponse) String() string {
 func (*ListApprovalsResponse) ProtoMessage() {}
 
 func (x *ListApprovalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[88]
+	mi := &file_api_sluice_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8153,7 +8238,7 @@ func (x *ListApprovalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApprovalsResponse.ProtoReflect.Descriptor instead.
 func (*ListApprovalsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{88}
+	return file_api_sluice_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ListApprovalsResponse) GetPending() []*Approval {
@@ -8186,7 +8271,7 @@ type Approval struct {
 
 func (x *Approval) Reset() {
 	*x = Approval{}
-	mi := &file_api_sluice_proto_msgTypes[89]
+	mi := &file_api_sluice_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8198,7 +8283,7 @@ func (x *Approval) String() string {
 func (*Approval) ProtoMessage() {}
 
 func (x *Approval) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[89]
+	mi := &file_api_sluice_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8211,7 +8296,7 @@ func (x *Approval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Approval.ProtoReflect.Descriptor instead.
 func (*Approval) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{89}
+	return file_api_sluice_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Approval) GetWorkflow() string {
@@ -8273,7 +8358,7 @@ type Preview struct {
 
 func (x *Preview) Reset() {
 	*x = Preview{}
-	mi := &file_api_sluice_proto_msgTypes[90]
+	mi := &file_api_sluice_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8285,7 +8370,7 @@ func (x *Preview) String() string {
 func (*Preview) ProtoMessage() {}
 
 func (x *Preview) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[90]
+	mi := &file_api_sluice_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8298,7 +8383,7 @@ func (x *Preview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preview.ProtoReflect.Descriptor instead.
 func (*Preview) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{90}
+	return file_api_sluice_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Preview) GetEffects() []*Effect {
@@ -8322,7 +8407,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_api_sluice_proto_msgTypes[91]
+	mi := &file_api_sluice_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8334,7 +8419,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[91]
+	mi := &file_api_sluice_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8347,7 +8432,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{91}
+	return file_api_sluice_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Effect) GetTool() string {
@@ -8408,7 +8493,7 @@ type ApprovalDecision struct {
 
 func (x *ApprovalDecision) Reset() {
 	*x = ApprovalDecision{}
-	mi := &file_api_sluice_proto_msgTypes[92]
+	mi := &file_api_sluice_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8420,7 +8505,7 @@ func (x *ApprovalDecision) String() string {
 func (*ApprovalDecision) ProtoMessage() {}
 
 func (x *ApprovalDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[92]
+	mi := &file_api_sluice_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8433,7 +8518,7 @@ func (x *ApprovalDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalDecision.ProtoReflect.Descriptor instead.
 func (*ApprovalDecision) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{92}
+	return file_api_sluice_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *ApprovalDecision) GetWorkflow() string {
@@ -8487,7 +8572,7 @@ type JudgeResponse struct {
 
 func (x *JudgeResponse) Reset() {
 	*x = JudgeResponse{}
-	mi := &file_api_sluice_proto_msgTypes[93]
+	mi := &file_api_sluice_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8499,7 +8584,7 @@ func (x *JudgeResponse) String() string {
 func (*JudgeResponse) ProtoMessage() {}
 
 func (x *JudgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[93]
+	mi := &file_api_sluice_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8512,7 +8597,7 @@ func (x *JudgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeResponse.ProtoReflect.Descriptor instead.
 func (*JudgeResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{93}
+	return file_api_sluice_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *JudgeResponse) GetLate() bool {
@@ -8537,7 +8622,7 @@ type ListHistoryRequest struct {
 
 func (x *ListHistoryRequest) Reset() {
 	*x = ListHistoryRequest{}
-	mi := &file_api_sluice_proto_msgTypes[94]
+	mi := &file_api_sluice_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8549,7 +8634,7 @@ func (x *ListHistoryRequest) String() string {
 func (*ListHistoryRequest) ProtoMessage() {}
 
 func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[94]
+	mi := &file_api_sluice_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8562,7 +8647,7 @@ func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ListHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{94}
+	return file_api_sluice_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *ListHistoryRequest) GetPrefix() string {
@@ -8627,7 +8712,7 @@ type ListHistoryResponse struct {
 
 func (x *ListHistoryResponse) Reset() {
 	*x = ListHistoryResponse{}
-	mi := &file_api_sluice_proto_msgTypes[95]
+	mi := &file_api_sluice_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8639,7 +8724,7 @@ func (x *ListHistoryResponse) String() string {
 func (*ListHistoryResponse) ProtoMessage() {}
 
 func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[95]
+	mi := &file_api_sluice_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8652,7 +8737,7 @@ func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryResponse.ProtoReflect.Descriptor instead.
 func (*ListHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{95}
+	return file_api_sluice_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *ListHistoryResponse) GetFinished() []*Finished {
@@ -8699,7 +8784,7 @@ type Finished struct {
 
 func (x *Finished) Reset() {
 	*x = Finished{}
-	mi := &file_api_sluice_proto_msgTypes[96]
+	mi := &file_api_sluice_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8711,7 +8796,7 @@ func (x *Finished) String() string {
 func (*Finished) ProtoMessage() {}
 
 func (x *Finished) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[96]
+	mi := &file_api_sluice_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8724,7 +8809,7 @@ func (x *Finished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finished.ProtoReflect.Descriptor instead.
 func (*Finished) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{96}
+	return file_api_sluice_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *Finished) GetWorkflow() string {
@@ -8771,7 +8856,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_api_sluice_proto_msgTypes[97]
+	mi := &file_api_sluice_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8783,7 +8868,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[97]
+	mi := &file_api_sluice_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8796,7 +8881,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{97}
+	return file_api_sluice_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *GetHistoryRequest) GetWorkflow() string {
@@ -8823,7 +8908,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_api_sluice_proto_msgTypes[98]
+	mi := &file_api_sluice_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8835,7 +8920,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[98]
+	mi := &file_api_sluice_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8848,7 +8933,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{98}
+	return file_api_sluice_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *History) GetOutcome() *Outcome {
@@ -8912,7 +8997,7 @@ type HistoryRun struct {
 
 func (x *HistoryRun) Reset() {
 	*x = HistoryRun{}
-	mi := &file_api_sluice_proto_msgTypes[99]
+	mi := &file_api_sluice_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8924,7 +9009,7 @@ func (x *HistoryRun) String() string {
 func (*HistoryRun) ProtoMessage() {}
 
 func (x *HistoryRun) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[99]
+	mi := &file_api_sluice_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8937,7 +9022,7 @@ func (x *HistoryRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRun.ProtoReflect.Descriptor instead.
 func (*HistoryRun) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{99}
+	return file_api_sluice_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *HistoryRun) GetAttempt() uint32 {
@@ -9025,7 +9110,7 @@ type HistoryCall struct {
 
 func (x *HistoryCall) Reset() {
 	*x = HistoryCall{}
-	mi := &file_api_sluice_proto_msgTypes[100]
+	mi := &file_api_sluice_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9037,7 +9122,7 @@ func (x *HistoryCall) String() string {
 func (*HistoryCall) ProtoMessage() {}
 
 func (x *HistoryCall) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[100]
+	mi := &file_api_sluice_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9050,7 +9135,7 @@ func (x *HistoryCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryCall.ProtoReflect.Descriptor instead.
 func (*HistoryCall) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{100}
+	return file_api_sluice_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *HistoryCall) GetIndex() uint32 {
@@ -9116,7 +9201,7 @@ type HistoryStep struct {
 
 func (x *HistoryStep) Reset() {
 	*x = HistoryStep{}
-	mi := &file_api_sluice_proto_msgTypes[101]
+	mi := &file_api_sluice_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9128,7 +9213,7 @@ func (x *HistoryStep) String() string {
 func (*HistoryStep) ProtoMessage() {}
 
 func (x *HistoryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[101]
+	mi := &file_api_sluice_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9141,7 +9226,7 @@ func (x *HistoryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryStep.ProtoReflect.Descriptor instead.
 func (*HistoryStep) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{101}
+	return file_api_sluice_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *HistoryStep) GetName() string {
@@ -9207,7 +9292,7 @@ type HistoryDelivery struct {
 
 func (x *HistoryDelivery) Reset() {
 	*x = HistoryDelivery{}
-	mi := &file_api_sluice_proto_msgTypes[102]
+	mi := &file_api_sluice_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9219,7 +9304,7 @@ func (x *HistoryDelivery) String() string {
 func (*HistoryDelivery) ProtoMessage() {}
 
 func (x *HistoryDelivery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[102]
+	mi := &file_api_sluice_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9232,7 +9317,7 @@ func (x *HistoryDelivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryDelivery.ProtoReflect.Descriptor instead.
 func (*HistoryDelivery) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{102}
+	return file_api_sluice_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *HistoryDelivery) GetEffect() uint64 {
@@ -9814,7 +9899,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x06hosted\x18\x9a! \x01(\bR\x06hosted\"M\n" +
 	"\x10GetStatusRequest\x12\x18\n" +
 	"\amembers\x18\x01 \x01(\bR\amembers\x12\x1f\n" +
-	"\vmay_be_owed\x18\x8e\a \x01(\bR\tmayBeOwed\"\x9b\a\n" +
+	"\vmay_be_owed\x18\x8e\a \x01(\bR\tmayBeOwed\"\xd8\a\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\x04R\x06leader\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x19\n" +
@@ -9842,7 +9927,14 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x05homes\x18\xac\x02 \x03(\v2\x0f.sluice.v1.HomeR\x05homes\x12\x15\n" +
 	"\x05level\x18\xbc\x05 \x01(\rR\x05level\x12,\n" +
 	"\x11finishing_upgrade\x18\xfc\a \x01(\bR\x10finishingUpgrade\x12*\n" +
-	"\x10outdated_workers\x18\x91\b \x03(\tR\x0foutdatedWorkers\"\xb7\x02\n" +
+	"\x10outdated_workers\x18\x91\b \x03(\tR\x0foutdatedWorkers\x12;\n" +
+	"\bprepared\x18\xcc\b \x03(\v2\x1e.sluice.v1.PreparedTransactionR\bprepared\"\x96\x01\n" +
+	"\x13PreparedTransaction\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
+	"\vcoordinator\x18\x03 \x01(\tR\vcoordinator\x12\x15\n" +
+	"\x06age_ms\x18\x04 \x01(\x03R\x05ageMs\x12\x18\n" +
+	"\atrouble\x18\x05 \x01(\tR\atrouble\"\xb7\x02\n" +
 	"\x04Home\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x15\n" +
 	"\x06in_use\x18\x02 \x01(\bR\x05inUse\x12.\n" +
@@ -10218,7 +10310,7 @@ func file_api_sluice_proto_rawDescGZIP() []byte {
 }
 
 var file_api_sluice_proto_enumTypes = make([]protoimpl.EnumInfo, 14)
-var file_api_sluice_proto_msgTypes = make([]protoimpl.MessageInfo, 104)
+var file_api_sluice_proto_msgTypes = make([]protoimpl.MessageInfo, 105)
 var file_api_sluice_proto_goTypes = []any{
 	(Return_Kind)(0),                // 0: sluice.v1.Return.Kind
 	(Answer_Kind)(0),                // 1: sluice.v1.Answer.Kind
@@ -10287,61 +10379,62 @@ var file_api_sluice_proto_goTypes = []any{
 	(*Tool)(nil),                    // 64: sluice.v1.Tool
 	(*GetStatusRequest)(nil),        // 65: sluice.v1.GetStatusRequest
 	(*Status)(nil),                  // 66: sluice.v1.Status
-	(*Home)(nil),                    // 67: sluice.v1.Home
-	(*AddHomeRequest)(nil),          // 68: sluice.v1.AddHomeRequest
-	(*AddHomeResponse)(nil),         // 69: sluice.v1.AddHomeResponse
-	(*Replica)(nil),                 // 70: sluice.v1.Replica
-	(*ReplicaHealth)(nil),           // 71: sluice.v1.ReplicaHealth
-	(*UpgradeRequest)(nil),          // 72: sluice.v1.UpgradeRequest
-	(*UpgradeResponse)(nil),         // 73: sluice.v1.UpgradeResponse
-	(*Gateway)(nil),                 // 74: sluice.v1.Gateway
-	(*ServiceStatus)(nil),           // 75: sluice.v1.ServiceStatus
-	(*GetActivityRequest)(nil),      // 76: sluice.v1.GetActivityRequest
-	(*Activity)(nil),                // 77: sluice.v1.Activity
-	(*HotResource)(nil),             // 78: sluice.v1.HotResource
-	(*GetTimelineRequest)(nil),      // 79: sluice.v1.GetTimelineRequest
-	(*Timeline)(nil),                // 80: sluice.v1.Timeline
-	(*Event)(nil),                   // 81: sluice.v1.Event
-	(*ListLeasesRequest)(nil),       // 82: sluice.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),      // 83: sluice.v1.ListLeasesResponse
-	(*ListWorkflowsRequest)(nil),    // 84: sluice.v1.ListWorkflowsRequest
-	(*ListWorkflowsResponse)(nil),   // 85: sluice.v1.ListWorkflowsResponse
-	(*Workflow)(nil),                // 86: sluice.v1.Workflow
-	(*Wait)(nil),                    // 87: sluice.v1.Wait
-	(*ListParkedRequest)(nil),       // 88: sluice.v1.ListParkedRequest
-	(*ListParkedResponse)(nil),      // 89: sluice.v1.ListParkedResponse
-	(*Parked)(nil),                  // 90: sluice.v1.Parked
-	(*ResolveRequest)(nil),          // 91: sluice.v1.ResolveRequest
-	(*ResolveResponse)(nil),         // 92: sluice.v1.ResolveResponse
-	(*GetConfigurationRequest)(nil), // 93: sluice.v1.GetConfigurationRequest
-	(*Configuration)(nil),           // 94: sluice.v1.Configuration
-	(*ForgetRequest)(nil),           // 95: sluice.v1.ForgetRequest
-	(*Revision)(nil),                // 96: sluice.v1.Revision
-	(*ConfigureRequest)(nil),        // 97: sluice.v1.ConfigureRequest
-	(*ListResolutionsRequest)(nil),  // 98: sluice.v1.ListResolutionsRequest
-	(*ListResolutionsResponse)(nil), // 99: sluice.v1.ListResolutionsResponse
-	(*Resolution)(nil),              // 100: sluice.v1.Resolution
-	(*ListApprovalsRequest)(nil),    // 101: sluice.v1.ListApprovalsRequest
-	(*ListApprovalsResponse)(nil),   // 102: sluice.v1.ListApprovalsResponse
-	(*Approval)(nil),                // 103: sluice.v1.Approval
-	(*Preview)(nil),                 // 104: sluice.v1.Preview
-	(*Effect)(nil),                  // 105: sluice.v1.Effect
-	(*ApprovalDecision)(nil),        // 106: sluice.v1.ApprovalDecision
-	(*JudgeResponse)(nil),           // 107: sluice.v1.JudgeResponse
-	(*ListHistoryRequest)(nil),      // 108: sluice.v1.ListHistoryRequest
-	(*ListHistoryResponse)(nil),     // 109: sluice.v1.ListHistoryResponse
-	(*Finished)(nil),                // 110: sluice.v1.Finished
-	(*GetHistoryRequest)(nil),       // 111: sluice.v1.GetHistoryRequest
-	(*History)(nil),                 // 112: sluice.v1.History
-	(*HistoryRun)(nil),              // 113: sluice.v1.HistoryRun
-	(*HistoryCall)(nil),             // 114: sluice.v1.HistoryCall
-	(*HistoryStep)(nil),             // 115: sluice.v1.HistoryStep
-	(*HistoryDelivery)(nil),         // 116: sluice.v1.HistoryDelivery
-	nil,                             // 117: sluice.v1.Welcome.ShortcutsEntry
+	(*PreparedTransaction)(nil),     // 67: sluice.v1.PreparedTransaction
+	(*Home)(nil),                    // 68: sluice.v1.Home
+	(*AddHomeRequest)(nil),          // 69: sluice.v1.AddHomeRequest
+	(*AddHomeResponse)(nil),         // 70: sluice.v1.AddHomeResponse
+	(*Replica)(nil),                 // 71: sluice.v1.Replica
+	(*ReplicaHealth)(nil),           // 72: sluice.v1.ReplicaHealth
+	(*UpgradeRequest)(nil),          // 73: sluice.v1.UpgradeRequest
+	(*UpgradeResponse)(nil),         // 74: sluice.v1.UpgradeResponse
+	(*Gateway)(nil),                 // 75: sluice.v1.Gateway
+	(*ServiceStatus)(nil),           // 76: sluice.v1.ServiceStatus
+	(*GetActivityRequest)(nil),      // 77: sluice.v1.GetActivityRequest
+	(*Activity)(nil),                // 78: sluice.v1.Activity
+	(*HotResource)(nil),             // 79: sluice.v1.HotResource
+	(*GetTimelineRequest)(nil),      // 80: sluice.v1.GetTimelineRequest
+	(*Timeline)(nil),                // 81: sluice.v1.Timeline
+	(*Event)(nil),                   // 82: sluice.v1.Event
+	(*ListLeasesRequest)(nil),       // 83: sluice.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),      // 84: sluice.v1.ListLeasesResponse
+	(*ListWorkflowsRequest)(nil),    // 85: sluice.v1.ListWorkflowsRequest
+	(*ListWorkflowsResponse)(nil),   // 86: sluice.v1.ListWorkflowsResponse
+	(*Workflow)(nil),                // 87: sluice.v1.Workflow
+	(*Wait)(nil),                    // 88: sluice.v1.Wait
+	(*ListParkedRequest)(nil),       // 89: sluice.v1.ListParkedRequest
+	(*ListParkedResponse)(nil),      // 90: sluice.v1.ListParkedResponse
+	(*Parked)(nil),                  // 91: sluice.v1.Parked
+	(*ResolveRequest)(nil),          // 92: sluice.v1.ResolveRequest
+	(*ResolveResponse)(nil),         // 93: sluice.v1.ResolveResponse
+	(*GetConfigurationRequest)(nil), // 94: sluice.v1.GetConfigurationRequest
+	(*Configuration)(nil),           // 95: sluice.v1.Configuration
+	(*ForgetRequest)(nil),           // 96: sluice.v1.ForgetRequest
+	(*Revision)(nil),                // 97: sluice.v1.Revision
+	(*ConfigureRequest)(nil),        // 98: sluice.v1.ConfigureRequest
+	(*ListResolutionsRequest)(nil),  // 99: sluice.v1.ListResolutionsRequest
+	(*ListResolutionsResponse)(nil), // 100: sluice.v1.ListResolutionsResponse
+	(*Resolution)(nil),              // 101: sluice.v1.Resolution
+	(*ListApprovalsRequest)(nil),    // 102: sluice.v1.ListApprovalsRequest
+	(*ListApprovalsResponse)(nil),   // 103: sluice.v1.ListApprovalsResponse
+	(*Approval)(nil),                // 104: sluice.v1.Approval
+	(*Preview)(nil),                 // 105: sluice.v1.Preview
+	(*Effect)(nil),                  // 106: sluice.v1.Effect
+	(*ApprovalDecision)(nil),        // 107: sluice.v1.ApprovalDecision
+	(*JudgeResponse)(nil),           // 108: sluice.v1.JudgeResponse
+	(*ListHistoryRequest)(nil),      // 109: sluice.v1.ListHistoryRequest
+	(*ListHistoryResponse)(nil),     // 110: sluice.v1.ListHistoryResponse
+	(*Finished)(nil),                // 111: sluice.v1.Finished
+	(*GetHistoryRequest)(nil),       // 112: sluice.v1.GetHistoryRequest
+	(*History)(nil),                 // 113: sluice.v1.History
+	(*HistoryRun)(nil),              // 114: sluice.v1.HistoryRun
+	(*HistoryCall)(nil),             // 115: sluice.v1.HistoryCall
+	(*HistoryStep)(nil),             // 116: sluice.v1.HistoryStep
+	(*HistoryDelivery)(nil),         // 117: sluice.v1.HistoryDelivery
+	nil,                             // 118: sluice.v1.Welcome.ShortcutsEntry
 }
 var file_api_sluice_proto_depIdxs = []int32{
 	64,  // 0: sluice.v1.Welcome.tools:type_name -> sluice.v1.Tool
-	117, // 1: sluice.v1.Welcome.shortcuts:type_name -> sluice.v1.Welcome.ShortcutsEntry
+	118, // 1: sluice.v1.Welcome.shortcuts:type_name -> sluice.v1.Welcome.ShortcutsEntry
 	16,  // 2: sluice.v1.Shortcut.arguments:type_name -> sluice.v1.ArgumentRule
 	19,  // 3: sluice.v1.WorkRequest.requests:type_name -> sluice.v1.Request
 	20,  // 4: sluice.v1.WorkResponse.responses:type_name -> sluice.v1.Response
@@ -10389,7 +10482,7 @@ var file_api_sluice_proto_depIdxs = []int32{
 	37,  // 46: sluice.v1.Answer.headroom:type_name -> sluice.v1.Headroom
 	34,  // 47: sluice.v1.CommitRequest.made:type_name -> sluice.v1.MadeCall
 	46,  // 48: sluice.v1.CommitRequest.submissions:type_name -> sluice.v1.SubmitRequest
-	115, // 49: sluice.v1.CommitRequest.steps:type_name -> sluice.v1.HistoryStep
+	116, // 49: sluice.v1.CommitRequest.steps:type_name -> sluice.v1.HistoryStep
 	64,  // 50: sluice.v1.CommitRequest.relied_on:type_name -> sluice.v1.Tool
 	45,  // 51: sluice.v1.CommitResponse.outcome:type_name -> sluice.v1.Outcome
 	41,  // 52: sluice.v1.CommitResponse.repair:type_name -> sluice.v1.Repair
@@ -10412,107 +10505,108 @@ var file_api_sluice_proto_depIdxs = []int32{
 	48,  // 69: sluice.v1.ListSubmissionsResponse.submissions:type_name -> sluice.v1.Submission
 	7,   // 70: sluice.v1.Error.code:type_name -> sluice.v1.Error.Code
 	64,  // 71: sluice.v1.ListToolsResponse.tools:type_name -> sluice.v1.Tool
-	75,  // 72: sluice.v1.Status.services:type_name -> sluice.v1.ServiceStatus
-	70,  // 73: sluice.v1.Status.replicas:type_name -> sluice.v1.Replica
-	74,  // 74: sluice.v1.Status.connected:type_name -> sluice.v1.Gateway
-	67,  // 75: sluice.v1.Status.homes:type_name -> sluice.v1.Home
-	70,  // 76: sluice.v1.Home.replicas:type_name -> sluice.v1.Replica
-	75,  // 77: sluice.v1.Home.services:type_name -> sluice.v1.ServiceStatus
-	8,   // 78: sluice.v1.Replica.state:type_name -> sluice.v1.Replica.State
-	71,  // 79: sluice.v1.Replica.health:type_name -> sluice.v1.ReplicaHealth
-	78,  // 80: sluice.v1.Activity.resources:type_name -> sluice.v1.HotResource
-	81,  // 81: sluice.v1.Timeline.events:type_name -> sluice.v1.Event
-	9,   // 82: sluice.v1.Event.kind:type_name -> sluice.v1.Event.Kind
-	22,  // 83: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
-	86,  // 84: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
-	87,  // 85: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
-	103, // 86: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
-	90,  // 87: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
-	10,  // 88: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
-	96,  // 89: sluice.v1.Configuration.history:type_name -> sluice.v1.Revision
-	24,  // 90: sluice.v1.Configuration.declarations:type_name -> sluice.v1.Declaration
-	100, // 91: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
-	10,  // 92: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
-	103, // 93: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
-	106, // 94: sluice.v1.ListApprovalsResponse.decisions:type_name -> sluice.v1.ApprovalDecision
-	104, // 95: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
-	105, // 96: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
-	11,  // 97: sluice.v1.ApprovalDecision.kind:type_name -> sluice.v1.ApprovalDecision.Kind
-	12,  // 98: sluice.v1.ListHistoryRequest.state:type_name -> sluice.v1.ListHistoryRequest.State
-	110, // 99: sluice.v1.ListHistoryResponse.finished:type_name -> sluice.v1.Finished
-	45,  // 100: sluice.v1.Finished.outcome:type_name -> sluice.v1.Outcome
-	45,  // 101: sluice.v1.History.outcome:type_name -> sluice.v1.Outcome
-	113, // 102: sluice.v1.History.runs:type_name -> sluice.v1.HistoryRun
-	116, // 103: sluice.v1.History.deliveries:type_name -> sluice.v1.HistoryDelivery
-	90,  // 104: sluice.v1.History.parked:type_name -> sluice.v1.Parked
-	100, // 105: sluice.v1.History.resolutions:type_name -> sluice.v1.Resolution
-	114, // 106: sluice.v1.HistoryRun.calls:type_name -> sluice.v1.HistoryCall
-	115, // 107: sluice.v1.HistoryRun.steps:type_name -> sluice.v1.HistoryStep
-	114, // 108: sluice.v1.HistoryRun.changes:type_name -> sluice.v1.HistoryCall
-	45,  // 109: sluice.v1.HistoryRun.outcome:type_name -> sluice.v1.Outcome
-	1,   // 110: sluice.v1.HistoryCall.kind:type_name -> sluice.v1.Answer.Kind
-	61,  // 111: sluice.v1.HistoryCall.error:type_name -> sluice.v1.Error
-	13,  // 112: sluice.v1.HistoryDelivery.result:type_name -> sluice.v1.HistoryDelivery.Result
-	15,  // 113: sluice.v1.Welcome.ShortcutsEntry.value:type_name -> sluice.v1.Shortcut
-	30,  // 114: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
-	32,  // 115: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
-	39,  // 116: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
-	43,  // 117: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
-	46,  // 118: sluice.v1.Sluice.Submit:input_type -> sluice.v1.SubmitRequest
-	47,  // 119: sluice.v1.Sluice.GetSubmission:input_type -> sluice.v1.GetSubmissionRequest
-	50,  // 120: sluice.v1.Sluice.Steer:input_type -> sluice.v1.SteerRequest
-	44,  // 121: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
-	62,  // 122: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
-	65,  // 123: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
-	76,  // 124: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
-	79,  // 125: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
-	82,  // 126: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
-	84,  // 127: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
-	108, // 128: sluice.v1.Admin.ListHistory:input_type -> sluice.v1.ListHistoryRequest
-	111, // 129: sluice.v1.Admin.GetHistory:input_type -> sluice.v1.GetHistoryRequest
-	59,  // 130: sluice.v1.Admin.ListSubmissions:input_type -> sluice.v1.ListSubmissionsRequest
-	88,  // 131: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
-	91,  // 132: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
-	98,  // 133: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
-	101, // 134: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
-	106, // 135: sluice.v1.Admin.Judge:input_type -> sluice.v1.ApprovalDecision
-	93,  // 136: sluice.v1.Admin.GetConfiguration:input_type -> sluice.v1.GetConfigurationRequest
-	97,  // 137: sluice.v1.Admin.Configure:input_type -> sluice.v1.ConfigureRequest
-	95,  // 138: sluice.v1.Admin.Forget:input_type -> sluice.v1.ForgetRequest
-	68,  // 139: sluice.v1.Admin.AddHome:input_type -> sluice.v1.AddHomeRequest
-	72,  // 140: sluice.v1.Admin.Upgrade:input_type -> sluice.v1.UpgradeRequest
-	31,  // 141: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
-	35,  // 142: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
-	40,  // 143: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
-	45,  // 144: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
-	48,  // 145: sluice.v1.Sluice.Submit:output_type -> sluice.v1.Submission
-	48,  // 146: sluice.v1.Sluice.GetSubmission:output_type -> sluice.v1.Submission
-	48,  // 147: sluice.v1.Sluice.Steer:output_type -> sluice.v1.Submission
-	45,  // 148: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
-	63,  // 149: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
-	66,  // 150: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
-	77,  // 151: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
-	80,  // 152: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
-	83,  // 153: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
-	85,  // 154: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
-	109, // 155: sluice.v1.Admin.ListHistory:output_type -> sluice.v1.ListHistoryResponse
-	112, // 156: sluice.v1.Admin.GetHistory:output_type -> sluice.v1.History
-	60,  // 157: sluice.v1.Admin.ListSubmissions:output_type -> sluice.v1.ListSubmissionsResponse
-	89,  // 158: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
-	92,  // 159: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
-	99,  // 160: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
-	102, // 161: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
-	107, // 162: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
-	94,  // 163: sluice.v1.Admin.GetConfiguration:output_type -> sluice.v1.Configuration
-	94,  // 164: sluice.v1.Admin.Configure:output_type -> sluice.v1.Configuration
-	94,  // 165: sluice.v1.Admin.Forget:output_type -> sluice.v1.Configuration
-	69,  // 166: sluice.v1.Admin.AddHome:output_type -> sluice.v1.AddHomeResponse
-	73,  // 167: sluice.v1.Admin.Upgrade:output_type -> sluice.v1.UpgradeResponse
-	141, // [141:168] is the sub-list for method output_type
-	114, // [114:141] is the sub-list for method input_type
-	114, // [114:114] is the sub-list for extension type_name
-	114, // [114:114] is the sub-list for extension extendee
-	0,   // [0:114] is the sub-list for field type_name
+	76,  // 72: sluice.v1.Status.services:type_name -> sluice.v1.ServiceStatus
+	71,  // 73: sluice.v1.Status.replicas:type_name -> sluice.v1.Replica
+	75,  // 74: sluice.v1.Status.connected:type_name -> sluice.v1.Gateway
+	68,  // 75: sluice.v1.Status.homes:type_name -> sluice.v1.Home
+	67,  // 76: sluice.v1.Status.prepared:type_name -> sluice.v1.PreparedTransaction
+	71,  // 77: sluice.v1.Home.replicas:type_name -> sluice.v1.Replica
+	76,  // 78: sluice.v1.Home.services:type_name -> sluice.v1.ServiceStatus
+	8,   // 79: sluice.v1.Replica.state:type_name -> sluice.v1.Replica.State
+	72,  // 80: sluice.v1.Replica.health:type_name -> sluice.v1.ReplicaHealth
+	79,  // 81: sluice.v1.Activity.resources:type_name -> sluice.v1.HotResource
+	82,  // 82: sluice.v1.Timeline.events:type_name -> sluice.v1.Event
+	9,   // 83: sluice.v1.Event.kind:type_name -> sluice.v1.Event.Kind
+	22,  // 84: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
+	87,  // 85: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
+	88,  // 86: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
+	104, // 87: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
+	91,  // 88: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
+	10,  // 89: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
+	97,  // 90: sluice.v1.Configuration.history:type_name -> sluice.v1.Revision
+	24,  // 91: sluice.v1.Configuration.declarations:type_name -> sluice.v1.Declaration
+	101, // 92: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
+	10,  // 93: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
+	104, // 94: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
+	107, // 95: sluice.v1.ListApprovalsResponse.decisions:type_name -> sluice.v1.ApprovalDecision
+	105, // 96: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
+	106, // 97: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
+	11,  // 98: sluice.v1.ApprovalDecision.kind:type_name -> sluice.v1.ApprovalDecision.Kind
+	12,  // 99: sluice.v1.ListHistoryRequest.state:type_name -> sluice.v1.ListHistoryRequest.State
+	111, // 100: sluice.v1.ListHistoryResponse.finished:type_name -> sluice.v1.Finished
+	45,  // 101: sluice.v1.Finished.outcome:type_name -> sluice.v1.Outcome
+	45,  // 102: sluice.v1.History.outcome:type_name -> sluice.v1.Outcome
+	114, // 103: sluice.v1.History.runs:type_name -> sluice.v1.HistoryRun
+	117, // 104: sluice.v1.History.deliveries:type_name -> sluice.v1.HistoryDelivery
+	91,  // 105: sluice.v1.History.parked:type_name -> sluice.v1.Parked
+	101, // 106: sluice.v1.History.resolutions:type_name -> sluice.v1.Resolution
+	115, // 107: sluice.v1.HistoryRun.calls:type_name -> sluice.v1.HistoryCall
+	116, // 108: sluice.v1.HistoryRun.steps:type_name -> sluice.v1.HistoryStep
+	115, // 109: sluice.v1.HistoryRun.changes:type_name -> sluice.v1.HistoryCall
+	45,  // 110: sluice.v1.HistoryRun.outcome:type_name -> sluice.v1.Outcome
+	1,   // 111: sluice.v1.HistoryCall.kind:type_name -> sluice.v1.Answer.Kind
+	61,  // 112: sluice.v1.HistoryCall.error:type_name -> sluice.v1.Error
+	13,  // 113: sluice.v1.HistoryDelivery.result:type_name -> sluice.v1.HistoryDelivery.Result
+	15,  // 114: sluice.v1.Welcome.ShortcutsEntry.value:type_name -> sluice.v1.Shortcut
+	30,  // 115: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
+	32,  // 116: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
+	39,  // 117: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
+	43,  // 118: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
+	46,  // 119: sluice.v1.Sluice.Submit:input_type -> sluice.v1.SubmitRequest
+	47,  // 120: sluice.v1.Sluice.GetSubmission:input_type -> sluice.v1.GetSubmissionRequest
+	50,  // 121: sluice.v1.Sluice.Steer:input_type -> sluice.v1.SteerRequest
+	44,  // 122: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
+	62,  // 123: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
+	65,  // 124: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
+	77,  // 125: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
+	80,  // 126: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
+	83,  // 127: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
+	85,  // 128: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
+	109, // 129: sluice.v1.Admin.ListHistory:input_type -> sluice.v1.ListHistoryRequest
+	112, // 130: sluice.v1.Admin.GetHistory:input_type -> sluice.v1.GetHistoryRequest
+	59,  // 131: sluice.v1.Admin.ListSubmissions:input_type -> sluice.v1.ListSubmissionsRequest
+	89,  // 132: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
+	92,  // 133: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
+	99,  // 134: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
+	102, // 135: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
+	107, // 136: sluice.v1.Admin.Judge:input_type -> sluice.v1.ApprovalDecision
+	94,  // 137: sluice.v1.Admin.GetConfiguration:input_type -> sluice.v1.GetConfigurationRequest
+	98,  // 138: sluice.v1.Admin.Configure:input_type -> sluice.v1.ConfigureRequest
+	96,  // 139: sluice.v1.Admin.Forget:input_type -> sluice.v1.ForgetRequest
+	69,  // 140: sluice.v1.Admin.AddHome:input_type -> sluice.v1.AddHomeRequest
+	73,  // 141: sluice.v1.Admin.Upgrade:input_type -> sluice.v1.UpgradeRequest
+	31,  // 142: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
+	35,  // 143: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
+	40,  // 144: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
+	45,  // 145: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
+	48,  // 146: sluice.v1.Sluice.Submit:output_type -> sluice.v1.Submission
+	48,  // 147: sluice.v1.Sluice.GetSubmission:output_type -> sluice.v1.Submission
+	48,  // 148: sluice.v1.Sluice.Steer:output_type -> sluice.v1.Submission
+	45,  // 149: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
+	63,  // 150: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
+	66,  // 151: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
+	78,  // 152: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
+	81,  // 153: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
+	84,  // 154: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
+	86,  // 155: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
+	110, // 156: sluice.v1.Admin.ListHistory:output_type -> sluice.v1.ListHistoryResponse
+	113, // 157: sluice.v1.Admin.GetHistory:output_type -> sluice.v1.History
+	60,  // 158: sluice.v1.Admin.ListSubmissions:output_type -> sluice.v1.ListSubmissionsResponse
+	90,  // 159: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
+	93,  // 160: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
+	100, // 161: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
+	103, // 162: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
+	108, // 163: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
+	95,  // 164: sluice.v1.Admin.GetConfiguration:output_type -> sluice.v1.Configuration
+	95,  // 165: sluice.v1.Admin.Configure:output_type -> sluice.v1.Configuration
+	95,  // 166: sluice.v1.Admin.Forget:output_type -> sluice.v1.Configuration
+	70,  // 167: sluice.v1.Admin.AddHome:output_type -> sluice.v1.AddHomeResponse
+	74,  // 168: sluice.v1.Admin.Upgrade:output_type -> sluice.v1.UpgradeResponse
+	142, // [142:169] is the sub-list for method output_type
+	115, // [115:142] is the sub-list for method input_type
+	115, // [115:115] is the sub-list for extension type_name
+	115, // [115:115] is the sub-list for extension extendee
+	0,   // [0:115] is the sub-list for field type_name
 }
 
 func init() { file_api_sluice_proto_init() }
@@ -10569,7 +10663,7 @@ func file_api_sluice_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_sluice_proto_rawDesc), len(file_api_sluice_proto_rawDesc)),
 			NumEnums:      14,
-			NumMessages:   104,
+			NumMessages:   105,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -73,6 +73,9 @@ groups:
       - alert: SluiceEffectsParked
         expr: max(sluice_parked_effects) > 0
         annotations: { summary: "{{ $value }} effects wait for an operator. See `sluice parked`." }
+      - alert: SluiceTransactionLeftPrepared
+        expr: max(sluice_prepared_age_seconds) > 30
+        annotations: { summary: "A prepared transaction has kept rows locked for {{ $value | humanizeDuration }}. See `sluice status`." }
       - alert: SluiceSubmissionsParked
         expr: max(sluice_parked_submissions) > 0
         annotations: { summary: "{{ $value }} submitted workflows wait for an operator. See `sluice submissions --state parked`." }

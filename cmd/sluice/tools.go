@@ -89,7 +89,7 @@ func checkToolsCommand() *cobra.Command {
 			for _, warning := range c.Warnings() {
 				fmt.Fprintf(cmd.OutOrStdout(), "%s: warning: %s\n", args[0], warning)
 			}
-			for _, line := range c.HalfDone() {
+			for _, line := range append(c.HalfDone(), c.Exclusions()...) {
 				fmt.Fprintf(cmd.OutOrStdout(), "%s: %s\n", args[0], line)
 			}
 			var mistakes []error
@@ -97,6 +97,9 @@ func checkToolsCommand() *cobra.Command {
 				mistakes = append(mistakes, err)
 			}
 			if !offline {
+				for _, warning := range drivers.Hindrances(cmd.Context(), c) {
+					fmt.Fprintf(cmd.OutOrStdout(), "%s: warning: %s\n", args[0], warning)
+				}
 				for _, mistake := range drivers.Check(cmd.Context(), c) {
 					mistakes = append(mistakes, fmt.Errorf("%s: %s", args[0], mistake))
 				}

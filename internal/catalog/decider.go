@@ -1,6 +1,9 @@
 package catalog
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // Decider names what must accept the commit of a workflow that calls the tool, or is "" if nothing must.
 // A workflow has at most one, since the first of two could accept and the second refuse. But see Joins.
@@ -107,4 +110,25 @@ func (c *Catalog) joinDatabases() {
 	for _, service := range databases {
 		service.Joins = len(databases) > 1
 	}
+}
+
+// Exclusions says which tools cannot share a workflow, because each has a decider that cannot join the other's.
+func (c *Catalog) Exclusions() (lines []string) {
+	var firsts []*Tool
+	var groups [][]string
+	for _, tool := range inOrder(c.Tools) {
+		if tool.Decider() == "" {
+			continue
+		}
+		i := slices.IndexFunc(firsts, func(first *Tool) bool { return first.Decider() == tool.Decider() || first.Joins(tool) })
+		if i < 0 {
+			i, firsts, groups = len(firsts), append(firsts, tool), append(groups, nil)
+		}
+		groups[i] = append(groups[i], "tools."+tool.Name)
+	}
+	for i := range len(groups) - 1 {
+		lines = append(lines, strings.Join(groups[i], ", ")+" cannot share a workflow with "+
+			strings.Join(slices.Concat(groups[i+1:]...), ", ")+", since a workflow has one decider")
+	}
+	return lines
 }

@@ -80,6 +80,7 @@ type Gateway struct {
 	answered, logged atomic.Uint64
 	status           atomic.Pointer[api.Status]
 	closedLanes      atomic.Pointer[[]string]
+	prepared         atomic.Pointer[[]*api.PreparedTransaction]
 	digest           atomic.Pointer[wire.Digest]
 	recentWrites     recentWrites
 	contention       contention

@@ -17,6 +17,11 @@ import (
 func startBeforeTheSwitch(t *testing.T, changes ...string) *cluster {
 	c := prepare(t)
 	c.configure(changes...)
+	return c.launchBeforeTheSwitch()
+}
+
+func (c *cluster) launchBeforeTheSwitch() *cluster {
+	t := c.t
 	c.beforeGateways = func() {
 		link := leaderclient.Dial(leaderclient.Config{Gateway: wire.LocalGateway | 99, Replicas: c.config.Replicas})
 		defer link.Close()

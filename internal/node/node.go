@@ -156,6 +156,7 @@ func RunGateway(stop context.Context, config GatewayConfig) error {
 	listener = socket.Limit(listener, config.MaxConnections)
 	serving, fail := context.WithCancelCause(stop)
 	defer fail(nil)
+	go g.SweepPrepared(ctx)
 	go g.FollowWrites(ctx, relay.SystemClock{})
 	go func() { fail(g.FollowConfiguration(ctx, watch.Recorder.Use)) }()
 	err = apiserver.Serve(serving, g, sched, auth.ForClients(listener, config.TLS), config.Config, watch)

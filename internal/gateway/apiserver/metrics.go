@@ -52,6 +52,11 @@ func (c clusterMetrics) Collect(out chan<- prometheus.Metric) {
 	for _, home := range s.Homes {
 		collectHome(out, home)
 	}
+	var oldestMs int64
+	for _, p := range s.Prepared {
+		oldestMs = max(oldestMs, p.AgeMs)
+	}
+	m.gauge("prepared_age_seconds", "The age of the oldest prepared transaction that this gateway has failed to end, or 0.", uint64(oldestMs/1000))
 	if s.Leader == 0 {
 		return // a counter that fell to 0 would look like a restart
 	}

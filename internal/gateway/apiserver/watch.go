@@ -46,7 +46,7 @@ func (a admin) statusWithMembers(ctx context.Context, r *api.GetStatusRequest) *
 	reply, _ := a.gateway.LeaderClient.Ask(ctx, &wire.Query{Body: &wire.Query_Status{Status: r}})
 	status := cmp.Or(reply.GetStatus(), &api.Status{})
 	asking.Wait()
-	status.Replicas, status.Homes = replicas, homes
+	status.Replicas, status.Homes, status.Prepared = replicas, homes, a.gateway.Prepared()
 	return status
 }
 

@@ -59,6 +59,9 @@ func (p *page) status(s *api.Status) {
 	if s.Approvals > 0 {
 		p.row("approvals", fmt.Sprintf("%d wait for a person", s.Approvals))
 	}
+	for _, t := range s.Prepared {
+		p.row("prepared", fmt.Sprintf("'%s' has locked rows of service %s for %v, and %s", t.Name, t.Service, duration(t.AgeMs).Round(time.Second), t.Trouble))
+	}
 	if names := s.SoleWriterContradicted; len(names) > 0 {
 		p.row("sole_writer", "is false, and no longer believed, for "+strings.Join(names, ", "))
 	}

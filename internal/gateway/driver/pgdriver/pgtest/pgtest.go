@@ -33,18 +33,24 @@ func Start(t testing.TB) *Database {
 	return start(t, "")
 }
 
+// StartWithoutPrepare is Start for a server with PostgreSQL's default of no prepared transactions.
+func StartWithoutPrepare(t testing.TB) *Database {
+	t.Helper()
+	return start(t, "", "MAX_PREPARED_TRANSACTIONS=0")
+}
+
 // Standby is Start for a server that follows this one.
 func (d *Database) Standby(t testing.TB) *Database {
 	t.Helper()
 	return start(t, d.URL)
 }
 
-func start(t testing.TB, primary string) *Database {
+func start(t testing.TB, primary string, env ...string) *Database {
 	t.Helper()
-	url, err := serve(t, primary)
+	url, err := serve(t, primary, env)
 	for range 3 {
 		if err != nil && strings.Contains(err.Error(), "already in use") { // someone took the port first
-			url, err = serve(t, primary)
+			url, err = serve(t, primary, env)
 		}
 	}
 	if err != nil {
@@ -68,7 +74,7 @@ func reservePort(t testing.TB) (port string, err error) {
 	return "", fmt.Errorf("no free port: %w", err)
 }
 
-func serve(t testing.TB, primary string) (url string, err error) {
+func serve(t testing.TB, primary string, env []string) (url string, err error) {
 	port, err := reservePort(t)
 	if err != nil {
 		return "", err
@@ -76,7 +82,7 @@ func serve(t testing.TB, primary string) (url string, err error) {
 
 	var complaint strings.Builder
 	server := exec.Command("sh", "-c", script, "postgres.sh", "serve", port, primary)
-	server.Stderr = &complaint
+	server.Env, server.Stderr = append(server.Environ(), env...), &complaint
 	in, _ := server.StdinPipe() // these fail only once it has started
 	out, _ := server.StdoutPipe()
 	if err := server.Start(); err != nil {

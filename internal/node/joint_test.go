@@ -1,0 +1,143 @@
+//go:build integration
+
+package node_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"sluice/internal/gateway/driver/pgdriver/pgtest"
+	"sluice/internal/replica"
+)
+
+// withDatabases configures the services a, b and so on. Each has the rows x and y, which hold 5 and may hold up to 10.
+func withDatabases(t *testing.T, pass func(service, data string) bool, databases ...*pgtest.Database) *cluster {
+	c := prepare(t)
+	for i, db := range databases {
+		name := string(rune('a' + i))
+		db.Run(t, "CREATE TABLE counts (k text PRIMARY KEY, n int CHECK (n <= 10)); INSERT INTO counts VALUES ('x', 5), ('y', 5)")
+		url := db.Tap(t, func(data []byte, _ bool) bool { return pass == nil || pass(name, string(data)) })
+		c.text += fmt.Sprintf(`
+			[services.%s]
+			driver = 'postgres'
+			url = '%s'
+			[records.%[1]s]
+			service = '%[1]s'
+			table = 'counts'
+			key_columns = ['k']
+			columns = ['n']
+			[tools.add_%[1]s]
+			records = '%[1]s'
+			key = '{key}'
+			op = 'add'
+			field = 'n'
+			amount = 'n'
+			min = 0
+			[tools.get_%[1]s]
+			records = '%[1]s'
+			key = '{key}'
+			op = 'get'
+			`, name, url)
+	}
+	c.configure()
+	return c
+}
+
+func wantCounts(t *testing.T, want string, databases ...*pgtest.Database) {
+	t.Helper()
+	var got []string
+	for _, db := range databases {
+		got = append(got, db.Text(t, "SELECT n FROM counts WHERE k = 'x'"))
+	}
+	if strings.Join(got, " ") != want {
+		t.Fatalf("the databases have x = %v, want %s", got, want)
+	}
+}
+
+// The setting is missing in b and c, so b coordinates, and c can only be read beside it.
+func TestAWorkflowUsesThreeDatabases(t *testing.T) {
+	t.Parallel()
+	a, b := pgtest.Start(t), pgtest.StartWithoutPrepare(t)
+	third := b.Another(t)
+	c := withDatabases(t, nil, a, b, third)
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	move := func(w attempt, n string) {
+		w.call("get_c", "{'key':'x'}").has("answer.kind", "OK")
+		w.call("add_a", "{'key':'x','n':"+n+"}").has("answer.kind", "OK")
+		w.call("add_b", "{'key':'x','n':-1}").has("answer.kind", "OK")
+		w.call("mail", "{'key':'"+n+"'}")
+	}
+
+	w := c.begin("repaired")
+	move(w, "1")
+	third.Run(t, "UPDATE counts SET n = 9")
+	if r := w.commit(); !r.Get("repair").Exists() {
+		t.Fatalf("got %s", r.Raw)
+	}
+	wantCounts(t, "5 5", a, b)
+	move(w, "2")
+	w.call("add_c", "{'key':'x','n':1}").fails(http.StatusBadRequest, "INVALID", "service c has max_prepared_transactions = 0")
+	w.commit().has("outcome.state", "COMMITTED")
+	wantCounts(t, "7 4 9", a, b, third)
+
+	w = c.begin("refused")
+	move(w, "4")
+	w.commit().has("outcome.state", "ABORTED", "outcome.error.code", "REFUSED_AT_COMMIT")
+	wantCounts(t, "7 4 9", a, b, third)
+	c.delivered("mail 2")
+
+	// A refusal that follows the run's writes is tried out in its own database alone.
+	w = c.begin("rehearsed")
+	move(w, "3")
+	w.call("add_b", "{'key':'x','n':-4}").has("answer.kind", "REFUSED")
+	w.commit().has("outcome.state", "COMMITTED")
+	wantCounts(t, "10 3 9", a, b, third)
+}
+
+// Each database in turn goes down at the worst moment, when b has prepared.
+func TestADatabaseGoesDownInTheMiddleOfACommit(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	for victim, lastWords := range map[string]string{"a": "PREPARE TRANSACTION", "b": "COMMIT PREPARED"} {
+		t.Run(victim, func(t *testing.T) {
+			t.Parallel()
+			var struck, healed atomic.Bool
+			a, b := server.Another(t), server.Another(t)
+			c := withDatabases(t, func(service, data string) bool {
+				struck.CompareAndSwap(false, strings.Contains(data, lastWords))
+				return service != victim || !struck.Load() || healed.Load()
+			}, a, b)
+			c.launch(replica.Config{Found: true}, vfs.NewMem())
+			w := c.begin("both")
+			w.call("add_a", "{'key':'x','n':1}")
+			w.call("add_b", "{'key':'x','n':-1}")
+			w.call("mail", "{'key':'both'}")
+			committed := make(chan response, 1)
+			go func() { committed <- w.commit() }()
+			c.await("the database goes down", struck.Load)
+
+			c.once("bystander", map[string]string{"a": "add_b", "b": "add_a"}[victim], "{'key':'y','n':1}")
+			if victim == "a" {
+				c.await("the status shows the transaction", func() bool {
+					prepared := c.curl("GetStatus", "{'members':true}").Get("prepared.0")
+					return prepared.Get("service").Str == "b" && prepared.Get("coordinator").Str == "a" && prepared.Get("age_ms").Int() >= 2000
+				})
+			}
+			c.curl("GetOutcome", "{'workflow':'both'}").has("state", "OPEN")
+			if effects, _ := c.shop.seen(); len(effects) > 0 {
+				t.Fatalf("the shop has seen %q", effects)
+			}
+
+			healed.Store(true)
+			(<-committed).has("outcome.state", "COMMITTED")
+			wantCounts(t, "6 4", a, b)
+			c.delivered("mail both")
+			c.awaitMetrics("sluice_prepared_age_seconds 0")
+		})
+	}
+}
