@@ -238,6 +238,9 @@ func (t *Attempt) takeFreshFacts(ctx context.Context, e *ending) error {
 	if err := t.takeVerdict(ctx, reply, e.steps); err != nil {
 		return err
 	}
+	if reply.Stale.Changing != nil {
+		reply.Bases = t.watchRow(ctx, reply)
+	}
 	t.noteUndeferred(seal, reply.Bases)
 	for _, b := range reply.Bases {
 		if delete(t.bases, b.Resource); b.State == wire.Base_KNOWN {

@@ -46,6 +46,9 @@ func (m *Machine) decide(t *attempts.Attempt, gateway uint64, seal *wire.Seal, m
 		return nil, o
 	}
 	if o := m.intents.Blocker(t, seal); o != nil {
+		if repair := m.sendAhead(t, seal, o); repair != nil {
+			return repair, nil
+		}
 		return nil, o
 	}
 	if o := m.intents.AwaitOrder(t, seal, m.owedUnderKey); o != nil {

@@ -446,6 +446,9 @@ func (f *flow) seal(budget time.Duration) {
 		if v := r.Stale.Verdict; v != nil {
 			news["the verdict is "+v.Kind.String()] = true
 		}
+		if c := r.Stale.Changing; c != nil {
+			news["watch "+c.Resource+" change from "+shown(c.From)] = true
+		}
 		if len(r.Stale.Aged) > 0 {
 			news["a hold is near its expiry"] = true
 		}

@@ -28,6 +28,7 @@ type lane struct {
 	lastID      uint64 // that intent's id
 	intents     map[uint64]*wire.Intent
 	dispatching bool
+	successors  successors
 	finishing   map[string]*wire.ParticipantMark // by the participants that are being asked (joint.go)
 }
 
@@ -49,6 +50,7 @@ func (p *Pool) takeIntents(grant uint64, news *wire.Intents) {
 	l.advance(news.Decided, news.DecidedId)
 	for _, intent := range news.Intents {
 		if intent.Number > l.last && !l.intents[intent.Number].GetRevoked() {
+			l.successors.note(intent)
 			l.intents[intent.Number] = intent
 		}
 	}
@@ -96,6 +98,7 @@ func (p *Pool) dispatch(l *lane) {
 			return
 		}
 		e := &retryLoop{Relay: p.relay, seed: l.grant + writeSet.After + uint64(failures)}
+		began := e.config.Clock.Now()
 		verdicts, answer := e.askLane(l.life, l.service, writeSet, intents)
 		if l.life.Err() == nil || len(verdicts) > 0 {
 			p.report(l, verdicts, answer)
@@ -106,6 +109,9 @@ func (p *Pool) dispatch(l *lane) {
 			p.mu.Lock()
 			l.advance(intents[len(verdicts)-1].Number, intents[len(verdicts)-1].Id)
 			p.mu.Unlock()
+			if len(verdicts) == len(intents) { // a lane that is behind does not pause
+				p.awaitSuccessors(l, intents, e.config.Clock.Now().Sub(began))
+			}
 		case answer.Kind == driver.Mismatch, answer.Kind == driver.Refused:
 			p.mu.Lock()
 			clear(l.intents) // if the lane is still this relay's, the log sends them again

@@ -206,6 +206,9 @@ func (a *logAudit) note(gateway uint64, reply *wire.Reply) {
 	if slices.ContainsFunc(reply.Bases, (*wire.Base).GetDeferred) {
 		w.count("log: a reader met deferred writes")
 	}
+	if reply.Stale.GetChanging() != nil {
+		w.count("log: a successor was sent back to watch its row")
+	}
 	for _, job := range reply.Jobs {
 		if len(job.GetEffects()) > 1 {
 			w.count("log: a job of several effects")

@@ -19,3 +19,13 @@ func TestACrowdOnOneRecordIsUndoneAtMostOnceEach(t *testing.T) {
 		p.Deciding.Store, p.Submitted = decidesInLane, submittedPlan{Share: 0.5, Slots: 100}
 	}).mustReach(t, append(paths, "overflow: a run met a closed lane")...)
 }
+
+func TestSuccessorsOnACrowdedRowSurviveFaults(t *testing.T) {
+	t.Parallel()
+	play(t, seedsFrom(0, 12), func(p *plan) {
+		faults := p.Faults
+		*p = calmPlan(2 * ms)
+		p.Workflows, p.Steps, p.Tools, p.Deciding.Store = 60, 5, []string{"get", "put", "restock", "credit"}, decidesInLane
+		p.Gateways, p.FaultGap, p.Faults, p.Disk = 2, 600*ms, faults, ms
+	}).mustReach(t, "log: a successor was sent back to watch its row", "database: a verdict of STALE")
+}

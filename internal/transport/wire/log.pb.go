@@ -174,7 +174,7 @@ func (x Decider_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decider_Kind.Descriptor instead.
 func (Decider_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{46, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{47, 0}
 }
 
 type Verdict_Kind int32
@@ -232,7 +232,7 @@ func (x Verdict_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Verdict_Kind.Descriptor instead.
 func (Verdict_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{54, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{55, 0}
 }
 
 // What a json or jsonb parameter of its statement, or of its undo, makes of a string.
@@ -282,7 +282,7 @@ func (x Payload_Strings) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Payload_Strings.Descriptor instead.
 func (Payload_Strings) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79, 0}
 }
 
 type Links_Followers int32
@@ -331,7 +331,7 @@ func (x Links_Followers) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Links_Followers.Descriptor instead.
 func (Links_Followers) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81, 0}
 }
 
 type AskPermit_Need int32
@@ -383,7 +383,7 @@ func (x AskPermit_Need) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AskPermit_Need.Descriptor instead.
 func (AskPermit_Need) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87, 0}
 }
 
 type Result_Kind int32
@@ -435,7 +435,7 @@ func (x Result_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Kind.Descriptor instead.
 func (Result_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{92, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{93, 0}
 }
 
 // Entry is the payload of one Raft entry, and the only way that time reaches
@@ -4902,6 +4902,7 @@ type Stale struct {
 	Verdict          *Verdict               `protobuf:"bytes,130,opt,name=verdict,proto3" json:"verdict,omitempty"`                                               // set if it was the decider that sent the seal back
 	Yes              uint64                 `protobuf:"varint,230,opt,name=yes,proto3" json:"yes,omitempty"`                                                      // unless 0, the position of a yes after which the opaque reads must be made again, with
 	ReadDigests      [][]byte               `protobuf:"bytes,231,rep,name=read_digests,json=readDigests,proto3" json:"read_digests,omitempty"`                    // those of the seal that put its approval request
+	Changing         *Changing              `protobuf:"bytes,1130,opt,name=changing,proto3" json:"changing,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -5027,6 +5028,74 @@ func (x *Stale) GetReadDigests() [][]byte {
 	return nil
 }
 
+func (x *Stale) GetChanging() *Changing {
+	if x != nil {
+		return x.Changing
+	}
+	return nil
+}
+
+// Changing is a row that an intent is about to overwrite, unless its database refuses that.
+type Changing struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Resource      string                 `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
+	From          []byte                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"` // the value that the intent has read
+	WithinUs      int64                  `protobuf:"varint,3,opt,name=within_us,json=withinUs,proto3" json:"within_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Changing) Reset() {
+	*x = Changing{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Changing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Changing) ProtoMessage() {}
+
+func (x *Changing) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Changing.ProtoReflect.Descriptor instead.
+func (*Changing) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *Changing) GetResource() string {
+	if x != nil {
+		return x.Resource
+	}
+	return ""
+}
+
+func (x *Changing) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *Changing) GetWithinUs() int64 {
+	if x != nil {
+		return x.WithinUs
+	}
+	return 0
+}
+
 // Refusal tells of a workflow that a gateway has refused at one of the log's bounds, so that it gets a place on the waiting list.
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -5038,7 +5107,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5050,7 +5119,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5063,7 +5132,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{38}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Refusal) GetBound() string {
@@ -5091,7 +5160,7 @@ type KeepAlive struct {
 
 func (x *KeepAlive) Reset() {
 	*x = KeepAlive{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5103,7 +5172,7 @@ func (x *KeepAlive) String() string {
 func (*KeepAlive) ProtoMessage() {}
 
 func (x *KeepAlive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5116,7 +5185,7 @@ func (x *KeepAlive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAlive.ProtoReflect.Descriptor instead.
 func (*KeepAlive) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{39}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *KeepAlive) GetAbsent() bool {
@@ -5148,7 +5217,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5160,7 +5229,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5173,7 +5242,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{40}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Abort) GetReason() *api.Error {
@@ -5230,7 +5299,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5242,7 +5311,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5255,7 +5324,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{41}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Submit) GetRequest() *api.SubmitRequest {
@@ -5290,7 +5359,7 @@ type Excuse struct {
 
 func (x *Excuse) Reset() {
 	*x = Excuse{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5302,7 +5371,7 @@ func (x *Excuse) String() string {
 func (*Excuse) ProtoMessage() {}
 
 func (x *Excuse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5315,7 +5384,7 @@ func (x *Excuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Excuse.ProtoReflect.Descriptor instead.
 func (*Excuse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{42}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Excuse) GetWorkflow() string {
@@ -5343,7 +5412,7 @@ type PauseWithReads struct {
 
 func (x *PauseWithReads) Reset() {
 	*x = PauseWithReads{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5355,7 +5424,7 @@ func (x *PauseWithReads) String() string {
 func (*PauseWithReads) ProtoMessage() {}
 
 func (x *PauseWithReads) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5368,7 +5437,7 @@ func (x *PauseWithReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseWithReads.ProtoReflect.Descriptor instead.
 func (*PauseWithReads) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{43}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *PauseWithReads) GetRelease() *api.Release {
@@ -5400,7 +5469,7 @@ type BuriedRead struct {
 
 func (x *BuriedRead) Reset() {
 	*x = BuriedRead{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5412,7 +5481,7 @@ func (x *BuriedRead) String() string {
 func (*BuriedRead) ProtoMessage() {}
 
 func (x *BuriedRead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5425,7 +5494,7 @@ func (x *BuriedRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuriedRead.ProtoReflect.Descriptor instead.
 func (*BuriedRead) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{44}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *BuriedRead) GetName() []byte {
@@ -5475,7 +5544,7 @@ type Take struct {
 
 func (x *Take) Reset() {
 	*x = Take{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5487,7 +5556,7 @@ func (x *Take) String() string {
 func (*Take) ProtoMessage() {}
 
 func (x *Take) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5500,7 +5569,7 @@ func (x *Take) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Take.ProtoReflect.Descriptor instead.
 func (*Take) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{45}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Take) GetRequest() *api.Take {
@@ -5540,7 +5609,7 @@ type Decider struct {
 
 func (x *Decider) Reset() {
 	*x = Decider{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5552,7 +5621,7 @@ func (x *Decider) String() string {
 func (*Decider) ProtoMessage() {}
 
 func (x *Decider) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5565,7 +5634,7 @@ func (x *Decider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decider.ProtoReflect.Descriptor instead.
 func (*Decider) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{46}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Decider) GetKind() Decider_Kind {
@@ -5626,7 +5695,7 @@ type Intents struct {
 
 func (x *Intents) Reset() {
 	*x = Intents{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5638,7 +5707,7 @@ func (x *Intents) String() string {
 func (*Intents) ProtoMessage() {}
 
 func (x *Intents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5651,7 +5720,7 @@ func (x *Intents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intents.ProtoReflect.Descriptor instead.
 func (*Intents) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{47}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Intents) GetService() string {
@@ -5715,7 +5784,7 @@ type ParticipantMark struct {
 
 func (x *ParticipantMark) Reset() {
 	*x = ParticipantMark{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5727,7 +5796,7 @@ func (x *ParticipantMark) String() string {
 func (*ParticipantMark) ProtoMessage() {}
 
 func (x *ParticipantMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5740,7 +5809,7 @@ func (x *ParticipantMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantMark.ProtoReflect.Descriptor instead.
 func (*ParticipantMark) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{48}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ParticipantMark) GetService() string {
@@ -5773,13 +5842,15 @@ type Intent struct {
 	Revoked              bool                   `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	ConfigurationVersion uint64                 `protobuf:"varint,5,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"` // of its seal
 	Databases            []string               `protobuf:"bytes,1100,rep,name=databases,proto3" json:"databases,omitempty"`                                                 // as in Decider
+	CrowdedRow           string                 `protobuf:"bytes,1130,opt,name=crowded_row,json=crowdedRow,proto3" json:"crowded_row,omitempty"`                             // one that it overwrites, and
+	SealsBehind          uint32                 `protobuf:"varint,1131,opt,name=seals_behind,json=sealsBehind,proto3" json:"seals_behind,omitempty"`                         // how many others wait to do so
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5791,7 +5862,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5804,7 +5875,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{49}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Intent) GetNumber() uint64 {
@@ -5849,6 +5920,20 @@ func (x *Intent) GetDatabases() []string {
 	return nil
 }
 
+func (x *Intent) GetCrowdedRow() string {
+	if x != nil {
+		return x.CrowdedRow
+	}
+	return ""
+}
+
+func (x *Intent) GetSealsBehind() uint32 {
+	if x != nil {
+		return x.SealsBehind
+	}
+	return 0
+}
+
 // StoppedIntent is an intent that is parked because its lane has stopped.
 type StoppedIntent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -5863,7 +5948,7 @@ type StoppedIntent struct {
 
 func (x *StoppedIntent) Reset() {
 	*x = StoppedIntent{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5875,7 +5960,7 @@ func (x *StoppedIntent) String() string {
 func (*StoppedIntent) ProtoMessage() {}
 
 func (x *StoppedIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5888,7 +5973,7 @@ func (x *StoppedIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedIntent.ProtoReflect.Descriptor instead.
 func (*StoppedIntent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{50}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *StoppedIntent) GetService() string {
@@ -5942,7 +6027,7 @@ type Verdicts struct {
 
 func (x *Verdicts) Reset() {
 	*x = Verdicts{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5954,7 +6039,7 @@ func (x *Verdicts) String() string {
 func (*Verdicts) ProtoMessage() {}
 
 func (x *Verdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5967,7 +6052,7 @@ func (x *Verdicts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdicts.ProtoReflect.Descriptor instead.
 func (*Verdicts) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{51}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Verdicts) GetService() string {
@@ -6029,7 +6114,7 @@ type Steps struct {
 
 func (x *Steps) Reset() {
 	*x = Steps{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6041,7 +6126,7 @@ func (x *Steps) String() string {
 func (*Steps) ProtoMessage() {}
 
 func (x *Steps) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6054,7 +6139,7 @@ func (x *Steps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Steps.ProtoReflect.Descriptor instead.
 func (*Steps) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Steps) GetSteps() []*Step {
@@ -6084,7 +6169,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6096,7 +6181,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6109,7 +6194,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{53}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Step) GetResource() string {
@@ -6182,7 +6267,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6194,7 +6279,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6207,7 +6292,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{54}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Verdict) GetKind() Verdict_Kind {
@@ -6283,7 +6368,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6295,7 +6380,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6308,7 +6393,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{55}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Row) GetResource() string {
@@ -6338,7 +6423,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6350,7 +6435,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6363,7 +6448,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Join) GetSettings() *Settings {
@@ -6408,7 +6493,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6420,7 +6505,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6433,7 +6518,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Configure) GetRequest() *api.ConfigureRequest {
@@ -6485,7 +6570,7 @@ type EarlierSchema struct {
 
 func (x *EarlierSchema) Reset() {
 	*x = EarlierSchema{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6497,7 +6582,7 @@ func (x *EarlierSchema) String() string {
 func (*EarlierSchema) ProtoMessage() {}
 
 func (x *EarlierSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6510,7 +6595,7 @@ func (x *EarlierSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierSchema.ProtoReflect.Descriptor instead.
 func (*EarlierSchema) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *EarlierSchema) GetTool() string {
@@ -6559,7 +6644,7 @@ type EarlierRequests struct {
 
 func (x *EarlierRequests) Reset() {
 	*x = EarlierRequests{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6571,7 +6656,7 @@ func (x *EarlierRequests) String() string {
 func (*EarlierRequests) ProtoMessage() {}
 
 func (x *EarlierRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6584,7 +6669,7 @@ func (x *EarlierRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierRequests.ProtoReflect.Descriptor instead.
 func (*EarlierRequests) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *EarlierRequests) GetRequest() []string {
@@ -6612,7 +6697,7 @@ type EarlierOutcomeMemory struct {
 
 func (x *EarlierOutcomeMemory) Reset() {
 	*x = EarlierOutcomeMemory{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6624,7 +6709,7 @@ func (x *EarlierOutcomeMemory) String() string {
 func (*EarlierOutcomeMemory) ProtoMessage() {}
 
 func (x *EarlierOutcomeMemory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6637,7 +6722,7 @@ func (x *EarlierOutcomeMemory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierOutcomeMemory.ProtoReflect.Descriptor instead.
 func (*EarlierOutcomeMemory) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *EarlierOutcomeMemory) GetRaisedWallMs() int64 {
@@ -6676,7 +6761,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6688,7 +6773,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6701,7 +6786,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Configuration) GetVersion() uint64 {
@@ -6812,7 +6897,7 @@ type Declare struct {
 
 func (x *Declare) Reset() {
 	*x = Declare{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6824,7 +6909,7 @@ func (x *Declare) String() string {
 func (*Declare) ProtoMessage() {}
 
 func (x *Declare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6837,7 +6922,7 @@ func (x *Declare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declare.ProtoReflect.Descriptor instead.
 func (*Declare) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Declare) GetReplaces() uint64 {
@@ -6907,7 +6992,7 @@ type DroppedTool struct {
 
 func (x *DroppedTool) Reset() {
 	*x = DroppedTool{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6919,7 +7004,7 @@ func (x *DroppedTool) String() string {
 func (*DroppedTool) ProtoMessage() {}
 
 func (x *DroppedTool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6932,7 +7017,7 @@ func (x *DroppedTool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DroppedTool.ProtoReflect.Descriptor instead.
 func (*DroppedTool) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *DroppedTool) GetName() string {
@@ -7010,7 +7095,7 @@ type EarlierLifetime struct {
 
 func (x *EarlierLifetime) Reset() {
 	*x = EarlierLifetime{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7022,7 +7107,7 @@ func (x *EarlierLifetime) String() string {
 func (*EarlierLifetime) ProtoMessage() {}
 
 func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7035,7 +7120,7 @@ func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierLifetime.ProtoReflect.Descriptor instead.
 func (*EarlierLifetime) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *EarlierLifetime) GetService() string {
@@ -7071,7 +7156,7 @@ type LoweredLifetime struct {
 
 func (x *LoweredLifetime) Reset() {
 	*x = LoweredLifetime{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7083,7 +7168,7 @@ func (x *LoweredLifetime) String() string {
 func (*LoweredLifetime) ProtoMessage() {}
 
 func (x *LoweredLifetime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7096,7 +7181,7 @@ func (x *LoweredLifetime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoweredLifetime.ProtoReflect.Descriptor instead.
 func (*LoweredLifetime) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *LoweredLifetime) GetRoute() string {
@@ -7129,7 +7214,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7141,7 +7226,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7154,7 +7239,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
 }
 
 type Identity struct {
@@ -7167,7 +7252,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7179,7 +7264,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7192,7 +7277,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Identity) GetCluster() string {
@@ -7232,7 +7317,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7244,7 +7329,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7257,7 +7342,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Settings) GetLeaseUs() int64 {
@@ -7376,7 +7461,7 @@ type EmbeddedCollection struct {
 
 func (x *EmbeddedCollection) Reset() {
 	*x = EmbeddedCollection{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7388,7 +7473,7 @@ func (x *EmbeddedCollection) String() string {
 func (*EmbeddedCollection) ProtoMessage() {}
 
 func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7401,7 +7486,7 @@ func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmbeddedCollection.ProtoReflect.Descriptor instead.
 func (*EmbeddedCollection) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *EmbeddedCollection) GetName() string {
@@ -7434,7 +7519,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7446,7 +7531,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7459,7 +7544,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Route) GetName() string {
@@ -7525,7 +7610,7 @@ type ServiceLimits struct {
 
 func (x *ServiceLimits) Reset() {
 	*x = ServiceLimits{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7537,7 +7622,7 @@ func (x *ServiceLimits) String() string {
 func (*ServiceLimits) ProtoMessage() {}
 
 func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7550,7 +7635,7 @@ func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLimits.ProtoReflect.Descriptor instead.
 func (*ServiceLimits) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ServiceLimits) GetName() string {
@@ -7614,7 +7699,7 @@ type HeartbeatBatch struct {
 
 func (x *HeartbeatBatch) Reset() {
 	*x = HeartbeatBatch{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7626,7 +7711,7 @@ func (x *HeartbeatBatch) String() string {
 func (*HeartbeatBatch) ProtoMessage() {}
 
 func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7639,7 +7724,7 @@ func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatBatch.ProtoReflect.Descriptor instead.
 func (*HeartbeatBatch) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *HeartbeatBatch) GetLeases() []uint64 {
@@ -7716,7 +7801,7 @@ type Offers struct {
 
 func (x *Offers) Reset() {
 	*x = Offers{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7728,7 +7813,7 @@ func (x *Offers) String() string {
 func (*Offers) ProtoMessage() {}
 
 func (x *Offers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7741,7 +7826,7 @@ func (x *Offers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offers.ProtoReflect.Descriptor instead.
 func (*Offers) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Offers) GetNumber() uint64 {
@@ -7768,7 +7853,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7780,7 +7865,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7793,7 +7878,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Offer) GetService() string {
@@ -7827,7 +7912,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7839,7 +7924,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7852,7 +7937,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Forward) GetFrom() uint64 {
@@ -7915,7 +8000,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7927,7 +8012,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7940,7 +8025,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Ticket) GetReport() *Report {
@@ -7968,7 +8053,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7980,7 +8065,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7993,7 +8078,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Grant) GetWorker() string {
@@ -8023,7 +8108,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8035,7 +8120,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8048,7 +8133,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Payload) GetTool() string {
@@ -8125,7 +8210,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8137,7 +8222,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8150,7 +8235,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Effect) GetId() uint64 {
@@ -8473,7 +8558,7 @@ type Links struct {
 
 func (x *Links) Reset() {
 	*x = Links{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8485,7 +8570,7 @@ func (x *Links) String() string {
 func (*Links) ProtoMessage() {}
 
 func (x *Links) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8498,7 +8583,7 @@ func (x *Links) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Links.ProtoReflect.Descriptor instead.
 func (*Links) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Links) GetInherited() bool {
@@ -8968,7 +9053,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8980,7 +9065,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8993,7 +9078,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Write) GetResource() string {
@@ -9029,7 +9114,7 @@ type Reference struct {
 
 func (x *Reference) Reset() {
 	*x = Reference{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9041,7 +9126,7 @@ func (x *Reference) String() string {
 func (*Reference) ProtoMessage() {}
 
 func (x *Reference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9054,7 +9139,7 @@ func (x *Reference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reference.ProtoReflect.Descriptor instead.
 func (*Reference) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Reference) GetIndex() uint32 {
@@ -9100,7 +9185,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9112,7 +9197,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9125,7 +9210,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{83}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Job) GetGrant() uint64 {
@@ -9175,7 +9260,7 @@ type Assigned struct {
 
 func (x *Assigned) Reset() {
 	*x = Assigned{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9187,7 +9272,7 @@ func (x *Assigned) String() string {
 func (*Assigned) ProtoMessage() {}
 
 func (x *Assigned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9200,7 +9285,7 @@ func (x *Assigned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assigned.ProtoReflect.Descriptor instead.
 func (*Assigned) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{84}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Assigned) GetGateway() uint64 {
@@ -9240,7 +9325,7 @@ type Send struct {
 
 func (x *Send) Reset() {
 	*x = Send{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9252,7 +9337,7 @@ func (x *Send) String() string {
 func (*Send) ProtoMessage() {}
 
 func (x *Send) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9265,7 +9350,7 @@ func (x *Send) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Send.ProtoReflect.Descriptor instead.
 func (*Send) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{85}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Send) GetEffect() uint64 {
@@ -9327,7 +9412,7 @@ type AskPermit struct {
 
 func (x *AskPermit) Reset() {
 	*x = AskPermit{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9339,7 +9424,7 @@ func (x *AskPermit) String() string {
 func (*AskPermit) ProtoMessage() {}
 
 func (x *AskPermit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9352,7 +9437,7 @@ func (x *AskPermit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskPermit.ProtoReflect.Descriptor instead.
 func (*AskPermit) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *AskPermit) GetService() string {
@@ -9422,7 +9507,7 @@ type Throttled struct {
 
 func (x *Throttled) Reset() {
 	*x = Throttled{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9434,7 +9519,7 @@ func (x *Throttled) String() string {
 func (*Throttled) ProtoMessage() {}
 
 func (x *Throttled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9447,7 +9532,7 @@ func (x *Throttled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Throttled.ProtoReflect.Descriptor instead.
 func (*Throttled) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Throttled) GetSlowedUs() int64 {
@@ -9478,7 +9563,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9490,7 +9575,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9503,7 +9588,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Permit) GetGranted() bool {
@@ -9558,7 +9643,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9570,7 +9655,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9583,7 +9668,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{89}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Report) GetEffect() uint64 {
@@ -9658,7 +9743,7 @@ type Postponement struct {
 
 func (x *Postponement) Reset() {
 	*x = Postponement{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9670,7 +9755,7 @@ func (x *Postponement) String() string {
 func (*Postponement) ProtoMessage() {}
 
 func (x *Postponement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9683,7 +9768,7 @@ func (x *Postponement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
 func (*Postponement) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{90}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Postponement) GetPauseUs() int64 {
@@ -9754,7 +9839,7 @@ type Failing struct {
 
 func (x *Failing) Reset() {
 	*x = Failing{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9766,7 +9851,7 @@ func (x *Failing) String() string {
 func (*Failing) ProtoMessage() {}
 
 func (x *Failing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9779,7 +9864,7 @@ func (x *Failing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failing.ProtoReflect.Descriptor instead.
 func (*Failing) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{91}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Failing) GetCount() uint32 {
@@ -9870,7 +9955,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9882,7 +9967,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9895,7 +9980,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{92}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *Result) GetKind() Result_Kind {
@@ -10017,7 +10102,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10029,7 +10114,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10042,7 +10127,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{93}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *Receipt) GetBase() *Base {
@@ -10092,7 +10177,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10104,7 +10189,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10117,7 +10202,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{94}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *Digest) GetLeadership() uint64 {
@@ -10154,7 +10239,7 @@ type Standing_Call struct {
 
 func (x *Standing_Call) Reset() {
 	*x = Standing_Call{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10166,7 +10251,7 @@ func (x *Standing_Call) String() string {
 func (*Standing_Call) ProtoMessage() {}
 
 func (x *Standing_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10654,7 +10739,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"request_ms\x18\xfc\a \x01(\x03R\trequestMs\x12\x18\n" +
 	"\alead_ms\x18\xfd\a \x01(\x03R\x06leadMs\x12%\n" +
-	"\x0eclock_error_ms\x18\xfe\a \x01(\x03R\fclockErrorMs\"\xab\x03\n" +
+	"\x0eclock_error_ms\x18\xfe\a \x01(\x03R\fclockErrorMs\"\xdf\x03\n" +
 	"\x05Stale\x12\x1e\n" +
 	"\n" +
 	"had_claims\x18\xf0\x01 \x01(\bR\thadClaims\x12-\n" +
@@ -10670,7 +10755,12 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06undone\x18\x02 \x01(\bR\x06undone\x12/\n" +
 	"\averdict\x18\x82\x01 \x01(\v2\x14.sluice.wire.VerdictR\averdict\x12\x11\n" +
 	"\x03yes\x18\xe6\x01 \x01(\x04R\x03yes\x12\"\n" +
-	"\fread_digests\x18\xe7\x01 \x03(\fR\vreadDigests\";\n" +
+	"\fread_digests\x18\xe7\x01 \x03(\fR\vreadDigests\x122\n" +
+	"\bchanging\x18\xea\b \x01(\v2\x15.sluice.wire.ChangingR\bchanging\"W\n" +
+	"\bChanging\x12\x1a\n" +
+	"\bresource\x18\x01 \x01(\tR\bresource\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\fR\x04from\x12\x1b\n" +
+	"\twithin_us\x18\x03 \x01(\x03R\bwithinUs\";\n" +
 	"\aRefusal\x12\x14\n" +
 	"\x05bound\x18\x01 \x01(\tR\x05bound\x12\x1a\n" +
 	"\bworkflow\x18\x02 \x01(\tR\bworkflow\">\n" +
@@ -10731,14 +10821,17 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x0fParticipantMark\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x123\n" +
-	"\x15configuration_version\x18\x03 \x01(\x04R\x14configurationVersion\"\xb4\x01\n" +
+	"\x15configuration_version\x18\x03 \x01(\x04R\x14configurationVersion\"\xfa\x01\n" +
 	"\x06Intent\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05steps\x18\x03 \x01(\fR\x05steps\x12\x18\n" +
 	"\arevoked\x18\x04 \x01(\bR\arevoked\x123\n" +
 	"\x15configuration_version\x18\x05 \x01(\x04R\x14configurationVersion\x12\x1d\n" +
-	"\tdatabases\x18\xcc\b \x03(\tR\tdatabases\"\x8f\x01\n" +
+	"\tdatabases\x18\xcc\b \x03(\tR\tdatabases\x12 \n" +
+	"\vcrowded_row\x18\xea\b \x01(\tR\n" +
+	"crowdedRow\x12\"\n" +
+	"\fseals_behind\x18\xeb\b \x01(\rR\vsealsBehind\"\x8f\x01\n" +
 	"\rStoppedIntent\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -11200,7 +11293,7 @@ func file_internal_transport_wire_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 98)
+var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 99)
 var file_internal_transport_wire_log_proto_goTypes = []any{
 	(Base_State)(0),                     // 0: sluice.wire.Base.State
 	(Op_Kind)(0),                        // 1: sluice.wire.Op.Kind
@@ -11248,108 +11341,109 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*Op)(nil),                          // 43: sluice.wire.Op
 	(*Held)(nil),                        // 44: sluice.wire.Held
 	(*Stale)(nil),                       // 45: sluice.wire.Stale
-	(*Refusal)(nil),                     // 46: sluice.wire.Refusal
-	(*KeepAlive)(nil),                   // 47: sluice.wire.KeepAlive
-	(*Abort)(nil),                       // 48: sluice.wire.Abort
-	(*Submit)(nil),                      // 49: sluice.wire.Submit
-	(*Excuse)(nil),                      // 50: sluice.wire.Excuse
-	(*PauseWithReads)(nil),              // 51: sluice.wire.PauseWithReads
-	(*BuriedRead)(nil),                  // 52: sluice.wire.BuriedRead
-	(*Take)(nil),                        // 53: sluice.wire.Take
-	(*Decider)(nil),                     // 54: sluice.wire.Decider
-	(*Intents)(nil),                     // 55: sluice.wire.Intents
-	(*ParticipantMark)(nil),             // 56: sluice.wire.ParticipantMark
-	(*Intent)(nil),                      // 57: sluice.wire.Intent
-	(*StoppedIntent)(nil),               // 58: sluice.wire.StoppedIntent
-	(*Verdicts)(nil),                    // 59: sluice.wire.Verdicts
-	(*Steps)(nil),                       // 60: sluice.wire.Steps
-	(*Step)(nil),                        // 61: sluice.wire.Step
-	(*Verdict)(nil),                     // 62: sluice.wire.Verdict
-	(*Row)(nil),                         // 63: sluice.wire.Row
-	(*Join)(nil),                        // 64: sluice.wire.Join
-	(*Configure)(nil),                   // 65: sluice.wire.Configure
-	(*EarlierSchema)(nil),               // 66: sluice.wire.EarlierSchema
-	(*EarlierRequests)(nil),             // 67: sluice.wire.EarlierRequests
-	(*EarlierOutcomeMemory)(nil),        // 68: sluice.wire.EarlierOutcomeMemory
-	(*Configuration)(nil),               // 69: sluice.wire.Configuration
-	(*Declare)(nil),                     // 70: sluice.wire.Declare
-	(*DroppedTool)(nil),                 // 71: sluice.wire.DroppedTool
-	(*EarlierLifetime)(nil),             // 72: sluice.wire.EarlierLifetime
-	(*LoweredLifetime)(nil),             // 73: sluice.wire.LoweredLifetime
-	(*Leave)(nil),                       // 74: sluice.wire.Leave
-	(*Identity)(nil),                    // 75: sluice.wire.Identity
-	(*Settings)(nil),                    // 76: sluice.wire.Settings
-	(*EmbeddedCollection)(nil),          // 77: sluice.wire.EmbeddedCollection
-	(*Route)(nil),                       // 78: sluice.wire.Route
-	(*ServiceLimits)(nil),               // 79: sluice.wire.ServiceLimits
-	(*HeartbeatBatch)(nil),              // 80: sluice.wire.HeartbeatBatch
-	(*Offers)(nil),                      // 81: sluice.wire.Offers
-	(*Offer)(nil),                       // 82: sluice.wire.Offer
-	(*Forward)(nil),                     // 83: sluice.wire.Forward
-	(*Ticket)(nil),                      // 84: sluice.wire.Ticket
-	(*Grant)(nil),                       // 85: sluice.wire.Grant
-	(*Payload)(nil),                     // 86: sluice.wire.Payload
-	(*Effect)(nil),                      // 87: sluice.wire.Effect
-	(*Links)(nil),                       // 88: sluice.wire.Links
-	(*Write)(nil),                       // 89: sluice.wire.Write
-	(*Reference)(nil),                   // 90: sluice.wire.Reference
-	(*Job)(nil),                         // 91: sluice.wire.Job
-	(*Assigned)(nil),                    // 92: sluice.wire.Assigned
-	(*Send)(nil),                        // 93: sluice.wire.Send
-	(*AskPermit)(nil),                   // 94: sluice.wire.AskPermit
-	(*Throttled)(nil),                   // 95: sluice.wire.Throttled
-	(*Permit)(nil),                      // 96: sluice.wire.Permit
-	(*Report)(nil),                      // 97: sluice.wire.Report
-	(*Postponement)(nil),                // 98: sluice.wire.Postponement
-	(*Failing)(nil),                     // 99: sluice.wire.Failing
-	(*Result)(nil),                      // 100: sluice.wire.Result
-	(*Receipt)(nil),                     // 101: sluice.wire.Receipt
-	(*Digest)(nil),                      // 102: sluice.wire.Digest
-	nil,                                 // 103: sluice.wire.Command.TimeoutsMsEntry
-	nil,                                 // 104: sluice.wire.Command.LifetimesMsEntry
-	(*Standing_Call)(nil),               // 105: sluice.wire.Standing.Call
-	(*api.GetSubmissionRequest)(nil),    // 106: sluice.v1.GetSubmissionRequest
-	(*api.SteerRequest)(nil),            // 107: sluice.v1.SteerRequest
-	(*api.RecordSteps)(nil),             // 108: sluice.v1.RecordSteps
-	(*api.Release)(nil),                 // 109: sluice.v1.Release
-	(*api.ResolveRequest)(nil),          // 110: sluice.v1.ResolveRequest
-	(*api.ApprovalDecision)(nil),        // 111: sluice.v1.ApprovalDecision
-	(*api.GetOutcomeRequest)(nil),       // 112: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 113: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 114: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 115: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 116: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 117: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 118: sluice.v1.ListSubmissionsRequest
-	(*api.ListResolutionsRequest)(nil),  // 119: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 120: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 121: sluice.v1.ListApprovalsRequest
-	(*api.Error)(nil),                   // 122: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 123: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 124: sluice.v1.Status
-	(*api.HotResource)(nil),             // 125: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 126: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 127: sluice.v1.ListWorkflowsResponse
-	(*api.Submission)(nil),              // 128: sluice.v1.Submission
-	(*api.Assignment)(nil),              // 129: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 130: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 131: sluice.v1.ListApprovalsResponse
-	(*api.Preview)(nil),                 // 132: sluice.v1.Preview
-	(*api.SubmitRequest)(nil),           // 133: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 134: sluice.v1.Take
-	(*api.ConfigureRequest)(nil),        // 135: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 136: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 137: sluice.v1.Declaration
-	(*api.Invocation)(nil),              // 138: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 139: sluice.v1.Return
+	(*Changing)(nil),                    // 46: sluice.wire.Changing
+	(*Refusal)(nil),                     // 47: sluice.wire.Refusal
+	(*KeepAlive)(nil),                   // 48: sluice.wire.KeepAlive
+	(*Abort)(nil),                       // 49: sluice.wire.Abort
+	(*Submit)(nil),                      // 50: sluice.wire.Submit
+	(*Excuse)(nil),                      // 51: sluice.wire.Excuse
+	(*PauseWithReads)(nil),              // 52: sluice.wire.PauseWithReads
+	(*BuriedRead)(nil),                  // 53: sluice.wire.BuriedRead
+	(*Take)(nil),                        // 54: sluice.wire.Take
+	(*Decider)(nil),                     // 55: sluice.wire.Decider
+	(*Intents)(nil),                     // 56: sluice.wire.Intents
+	(*ParticipantMark)(nil),             // 57: sluice.wire.ParticipantMark
+	(*Intent)(nil),                      // 58: sluice.wire.Intent
+	(*StoppedIntent)(nil),               // 59: sluice.wire.StoppedIntent
+	(*Verdicts)(nil),                    // 60: sluice.wire.Verdicts
+	(*Steps)(nil),                       // 61: sluice.wire.Steps
+	(*Step)(nil),                        // 62: sluice.wire.Step
+	(*Verdict)(nil),                     // 63: sluice.wire.Verdict
+	(*Row)(nil),                         // 64: sluice.wire.Row
+	(*Join)(nil),                        // 65: sluice.wire.Join
+	(*Configure)(nil),                   // 66: sluice.wire.Configure
+	(*EarlierSchema)(nil),               // 67: sluice.wire.EarlierSchema
+	(*EarlierRequests)(nil),             // 68: sluice.wire.EarlierRequests
+	(*EarlierOutcomeMemory)(nil),        // 69: sluice.wire.EarlierOutcomeMemory
+	(*Configuration)(nil),               // 70: sluice.wire.Configuration
+	(*Declare)(nil),                     // 71: sluice.wire.Declare
+	(*DroppedTool)(nil),                 // 72: sluice.wire.DroppedTool
+	(*EarlierLifetime)(nil),             // 73: sluice.wire.EarlierLifetime
+	(*LoweredLifetime)(nil),             // 74: sluice.wire.LoweredLifetime
+	(*Leave)(nil),                       // 75: sluice.wire.Leave
+	(*Identity)(nil),                    // 76: sluice.wire.Identity
+	(*Settings)(nil),                    // 77: sluice.wire.Settings
+	(*EmbeddedCollection)(nil),          // 78: sluice.wire.EmbeddedCollection
+	(*Route)(nil),                       // 79: sluice.wire.Route
+	(*ServiceLimits)(nil),               // 80: sluice.wire.ServiceLimits
+	(*HeartbeatBatch)(nil),              // 81: sluice.wire.HeartbeatBatch
+	(*Offers)(nil),                      // 82: sluice.wire.Offers
+	(*Offer)(nil),                       // 83: sluice.wire.Offer
+	(*Forward)(nil),                     // 84: sluice.wire.Forward
+	(*Ticket)(nil),                      // 85: sluice.wire.Ticket
+	(*Grant)(nil),                       // 86: sluice.wire.Grant
+	(*Payload)(nil),                     // 87: sluice.wire.Payload
+	(*Effect)(nil),                      // 88: sluice.wire.Effect
+	(*Links)(nil),                       // 89: sluice.wire.Links
+	(*Write)(nil),                       // 90: sluice.wire.Write
+	(*Reference)(nil),                   // 91: sluice.wire.Reference
+	(*Job)(nil),                         // 92: sluice.wire.Job
+	(*Assigned)(nil),                    // 93: sluice.wire.Assigned
+	(*Send)(nil),                        // 94: sluice.wire.Send
+	(*AskPermit)(nil),                   // 95: sluice.wire.AskPermit
+	(*Throttled)(nil),                   // 96: sluice.wire.Throttled
+	(*Permit)(nil),                      // 97: sluice.wire.Permit
+	(*Report)(nil),                      // 98: sluice.wire.Report
+	(*Postponement)(nil),                // 99: sluice.wire.Postponement
+	(*Failing)(nil),                     // 100: sluice.wire.Failing
+	(*Result)(nil),                      // 101: sluice.wire.Result
+	(*Receipt)(nil),                     // 102: sluice.wire.Receipt
+	(*Digest)(nil),                      // 103: sluice.wire.Digest
+	nil,                                 // 104: sluice.wire.Command.TimeoutsMsEntry
+	nil,                                 // 105: sluice.wire.Command.LifetimesMsEntry
+	(*Standing_Call)(nil),               // 106: sluice.wire.Standing.Call
+	(*api.GetSubmissionRequest)(nil),    // 107: sluice.v1.GetSubmissionRequest
+	(*api.SteerRequest)(nil),            // 108: sluice.v1.SteerRequest
+	(*api.RecordSteps)(nil),             // 109: sluice.v1.RecordSteps
+	(*api.Release)(nil),                 // 110: sluice.v1.Release
+	(*api.ResolveRequest)(nil),          // 111: sluice.v1.ResolveRequest
+	(*api.ApprovalDecision)(nil),        // 112: sluice.v1.ApprovalDecision
+	(*api.GetOutcomeRequest)(nil),       // 113: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 114: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 115: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 116: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 117: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 118: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 119: sluice.v1.ListSubmissionsRequest
+	(*api.ListResolutionsRequest)(nil),  // 120: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 121: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 122: sluice.v1.ListApprovalsRequest
+	(*api.Error)(nil),                   // 123: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 124: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 125: sluice.v1.Status
+	(*api.HotResource)(nil),             // 126: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 127: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 128: sluice.v1.ListWorkflowsResponse
+	(*api.Submission)(nil),              // 129: sluice.v1.Submission
+	(*api.Assignment)(nil),              // 130: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 131: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 132: sluice.v1.ListApprovalsResponse
+	(*api.Preview)(nil),                 // 133: sluice.v1.Preview
+	(*api.SubmitRequest)(nil),           // 134: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 135: sluice.v1.Take
+	(*api.ConfigureRequest)(nil),        // 136: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 137: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 138: sluice.v1.Declaration
+	(*api.Invocation)(nil),              // 139: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 140: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	9,   // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
 	10,  // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
 	23,  // 2: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
 	14,  // 3: sluice.wire.Command.lookup:type_name -> sluice.wire.Lookup
-	103, // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
-	104, // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
+	104, // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
+	105, // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
 	33,  // 6: sluice.wire.Command.erasing_tools:type_name -> sluice.wire.ErasingTools
 	24,  // 7: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
 	27,  // 8: sluice.wire.Command.read:type_name -> sluice.wire.Read
@@ -11357,32 +11451,32 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	32,  // 10: sluice.wire.Command.log_call:type_name -> sluice.wire.LogCall
 	35,  // 11: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
 	36,  // 12: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
-	47,  // 13: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
-	48,  // 14: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
-	49,  // 15: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
-	106, // 16: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
-	107, // 17: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
-	53,  // 18: sluice.wire.Command.take:type_name -> sluice.wire.Take
-	108, // 19: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
+	48,  // 13: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
+	49,  // 14: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
+	50,  // 15: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
+	107, // 16: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
+	108, // 17: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
+	54,  // 18: sluice.wire.Command.take:type_name -> sluice.wire.Take
+	109, // 19: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
 	29,  // 20: sluice.wire.Command.gathered_steps:type_name -> sluice.wire.GatheredSteps
-	109, // 21: sluice.wire.Command.release:type_name -> sluice.v1.Release
-	51,  // 22: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
-	50,  // 23: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
-	64,  // 24: sluice.wire.Command.join:type_name -> sluice.wire.Join
-	65,  // 25: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
-	70,  // 26: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
-	83,  // 27: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
-	80,  // 28: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
-	85,  // 29: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	93,  // 30: sluice.wire.Command.send:type_name -> sluice.wire.Send
-	94,  // 31: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
-	97,  // 32: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	110, // 33: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	110, // 21: sluice.wire.Command.release:type_name -> sluice.v1.Release
+	52,  // 22: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
+	51,  // 23: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
+	65,  // 24: sluice.wire.Command.join:type_name -> sluice.wire.Join
+	66,  // 25: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
+	71,  // 26: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
+	84,  // 27: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
+	81,  // 28: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
+	86,  // 29: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	94,  // 30: sluice.wire.Command.send:type_name -> sluice.wire.Send
+	95,  // 31: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
+	98,  // 32: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	111, // 33: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
 	11,  // 34: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	74,  // 35: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
-	46,  // 36: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
-	111, // 37: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
-	59,  // 38: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
+	75,  // 35: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	47,  // 36: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
+	112, // 37: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
+	60,  // 38: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
 	22,  // 39: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
 	15,  // 40: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
 	16,  // 41: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
@@ -11393,47 +11487,47 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	26,  // 46: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
 	42,  // 47: sluice.wire.Query.search:type_name -> sluice.wire.Search
 	31,  // 48: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	92,  // 49: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	112, // 50: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	113, // 51: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	114, // 52: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	115, // 53: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	116, // 54: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	117, // 55: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	118, // 56: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	119, // 57: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	120, // 58: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	121, // 59: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	93,  // 49: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	113, // 50: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	114, // 51: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	115, // 52: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	116, // 53: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	117, // 54: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	118, // 55: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	119, // 56: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	120, // 57: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	121, // 58: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	122, // 59: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
 	38,  // 60: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
 	13,  // 61: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	122, // 62: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	123, // 63: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	123, // 62: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	124, // 63: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
 	25,  // 64: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
 	34,  // 65: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	91,  // 66: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	92,  // 66: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
 	45,  // 67: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	86,  // 68: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
-	52,  // 69: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
+	87,  // 68: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
+	53,  // 69: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
 	39,  // 70: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
-	75,  // 71: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	69,  // 72: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	124, // 73: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	125, // 74: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	126, // 75: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	127, // 76: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	87,  // 77: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	58,  // 78: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	128, // 79: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	128, // 80: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	129, // 81: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	130, // 82: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	131, // 83: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	76,  // 71: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	70,  // 72: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	125, // 73: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	126, // 74: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	127, // 75: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	128, // 76: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	88,  // 77: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	59,  // 78: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
+	129, // 79: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	129, // 80: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	130, // 81: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	131, // 82: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	132, // 83: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
 	14,  // 84: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
 	18,  // 85: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
 	22,  // 86: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
 	19,  // 87: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	102, // 88: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
-	96,  // 89: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
+	103, // 88: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	97,  // 89: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
 	17,  // 90: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
 	15,  // 91: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
 	20,  // 92: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
@@ -11445,108 +11539,109 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	25,  // 98: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
 	28,  // 99: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
 	30,  // 100: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
-	108, // 101: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
+	109, // 101: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
 	41,  // 102: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
 	42,  // 103: sluice.wire.Watched.search:type_name -> sluice.wire.Search
 	23,  // 104: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
 	34,  // 105: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
 	37,  // 106: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
-	100, // 107: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	101, // 107: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
 	41,  // 108: sluice.wire.Seal.records:type_name -> sluice.wire.Access
 	31,  // 109: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
 	42,  // 110: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
 	44,  // 111: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	49,  // 112: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	122, // 113: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	50,  // 112: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	123, // 113: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
 	40,  // 114: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	54,  // 115: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	52,  // 116: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	55,  // 115: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	53,  // 116: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
 	39,  // 117: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
 	37,  // 118: sluice.wire.Seal.told:type_name -> sluice.wire.Told
 	37,  // 119: sluice.wire.Answers.told:type_name -> sluice.wire.Told
-	105, // 120: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	132, // 121: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	106, // 120: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	133, // 121: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
 	25,  // 122: sluice.wire.Access.base:type_name -> sluice.wire.Base
 	43,  // 123: sluice.wire.Access.ops:type_name -> sluice.wire.Op
 	1,   // 124: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	62,  // 125: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	122, // 126: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	86,  // 127: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
-	122, // 128: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
-	52,  // 129: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	133, // 130: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	109, // 131: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	52,  // 132: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	31,  // 133: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	100, // 134: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	134, // 135: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	2,   // 136: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	57,  // 137: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	56,  // 138: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
-	62,  // 139: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	56,  // 140: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
-	61,  // 141: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	43,  // 142: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	100, // 143: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	3,   // 144: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	63,  // 145: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	76,  // 146: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	75,  // 147: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	135, // 148: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	76,  // 149: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	66,  // 150: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	73,  // 151: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	71,  // 152: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	67,  // 153: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	78,  // 154: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	136, // 155: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	72,  // 156: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	73,  // 157: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	71,  // 158: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	66,  // 159: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	68,  // 160: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	137, // 161: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	137, // 162: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	76,  // 163: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	71,  // 164: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	79,  // 165: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	78,  // 166: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	77,  // 167: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	81,  // 168: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	102, // 169: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	82,  // 170: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	138, // 171: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	139, // 172: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	97,  // 173: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	93,  // 174: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	4,   // 175: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	89,  // 176: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	90,  // 177: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	100, // 178: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	99,  // 179: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	88,  // 180: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	43,  // 181: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	34,  // 182: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	5,   // 183: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	87,  // 184: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	55,  // 185: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	83,  // 186: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	6,   // 187: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
-	95,  // 188: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
-	100, // 189: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	98,  // 190: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	99,  // 191: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	100, // 192: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	7,   // 193: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	62,  // 194: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	25,  // 195: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	31,  // 196: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	100, // 197: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	198, // [198:198] is the sub-list for method output_type
-	198, // [198:198] is the sub-list for method input_type
-	198, // [198:198] is the sub-list for extension type_name
-	198, // [198:198] is the sub-list for extension extendee
-	0,   // [0:198] is the sub-list for field type_name
+	63,  // 125: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	46,  // 126: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
+	123, // 127: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	87,  // 128: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
+	123, // 129: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	53,  // 130: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
+	134, // 131: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	110, // 132: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	53,  // 133: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	31,  // 134: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	101, // 135: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	135, // 136: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	2,   // 137: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	58,  // 138: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	57,  // 139: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
+	63,  // 140: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	57,  // 141: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
+	62,  // 142: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	43,  // 143: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	101, // 144: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	3,   // 145: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	64,  // 146: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	77,  // 147: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	76,  // 148: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	136, // 149: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	77,  // 150: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	67,  // 151: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	74,  // 152: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	72,  // 153: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	68,  // 154: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	79,  // 155: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	137, // 156: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	73,  // 157: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	74,  // 158: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	72,  // 159: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	67,  // 160: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	69,  // 161: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	138, // 162: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	138, // 163: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	77,  // 164: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	72,  // 165: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	80,  // 166: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	79,  // 167: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	78,  // 168: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	82,  // 169: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	103, // 170: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	83,  // 171: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	139, // 172: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	140, // 173: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	98,  // 174: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	94,  // 175: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	4,   // 176: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	90,  // 177: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	91,  // 178: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	101, // 179: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	100, // 180: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	89,  // 181: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	43,  // 182: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	34,  // 183: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	5,   // 184: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	88,  // 185: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	56,  // 186: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	84,  // 187: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	6,   // 188: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
+	96,  // 189: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
+	101, // 190: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	99,  // 191: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	100, // 192: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	101, // 193: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	7,   // 194: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	63,  // 195: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	25,  // 196: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	31,  // 197: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	101, // 198: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	199, // [199:199] is the sub-list for method output_type
+	199, // [199:199] is the sub-list for method input_type
+	199, // [199:199] is the sub-list for extension type_name
+	199, // [199:199] is the sub-list for extension extendee
+	0,   // [0:199] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -11620,17 +11715,17 @@ func file_internal_transport_wire_log_proto_init() {
 	file_internal_transport_wire_log_proto_msgTypes[26].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[28].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[35].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[79].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[80].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[89].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[92].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[81].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[90].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[93].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_log_proto_rawDesc), len(file_internal_transport_wire_log_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   98,
+			NumMessages:   99,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

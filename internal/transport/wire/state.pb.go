@@ -2576,6 +2576,7 @@ type LaneRow struct {
 	TurnUs           int64                  `protobuf:"varint,1130,opt,name=turn_us,json=turnUs,proto3" json:"turn_us,omitempty"`                               // how long it takes for each intent, or 0 until that has been measured
 	QuickestUs       int64                  `protobuf:"varint,1131,opt,name=quickest_us,json=quickestUs,proto3" json:"quickest_us,omitempty"`                   // the least time that an intent has lately been in it
 	ReportedUs       int64                  `protobuf:"varint,1132,opt,name=reported_us,json=reportedUs,proto3" json:"reported_us,omitempty"`                   // when it last had verdicts
+	LatestUs         int64                  `protobuf:"varint,1137,opt,name=latest_us,json=latestUs,proto3" json:"latest_us,omitempty"`                         // how long the first of those intents had been in it
 	FilledUs         int64                  `protobuf:"varint,1133,opt,name=filled_us,json=filledUs,proto3" json:"filled_us,omitempty"`                         // when it last had verdicts and no room
 	MeasuredUs       int64                  `protobuf:"varint,1134,opt,name=measured_us,json=measuredUs,proto3" json:"measured_us,omitempty"`                   // the time in which it has had intents since turn_us was set, and
 	MeasuredVerdicts int64                  `protobuf:"varint,1135,opt,name=measured_verdicts,json=measuredVerdicts,proto3" json:"measured_verdicts,omitempty"` // its verdicts in that time
@@ -2708,6 +2709,13 @@ func (x *LaneRow) GetQuickestUs() int64 {
 func (x *LaneRow) GetReportedUs() int64 {
 	if x != nil {
 		return x.ReportedUs
+	}
+	return 0
+}
+
+func (x *LaneRow) GetLatestUs() int64 {
+	if x != nil {
+		return x.LatestUs
 	}
 	return 0
 }
@@ -5243,7 +5251,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x04owed\x18\x05 \x03(\tR\x04owed\x12-\n" +
 	"\bdeferred\x18\x06 \x03(\v2\x11.sluice.wire.WaitR\bdeferred\x12\x1c\n" +
 	"\tset_aside\x18\xcc\b \x01(\bR\bsetAside\x12)\n" +
-	"\x04held\x18\xcd\b \x01(\v2\x14.sluice.wire.VerdictR\x04held\"\xef\x05\n" +
+	"\x04held\x18\xcd\b \x01(\v2\x14.sluice.wire.VerdictR\x04held\"\x8d\x06\n" +
 	"\aLaneRow\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -5264,6 +5272,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"quickestUs\x12 \n" +
 	"\vreported_us\x18\xec\b \x01(\x03R\n" +
 	"reportedUs\x12\x1c\n" +
+	"\tlatest_us\x18\xf1\b \x01(\x03R\blatestUs\x12\x1c\n" +
 	"\tfilled_us\x18\xed\b \x01(\x03R\bfilledUs\x12 \n" +
 	"\vmeasured_us\x18\xee\b \x01(\x03R\n" +
 	"measuredUs\x12,\n" +

@@ -2472,6 +2472,13 @@ func (m *LaneRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LatestUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestUs))
+		i--
+		dAtA[i] = 0x47
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.SealsAtGate != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SealsAtGate))
 		i--
@@ -5703,6 +5710,9 @@ func (m *LaneRow) SizeVT() (n int) {
 	}
 	if m.SealsAtGate != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SealsAtGate))
+	}
+	if m.LatestUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LatestUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13210,6 +13220,25 @@ func (m *LaneRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SealsAtGate |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1137:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestUs", wireType)
+			}
+			m.LatestUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,8 +1,6 @@
 package claims
 
 import (
-	"slices"
-
 	"github.com/google/btree"
 
 	"sluice/internal/transport/wire"
@@ -21,9 +19,33 @@ import (
 func byTimestamp(a, b Waiter) bool { return a.Attempt.Timestamp < b.Attempt.Timestamp }
 
 func queuesAsOverwrite(w *wire.Wait) bool {
-	return w.AtGate && slices.ContainsFunc(w.Command.GetSeal().GetRecords(), func(a *wire.Access) bool {
-		return a.Base.Resource == w.Resource && record.Exact(a.Ops) && ModeOf(a) == frontier.Write
-	})
+	return w.AtGate && Overwrite(w.Command.GetSeal(), w.Resource) != nil
+}
+
+// Overwrite returns a seal's access to a record if it has read that exactly and changes it, and otherwise nil.
+func Overwrite(seal *wire.Seal, resource string) *wire.Access {
+	for _, a := range seal.GetRecords() {
+		if a.Base.Resource == resource && overwrites(a) {
+			return a
+		}
+	}
+	return nil
+}
+
+func overwrites(a *wire.Access) bool { return record.Exact(a.Ops) && ModeOf(a) == frontier.Write }
+
+// MostCrowded returns, of the decided records that a seal overwrites, the one with the longest queue, and its length.
+// It returns "" if none has a queue.
+func (c *Table) MostCrowded(seal *wire.Seal) (resource string, seals int) {
+	if len(c.sealQueues) == 0 {
+		return "", 0
+	}
+	for _, a := range seal.Records {
+		if queue := c.sealQueues[a.Base.Resource]; queue != nil && queue.Len() > seals && a.Decided && overwrites(a) {
+			resource, seals = a.Base.Resource, queue.Len()
+		}
+	}
+	return resource, seals
 }
 
 // Follows reports whether a wait is for the seals, the debits or the reads before it, and so names no holder.

@@ -102,7 +102,9 @@ func (in *Table) pushIntents(l *lane, attempts ...*attempts.Attempt) {
 	}
 	for _, t := range attempts {
 		intent := in.rows.Get(t.Born)
+		crowded, behind := in.claims.MostCrowded(t.Seal())
 		intents.Intents = append(intents.Intents, &wire.Intent{
+			CrowdedRow: crowded, SealsBehind: uint32(behind),
 			Number: intent.Number, Id: intentID(t), Steps: t.Seal().Decider.Steps, Revoked: intent.Revoked != nil,
 			ConfigurationVersion: t.Seal().ConfigurationVersion, Databases: t.Seal().Decider.Databases,
 		})

@@ -1,6 +1,10 @@
 package intents
 
-import "cmp"
+import (
+	"cmp"
+
+	"sluice/internal/txn/attempts"
+)
 
 // A lane takes no more intents than it can decide in a short time: its **window**. An intent keeps its records locked, and
 // cannot be overtaken, so a slow lane that took all that fit would keep itself slow:
@@ -36,7 +40,7 @@ func (in *Table) measure(l *lane, verdicts int) {
 	if tookUs < l.QuickestUs || tookUs <= sinceLastUs && verdicts <= minWindow {
 		l.QuickestUs = tookUs
 	}
-	l.ReportedUs = in.log.ClockUs
+	l.ReportedUs, l.LatestUs = in.log.ClockUs, tookUs
 	if !l.hasRoom() {
 		l.FilledUs = in.log.ClockUs
 	}
@@ -47,4 +51,17 @@ func (in *Table) measure(l *lane, verdicts int) {
 		l.TurnUs = min(max(1, l.MeasuredUs/l.MeasuredVerdicts), 2*cmp.Or(l.TurnUs, windowUs/LaneIntents))
 		l.MeasuredUs, l.MeasuredVerdicts = 0, 0
 	}
+}
+
+// VerdictWithinUs returns a time within which an intent should have its verdict, or 0 if it is in no lane or may take long.
+func (in *Table) VerdictWithinUs(t *attempts.Attempt) int64 {
+	intent := in.rows.Get(t.Born)
+	if intent.Number == 0 {
+		return 0
+	}
+	allowedUs := 2 * in.lanes.Get(t.Seal().Decider.Service).LatestUs
+	if allowedUs > windowUs {
+		return 0
+	}
+	return max(0, intent.SinceUs+allowedUs-in.log.ClockUs)
 }

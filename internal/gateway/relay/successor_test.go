@@ -1,0 +1,41 @@
+package relay
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"sluice/internal/transport/wire"
+)
+
+func TestALanePausesOnlyForACrowdedRowsNextIntent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const batch = 10 * time.Millisecond
+		p, l := &Pool{relay: &Relay{config: Config{Clock: SystemClock{}}}}, &lane{life: t.Context()}
+		pause := func(behind uint32, next *wire.Intent) time.Duration {
+			arrival := time.AfterFunc(4*time.Millisecond, func() {
+				p.mu.Lock()
+				defer p.mu.Unlock()
+				l.successors.note(next)
+			})
+			defer arrival.Stop()
+			began := time.Now()
+			p.awaitSuccessors(l, []*wire.Intent{{}, {CrowdedRow: "db/x", SealsBehind: behind}}, batch)
+			return time.Since(began)
+		}
+		want := func(what string, got, want time.Duration) {
+			if got != want {
+				t.Errorf("%s, it paused for %v and not %v", what, got, want)
+			}
+		}
+		successor, other := &wire.Intent{CrowdedRow: "db/x", SealsBehind: 1}, &wire.Intent{CrowdedRow: "db/y"}
+		want("for a row that is not crowded", pause(1, successor), 0)
+		want("for a successor that comes", pause(2, successor), 4*time.Millisecond)
+		for range maxMisses {
+			want("for one that is late", pause(2, other), 2*batch)
+		}
+		want("after several that were late", pause(2, successor), 0)
+		time.Sleep(restAfterMisses)
+		want("later on", pause(2, successor), 4*time.Millisecond)
+	})
+}

@@ -1,0 +1,47 @@
+package txn
+
+import (
+	"bytes"
+
+	"sluice/internal/transport/wire"
+	"sluice/internal/txn/attempts"
+	"sluice/internal/txn/claims"
+	"sluice/internal/txn/record"
+)
+
+// A crowded row takes one overwrite in each turn, and its next repair needs the value that the last one has committed.
+// The database shows that value a round of consensus before the log does. So the first seal in the row's queue, the
+// **successor**, is sent back while the intent before it is still in the lane, and its gateway watches the row (P19).
+//
+// It is never told what that intent is going to write, since the database may refuse that. It reads a committed row,
+// as any first run does. Its next seal waits for the verdict, and is validated like any other.
+
+// makeWayForSuccessor follows the start of an intent, whose locks take the place of its claims.
+func (m *Machine) makeWayForSuccessor(t *attempts.Attempt, seal *wire.Seal) {
+	if _, behind := m.claims.MostCrowded(seal); behind > 0 && m.hasSuccessor(t) {
+		m.claims.Release(t)
+	}
+}
+
+// hasSuccessor reports whether an attempt is a repair whose verdict should come soon.
+func (m *Machine) hasSuccessor(t *attempts.Attempt) bool {
+	return t != nil && t.HasIntent && t.Repairs > 0 && t.Seal().Decline == nil && m.intents.VerdictWithinUs(t) > 0
+}
+
+// sendAhead returns the reply to a successor, or nil for any other seal that an intent blocks.
+func (m *Machine) sendAhead(t *attempts.Attempt, seal *wire.Seal, o *claims.Blocker) *wire.Reply {
+	if t.Repairs > 0 || seal.Ask != nil || seal.Decline != nil || !m.hasSuccessor(o.Holder) {
+		return nil
+	}
+	ahead := claims.Overwrite(o.Holder.Seal(), o.Resource)
+	if !ahead.GetDecided() || claims.Overwrite(seal, o.Resource) == nil {
+		return nil
+	}
+	if after, _ := record.Replay(ahead.Base.Value, ahead.Ops); bytes.Equal(after, ahead.Base.Value) {
+		return nil // there would be nothing to see
+	}
+	repair, _ := m.validate(t, seal)
+	repair.Stale.Changing = &wire.Changing{Resource: o.Resource, From: ahead.Base.Value, WithinUs: m.intents.VerdictWithinUs(o.Holder)}
+	m.startRepair(t, seal, repair)
+	return repair
+}

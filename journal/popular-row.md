@@ -1,0 +1,32 @@
+# A popular row's turn
+
+**The problem.** A row that workflows read and overwrite takes one of them at a time. The top manifest of `real-day.toml` gets 34 a second, so it needs a turn well under 29 ms, with two databases and 1 ms on every link.
+
+## Where the time went
+
+We stamped each step in the gateways, with one such row offered 60 to 73 overwrites a second, submitted, beside twice as many other workflows. Four cores ran everything, and a link's round trip was 1.4 ms. The figures are means in ms, of about 280 turns in one run each.
+
+| | verdict to repair | worker | seal to relay | wait for a batch | own batch | turn | its p90 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| before | 4.4 | 2.1 | 4.1 | 2.7 | 9.3 | **22.5** | 30.7 |
+| the lane pauses | 4.0 | 2.0 | 3.8 | 0.1 | 8.9 | 18.7 | 22.1 |
+| the successor watches the row | −1.0 | 2.1 | 4.3 | 1.8 | 9.0 | 16.8 | 21.5 |
+| both | −1.0 | 2.1 | 4.3 | 0.1 | 9.6 | **15.5** | 18.7 |
+
+**The successor watches the row.** The database shows a committed row before the relay has even finished its batch, and a round of consensus before the log does. So the next seal is sent back as soon as the one before it is an intent,
+and its gateway loads the row until that changes. It learns nothing that a first read could not, and its next seal waits for the verdict as any other does. It costs about eight loads a turn, and only on a row whose last writer was itself a repair.
+If the database refuses the intent, the successor watches in vain for twice the lane's last wait, and then seals again.
+
+**The lane pauses.** A busy lane starts a batch as the last one ends, so a turn is a whole number of batches: two, or three whenever the hand-over outlasts one. After a batch with a crowded row, the lane now waits for that row's next intent.
+Others pay for this, with 3 ms at the median here (53 against 50), and only while two seals or more wait for one row.
+
+## The roofline
+
+What is left is the worker's round trip, one round of consensus with its two hops, and the batch's four trips less the last: about seven round trips, where there were nine and a wait.
+
+| not built | why |
+| --- | --- |
+| to give the successor the value that the intent will write | it would hide the whole hand-over, but that value may still abort |
+| to have the leader forward a verdict before it is logged | it gains less than the watch, and a waiting seal would have to be replaced (I6) |
+| to send an intent to the database before it is on a majority | the database could then commit what the log has lost |
+| to block on the row's lock in place of loading it again | the row is not locked until its batch starts, and the watcher's lock would make the next batch find it busy |
