@@ -27,6 +27,8 @@ func (d *Driver) Unration() { d.long.unrationed = true }
 
 // Fold is Decide that gives no verdict unless the batch folds.
 func (d *Driver) Fold(ctx context.Context, batch *driver.Batch) ([]*wire.Verdict, error) {
+	ctx, cancel := context.WithTimeout(ctx, d.service.Timeout)
+	defer cancel()
 	s, err := d.takeSession(ctx, batch)
 	if err != nil {
 		return nil, err

@@ -52,6 +52,24 @@ func TestFolding(t *testing.T) {
 			l.wantVerdicts(l.fold(l.enter("1", "a", 1)[1:], l.enter("2", "new", 1)), "accepted accepted")
 			l.decide("refused accepted", l.enter("3", "late", 1)[1:], l.enter("4", "late", 1))
 		},
+		"assigns no column that a put leaves as it is": func(l *lab) {
+			l.start("CREATE TABLE t (k text PRIMARY KEY, n int, list int[]); INSERT INTO t VALUES ('a', 0, '[0:0]={7}')", collection("t", "n", "list"))
+			for n := range 3 {
+				l.wantVerdicts(l.fold(steps{l.put("t/a", fmt.Sprintf(`{"n":%d,"list":[7]}`, n))}), "accepted")
+			}
+			l.want("SELECT n, array_lower(list, 1) FROM t", "2,0")
+		},
+		"looks for an absent row again after its writes": func(l *lab) {
+			var inserted atomic.Bool
+			l.url = l.db.Tap(l, func(data []byte, toServer bool) bool {
+				if toServer && strings.Contains(string(data), "UPDATE public.stock") && !inserted.Swap(true) {
+					l.db.Run(l, "INSERT INTO stock VALUES ('none', 1)")
+				}
+				return true
+			})
+			l.start(stockSchema, stockConfig)
+			l.decide("stale stale", steps{l.saw("stock/none", ""), l.add("stock/a", 1)}, steps{l.saw("stock/none", `{"n":5}`)})
+		},
 		"hides no duplicate": func(l *lab) {
 			l.start(stockSchema+"UPDATE stock SET n = 7 WHERE k = 'b'; ALTER TABLE stock ADD UNIQUE (n) INITIALLY DEFERRED", stockConfig)
 			l.decide("refused accepted", steps{l.put("stock/a", `{"n":7}`)}, steps{l.put("stock/a", `{"n":8}`)})
