@@ -674,6 +674,8 @@ const (
 	// After a restore or a recovery: send all that `service` was owed, under the old keys. It is the caller's
 	// word that none of that was retried or given up in the history that was lost. It takes no effect or round.
 	ResolveRequest_RESEND ResolveRequest_Action = 4
+	// Apply again the commits that the database `service` has lost, and reopen its lane. It takes no effect or round, and may be repeated.
+	ResolveRequest_REPLAY ResolveRequest_Action = 1170
 )
 
 // Enum value maps for ResolveRequest_Action.
@@ -686,6 +688,7 @@ var (
 		1020: "GIVE_UP_AND_SEND_FOLLOWERS",
 		1021: "GIVE_UP_AND_DROP_FOLLOWERS",
 		4:    "RESEND",
+		1170: "REPLAY",
 	}
 	ResolveRequest_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED":         0,
@@ -695,6 +698,7 @@ var (
 		"GIVE_UP_AND_SEND_FOLLOWERS": 1020,
 		"GIVE_UP_AND_DROP_FOLLOWERS": 1021,
 		"RESEND":                     4,
+		"REPLAY":                     1170,
 	}
 )
 
@@ -7422,6 +7426,7 @@ type Parked struct {
 	ArgumentsJson     string                 `protobuf:"bytes,5,opt,name=arguments_json,json=argumentsJson,proto3" json:"arguments_json,omitempty"`
 	Compensation      bool                   `protobuf:"varint,6,opt,name=compensation,proto3" json:"compensation,omitempty"`
 	InDoubt           bool                   `protobuf:"varint,7,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"` // it may have taken effect; otherwise it was refused
+	Lost              bool                   `protobuf:"varint,1170,opt,name=lost,proto3" json:"lost,omitempty"`                   // or else its database has confirmed it, and lost it. It cannot be retried
 	Reason            string                 `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
 	Followers         []uint64               `protobuf:"varint,9,rep,packed,name=followers,proto3" json:"followers,omitempty"`                                          // the effects directly behind it
 	Round             uint32                 `protobuf:"varint,10,opt,name=round,proto3" json:"round,omitempty"`                                                        // 1, and one more after each RETRY
@@ -7511,6 +7516,13 @@ func (x *Parked) GetInDoubt() bool {
 	return false
 }
 
+func (x *Parked) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
 func (x *Parked) GetReason() string {
 	if x != nil {
 		return x.Reason
@@ -7555,7 +7567,7 @@ func (x *Parked) GetHasFollowersInRun() bool {
 
 type ResolveRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
-	Service    string                 `protobuf:"bytes,6,opt,name=service,proto3" json:"service,omitempty"` // for RESEND
+	Service    string                 `protobuf:"bytes,6,opt,name=service,proto3" json:"service,omitempty"` // for RESEND and REPLAY
 	Effect     uint64                 `protobuf:"varint,1,opt,name=effect,proto3" json:"effect,omitempty"`
 	Action     ResolveRequest_Action  `protobuf:"varint,2,opt,name=action,proto3,enum=sluice.v1.ResolveRequest_Action" json:"action,omitempty"`
 	ResultJson string                 `protobuf:"bytes,3,opt,name=result_json,json=resultJson,proto3" json:"result_json,omitempty"` // for DONE, if later effects reference it
@@ -7639,8 +7651,13 @@ func (x *ResolveRequest) GetBy() string {
 	return ""
 }
 
+// ResolveResponse counts the workflows of a REPLAY.
 type ResolveResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replayed      uint32                 `protobuf:"varint,1170,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	Found         uint32                 `protobuf:"varint,1171,opt,name=found,proto3" json:"found,omitempty"`                    // the database had them after all
+	Kept          uint32                 `protobuf:"varint,1172,opt,name=kept,proto3" json:"kept,omitempty"`                      // they stay parked
+	InDoubt       uint32                 `protobuf:"varint,1173,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"` // they were being committed, and keep their lane stopped until they are resolved
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7673,6 +7690,34 @@ func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ResolveResponse.ProtoReflect.Descriptor instead.
 func (*ResolveResponse) Descriptor() ([]byte, []int) {
 	return file_api_sluice_proto_rawDescGZIP(), []int{79}
+}
+
+func (x *ResolveResponse) GetReplayed() uint32 {
+	if x != nil {
+		return x.Replayed
+	}
+	return 0
+}
+
+func (x *ResolveResponse) GetFound() uint32 {
+	if x != nil {
+		return x.Found
+	}
+	return 0
+}
+
+func (x *ResolveResponse) GetKept() uint32 {
+	if x != nil {
+		return x.Kept
+	}
+	return 0
+}
+
+func (x *ResolveResponse) GetInDoubt() uint32 {
+	if x != nil {
+		return x.InDoubt
+	}
+	return 0
 }
 
 type GetConfigurationRequest struct {
@@ -10068,7 +10113,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x11holds_up_resource\x18\x03 \x01(\tR\x0fholdsUpResource\x12*\n" +
 	"\x11holds_up_workflow\x18\x04 \x01(\tR\x0fholdsUpWorkflow\"?\n" +
 	"\x12ListParkedResponse\x12)\n" +
-	"\x06parked\x18\x01 \x03(\v2\x11.sluice.v1.ParkedR\x06parked\"\x8a\x03\n" +
+	"\x06parked\x18\x01 \x03(\v2\x11.sluice.v1.ParkedR\x06parked\"\x9f\x03\n" +
 	"\x06Parked\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\x12\x1a\n" +
 	"\bworkflow\x18\x02 \x01(\tR\bworkflow\x12\x18\n" +
@@ -10076,14 +10121,15 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x04tool\x18\x04 \x01(\tR\x04tool\x12%\n" +
 	"\x0earguments_json\x18\x05 \x01(\tR\rargumentsJson\x12\"\n" +
 	"\fcompensation\x18\x06 \x01(\bR\fcompensation\x12\x19\n" +
-	"\bin_doubt\x18\a \x01(\bR\ainDoubt\x12\x16\n" +
+	"\bin_doubt\x18\a \x01(\bR\ainDoubt\x12\x13\n" +
+	"\x04lost\x18\x92\t \x01(\bR\x04lost\x12\x16\n" +
 	"\x06reason\x18\b \x01(\tR\x06reason\x12\x1c\n" +
 	"\tfollowers\x18\t \x03(\x04R\tfollowers\x12\x14\n" +
 	"\x05round\x18\n" +
 	" \x01(\rR\x05round\x12\x10\n" +
 	"\x03key\x18\v \x01(\tR\x03key\x12(\n" +
 	"\x10call_result_json\x18\f \x01(\tR\x0ecallResultJson\x120\n" +
-	"\x14has_followers_in_run\x18\xfc\a \x01(\bR\x11hasFollowersInRun\"\xd6\x02\n" +
+	"\x14has_followers_in_run\x18\xfc\a \x01(\bR\x11hasFollowersInRun\"\xe3\x02\n" +
 	"\x0eResolveRequest\x12\x18\n" +
 	"\aservice\x18\x06 \x01(\tR\aservice\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\x128\n" +
@@ -10091,7 +10137,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\vresult_json\x18\x03 \x01(\tR\n" +
 	"resultJson\x12\x14\n" +
 	"\x05round\x18\x04 \x01(\rR\x05round\x12\x0e\n" +
-	"\x02by\x18\x05 \x01(\tR\x02by\"\x90\x01\n" +
+	"\x02by\x18\x05 \x01(\tR\x02by\"\x9d\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05RETRY\x10\x01\x12\b\n" +
@@ -10100,8 +10146,13 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x1aGIVE_UP_AND_SEND_FOLLOWERS\x10\xfc\a\x12\x1f\n" +
 	"\x1aGIVE_UP_AND_DROP_FOLLOWERS\x10\xfd\a\x12\n" +
 	"\n" +
-	"\x06RESEND\x10\x04\"\x11\n" +
-	"\x0fResolveResponse\"\x19\n" +
+	"\x06RESEND\x10\x04\x12\v\n" +
+	"\x06REPLAY\x10\x92\t\"v\n" +
+	"\x0fResolveResponse\x12\x1b\n" +
+	"\breplayed\x18\x92\t \x01(\rR\breplayed\x12\x15\n" +
+	"\x05found\x18\x93\t \x01(\rR\x05found\x12\x13\n" +
+	"\x04kept\x18\x94\t \x01(\rR\x04kept\x12\x1a\n" +
+	"\bin_doubt\x18\x95\t \x01(\rR\ainDoubt\"\x19\n" +
 	"\x17GetConfigurationRequest\"\xa9\x01\n" +
 	"\rConfiguration\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +

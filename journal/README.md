@@ -23,6 +23,8 @@ Entries keep the words of their time. [words](words.md) translates them.
 | [deciding-writes](deciding-writes.md) | the database has the last word on a commit |
 | [folded-lane](folded-lane.md) | a batch is judged in the driver, and each row is written once |
 | [postgres-sessions](postgres-sessions.md) | a session left on a standby, a cancelled wait for one, and the names of statements |
+| [database-failover](database-failover.md) | following a promotion from a frozen primary; libpq's parameters; poolers in transaction mode |
+| [lost-commits](lost-commits.md) | naming and replaying what an asynchronous standby has lost |
 | [json-parameters](json-parameters.md) | a string for a JSON parameter, an undo's key, and MCP's results and headers |
 | [reaching-services](reaching-services.md) | tokens that expire, connections that close, and other people's files |
 | [rate-limits](rate-limits.md) | permits from the log, a rate that is learned from 429s, and quotas |

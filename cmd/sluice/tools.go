@@ -104,6 +104,11 @@ func checkToolsCommand() *cobra.Command {
 					mistakes = append(mistakes, fmt.Errorf("%s: %s", args[0], mistake))
 				}
 			}
+			if !offline && len(mistakes) == 0 {
+				for _, line := range drivers.Durability(cmd.Context(), c) {
+					fmt.Fprintf(cmd.OutOrStdout(), "%s: %s\n", args[0], line)
+				}
+			}
 			if len(mistakes) == 0 {
 				fmt.Fprintf(cmd.OutOrStdout(), "%s: no mistakes in %d tools\n", args[0], len(c.Tools))
 			}

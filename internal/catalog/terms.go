@@ -238,6 +238,17 @@ func (c *Catalog) LoweredLifetimeMs(tool string, version uint64) int64 {
 	return wire.LoweredLifetimeMs(c.loweredLifetimes, wire.ToolRoute(tool), version)
 }
 
+// ServiceOf names the service of a route, or returns "" if there is no such route.
+func (c *Catalog) ServiceOf(route string) string {
+	if name, ok := strings.CutPrefix(route, wire.RecordsRoute("")); ok && c.Records[name] != nil {
+		return c.Records[name].Service.Name
+	}
+	if name, ok := strings.CutPrefix(route, wire.ToolRoute("")); ok && c.Tools[name] != nil {
+		return c.Tools[name].Service.Name
+	}
+	return ""
+}
+
 // Honors reports whether a route still has the terms that it had at an earlier version.
 func (c *Catalog) Honors(route string, version uint64) bool {
 	since, found := c.termsSince[route]

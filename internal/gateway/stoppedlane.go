@@ -9,21 +9,33 @@ import (
 
 // PrepareResolution must succeed before an operator's word on a parked effect is logged. If the effect stands for an intent
 // of a stopped lane, it closes that lane in its database, and refuses a word that the database then shows to be wrong.
-func (g *Gateway) PrepareResolution(ctx context.Context, r *api.ResolveRequest) error {
+// The retry of a lost commit is made here and now, and leaves nothing to log.
+func (g *Gateway) PrepareResolution(ctx context.Context, r *api.ResolveRequest) (resolved bool, _ error) {
 	if r.Effect == 0 {
-		return nil
+		return false, nil
 	}
 	reply, err := g.Confirm(ctx, &wire.Query{Body: &wire.Query_StoppedIntent{StoppedIntent: r.Effect}})
+	if lost := reply.GetParked(); len(lost) > 0 && r.Action == api.ResolveRequest_RETRY && r.Round == lost[0].Round() {
+		return true, g.retryLost(ctx, lost[0], r.By)
+	}
 	if err != nil || reply.GetStoppedIntent() == nil {
-		return err
+		return false, err
 	}
 	applied, failure := g.Relay.CloseLane(ctx, reply.StoppedIntent, reply.ConfigurationVersion)
 	switch {
 	case failure != nil:
-		return failure
+		return false, failure
 	case applied && r.Action != api.ResolveRequest_DONE:
-		return api.Errorf(api.Error_INVALID, "service %s has applied this commit, perhaps since you looked, so resolve it as done",
+		return false, api.Errorf(api.Error_INVALID, "service %s has applied this commit, perhaps since you looked, so resolve it as done",
 			reply.StoppedIntent.Service)
 	}
-	return nil
+	return false, nil
+}
+
+func (g *Gateway) retryLost(ctx context.Context, e *wire.Effect, by string) error {
+	counts, err := g.Relay.Replay(ctx, e.Service, e.Id, by)
+	if err == nil && counts.Kept > 0 {
+		return api.Errorf(api.Error_INVALID, "effect %d cannot be replayed, and stays parked with the reason", e.Id)
+	}
+	return err
 }

@@ -157,6 +157,9 @@ func RunGateway(stop context.Context, config GatewayConfig) error {
 	serving, fail := context.WithCancelCause(stop)
 	defer fail(nil)
 	go g.SweepPrepared(ctx)
+	go g.Relay.AuditDatabases(ctx, func(database string, lost int) {
+		slog.Error("a database lacks commits that it had confirmed; `sluice parked` lists those that are not resolved", "service", database, "commits", lost)
+	})
 	go g.FollowWrites(ctx, relay.SystemClock{})
 	go func() { fail(g.FollowConfiguration(ctx, watch.Recorder.Use)) }()
 	err = apiserver.Serve(serving, g, sched, auth.ForClients(listener, config.TLS), config.Config, watch)

@@ -129,7 +129,7 @@ func (w *world) stepDatabase(verb string, a arguments) bool {
 	case "fails", "diverges":
 		w.reportVerdicts(lane, gateway, &wire.Verdicts{Trouble: "the script says so", Diverged: verb == "diverges"})
 	default:
-		return false
+		return w.stepLoss(verb, a)
 	}
 	return true
 }

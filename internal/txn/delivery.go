@@ -31,6 +31,8 @@ func (m *Machine) push(gateway uint64, job *wire.Job) {
 func (m owner) Finished(e *wire.Effect, result *wire.Result) {
 	m.wakeOrdered(e)
 	switch {
+	case e.Links.Lost != nil:
+		m.lostResolved(e)
 	case e.Links.Intent != 0:
 		m.intents.Answered(e, result)
 	case e.Links.Attempt != 0 && !e.Undo:
@@ -170,6 +172,8 @@ func (m *Machine) resolve(r *api.ResolveRequest, timeoutsMs, lifetimesMs map[str
 	case m.log.WallMs < runningUntilMs && r.Action != api.ResolveRequest_DONE:
 		return cluster.Failure(api.Error_INVALID, "effect %d may still be running at its service, or in a worker whose answer will settle it. "+
 			"If it is still parked when its timeout ends, in %d s, look at it anew and resolve it", r.Effect, (runningUntilMs-m.log.WallMs+999)/1000)
+	case retry && e.Links.Lost != nil:
+		return cannotRetryLost(r.Effect) // its gateway makes any that is possible as a replay
 	case retry && len(e.Ops) > 0:
 		return cluster.Failure(api.Error_INVALID, "effect %d cannot be sent: make its write yourself and say DONE, or GIVE_UP", r.Effect)
 	case e.Links.Proxy:

@@ -14,6 +14,7 @@ import (
 	"sluice/internal/txn/embedded"
 	"sluice/internal/txn/intents"
 	"sluice/internal/txn/leases"
+	"sluice/internal/txn/losses"
 	"sluice/internal/txn/outbox"
 	"sluice/internal/txn/overflow"
 	"sluice/internal/txn/rates"
@@ -42,6 +43,8 @@ type Machine struct {
 	approvals    *approvals.Table
 	traces       *traces.Table
 	intents      *intents.Table
+	tail         *losses.Tail
+	losses       *losses.Table
 	submissions  *submissions.Table
 
 	configurations *table.Table[uint64, wire.Configuration, *wire.Configuration] // has one row
@@ -60,6 +63,7 @@ type scratch struct {
 	pushed, reply wire.Reply
 	bases         []*wire.Base
 	stale         wire.Stale
+	confirmed     wire.Confirmed
 	commands      []sentCommand
 	rows          []*resources.Row
 	waits         wire.Arena[wire.Wait]
@@ -100,6 +104,7 @@ func Load(store table.Store) *Machine {
 	m.accounts = accounts.Load(set, m.log, owner{m}, accounts.Parts{
 		Resources: m.resources, Attempts: m.attempts, Claims: m.claims, Outbox: m.outbox,
 	})
+	m.tail, m.losses = losses.LoadTail(set, m.log), losses.Load(set, m.log)
 	m.approvals = approvals.Load(set, m.log, m.attempts, m.resources)
 	m.intents = intents.Load(set, m.log, owner{m}, intents.Parts{
 		Resources: m.resources, Attempts: m.attempts, Claims: m.claims, Accounts: m.accounts, Outbox: m.outbox,
@@ -183,6 +188,14 @@ func (m *Machine) execute(gateway uint64, command *wire.Command) *wire.Reply {
 	case *wire.Command_Verdicts:
 		m.intents.TakeVerdicts(body.Verdicts)
 		return m.blank()
+	case *wire.Command_Confirmed:
+		m.tail.Append(body.Confirmed)
+		return m.blank()
+	case *wire.Command_Lacking:
+		m.takeLoss(body.Lacking)
+		return m.blank()
+	case *wire.Command_Replay:
+		return m.replay(gateway+command.Id, body.Replay)
 	case *wire.Command_Chunks:
 		return m.dispatch.Receive(body.Chunks)
 	case *wire.Command_RaiseLevel:
@@ -237,6 +250,7 @@ func (m *Machine) passTime() {
 	if sweeps {
 		if m.log.SweptUs/grantSweepEveryUs != m.log.ClockUs/grantSweepEveryUs {
 			m.forgetOldGiveUps()
+			m.tail.Trim()
 			m.expireGrants()
 			m.rates.Sweep(m.log.ClockUs)
 			m.submissions.WakeRefused(m.hasEased)

@@ -67,6 +67,8 @@ func (m *Machine) Recover(certain uint64, takenMs, nowMs int64) {
 	restored := max(m.log.Position, uint64(nowMs)*1000)
 	m.log.Position = restored
 	m.intents.Discard()
+	m.tail.Clear()
+	m.losses.Clear()
 	for _, t := range slices.SortedFunc(m.attempts.All(), attempts.ByBirth) {
 		m.abort(t, api.Errorf(api.Error_REQUESTED, "the cluster was restored from a backup"))
 	}

@@ -49,6 +49,13 @@ func (m *Machine) Query(q *wire.Query) *wire.Reply {
 	case *wire.Query_StoppedIntent:
 		r.StoppedIntent = m.intents.StoppedIntent(m.outbox.Parked(body.StoppedIntent))
 		r.ConfigurationVersion = m.configurationVersion()
+		if e := m.outbox.Parked(body.StoppedIntent); e.GetLinks().GetLost() != nil {
+			r.Parked = []*wire.Effect{e}
+		}
+	case *wire.Query_LaneGrant:
+		r.Position = m.intents.Grant(body.LaneGrant)
+	case *wire.Query_Audit:
+		r.Audit = m.tail.Audit(body.Audit)
 	case *wire.Query_Pull:
 		r = m.dispatch.Pull(body.Pull)
 	case *wire.Query_HasReached:

@@ -413,6 +413,9 @@ func (w *world) checkNothingIsLeft() {
 		if strings.Contains("RXIF", key[:1]) {
 			continue // embedded records, their indexes and the names of workflows are permanent
 		}
+		if strings.Contains("[]{", key[:1]) {
+			continue // the tail lasts for a day
+		}
 		if !strings.Contains("acdqwyfnoSC<", key[:1]) { // the single rows, the configuration, lanes, outcomes, services and relays
 			w.t.Errorf("row %q is left: %q", key, value)
 		}

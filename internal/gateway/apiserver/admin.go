@@ -45,6 +45,10 @@ func (a admin) ListParked(ctx context.Context, r *api.ListParkedRequest) (*api.L
 	reply, err := a.gateway.LeaderClient.Ask(ctx, &wire.Query{Body: &wire.Query_Parked{Parked: r}})
 	list := &api.ListParkedResponse{}
 	for _, e := range reply.GetParked() {
+		if e.Links.GetLost() != nil {
+			list.Parked = append(list.Parked, describeLost(a.gateway.Catalog(), e))
+			continue
+		}
 		list.Parked = append(list.Parked, describeParked(a.gateway.Identity.Cluster, e))
 	}
 	return typed(list, err)
@@ -78,16 +82,9 @@ func describeParked(cluster string, e *wire.Effect) *api.Parked {
 
 // describeDeferred shows writes that were never given a version, or the load that such writes wait for.
 func describeDeferred(e *wire.Effect) []byte {
-	type write struct {
-		Resource string          `json:"resource"`
-		Op       string          `json:"op"`
-		Field    string          `json:"field,omitempty"`
-		Amount   int64           `json:"amount,omitempty"`
-		Value    json.RawMessage `json:"value,omitempty"`
-	}
-	var list []write
+	var list []describedWrite
 	for _, op := range e.Ops {
-		list = append(list, write{e.Record, strings.ToLower(op.Kind.String()), op.Field, op.Delta, op.Value})
+		list = append(list, describeWrite(e.Record, op))
 	}
 	described := map[string]any{"writes": list}
 	if len(list) == 0 {
@@ -102,7 +99,10 @@ func (a admin) Resolve(ctx context.Context, r *api.ResolveRequest) (*api.Resolve
 		return nil, api.Errorf(api.Error_INVALID, "result must be JSON of at most %d bytes", limit)
 	}
 	r.By = signed(ctx, r.By)
-	if err := a.gateway.PrepareResolution(ctx, r); err != nil {
+	if r.Action == api.ResolveRequest_REPLAY {
+		return a.replay(ctx, r)
+	}
+	if resolved, err := a.gateway.PrepareResolution(ctx, r); resolved || err != nil {
 		return typed(&api.ResolveResponse{}, err)
 	}
 	timeoutsMs, lifetimesMs := map[string]int64{}, map[string]int64{}

@@ -114,6 +114,7 @@ type Answer struct {
 	Key     string
 	Version uint64
 	Balance *int64 // of an account, also in a refusal
+	Server  string // that has committed a call, if its driver is Replicated
 
 	// StatusOnly says that a refusal was read from a status alone, which a proxy could have sent.
 	StatusOnly bool

@@ -1,7 +1,31 @@
 package driver
 
-// Replicated is the Driver of a service in which one server can take over from another.
+import (
+	"context"
+	"time"
+)
+
+// Replicated is the Driver of a database in which one server can take over from another, which may have been ahead of it.
 type Replicated interface {
+	Decider
+	LaneCloser
 	// Server identifies the run of the server that was reached last. It is "" until one has been. It does not wait.
 	Server() string
+	// Progress returns how far the database has got in each lane that it has coordinated or taken part in, by the lane's name.
+	Progress(ctx context.Context, deadline time.Time) (map[string]Progress, Answer)
+	// Unanswered returns those of some calls' keys for which the database has no answer.
+	Unanswered(ctx context.Context, deadline time.Time, keys []string) ([]string, Answer)
+	// Abandon rolls back whatever a closed lane has left prepared in the database.
+	Abandon(ctx context.Context, deadline time.Time, lane string) Answer
+}
+
+// Progress is the last intent of a lane that a database has decided. A participant knows only its Number.
+type Progress struct{ Number, ID uint64 }
+
+// Permits asks the batch's Permit, if it has one.
+func (b *Batch) Permits(ctx context.Context, server string) Answer {
+	if b.Permit == nil {
+		return Answer{Kind: Done}
+	}
+	return b.Permit(ctx, server)
 }

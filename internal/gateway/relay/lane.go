@@ -29,6 +29,7 @@ type lane struct {
 	intents     map[uint64]*wire.Intent
 	dispatching bool
 	successors  successors
+	server      string                           // the last that it has been permitted to use. Only the goroutine that is dispatching uses this
 	finishing   map[string]*wire.ParticipantMark // by the participants that are being asked (joint.go)
 }
 
@@ -83,7 +84,8 @@ func (p *Pool) next(l *lane) (writeSet *driver.Batch, intents []*wire.Intent) {
 	}
 	l.dispatching = len(intents) > 0
 	name := p.relay.laneName(l.service, l.incarnation)
-	return &driver.Batch{Lane: name, Grant: l.grant, Logged: l.logged, After: l.last, AfterID: l.lastID}, intents
+	permit := func(ctx context.Context, server string) driver.Answer { return p.permit(ctx, l, server) }
+	return &driver.Batch{Lane: name, Grant: l.grant, Permit: permit, Logged: l.logged, After: l.last, AfterID: l.lastID}, intents
 }
 
 // laneName is what a database calls a lane.
@@ -164,6 +166,9 @@ func (e *retryLoop) askLane(ctx context.Context, name string, writeSet *driver.B
 		})
 	}
 	verdicts, answer := e.driver.(driver.Decider).Decide(ctx, e.deadline(), writeSet)
+	if answer.Kind == driver.Mismatch {
+		e.audited.Clear()
+	}
 	if answer.Kind != driver.Done {
 		return nil, answer
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -50,6 +51,7 @@ type Relay struct {
 	breakers map[string]*health // by service
 	leaving  *atomic.Bool
 	day      *timeOfDay
+	audited  *sync.Map // a database's name to the place at which it was last audited
 	latest   *atomic.Pointer[Relay]
 }
 
@@ -60,6 +62,7 @@ func New(config Config) *Relay {
 	}
 	c := &Relay{config: config, breakers: map[string]*health{}, leaving: new(atomic.Bool), latest: new(atomic.Pointer[Relay])}
 	c.day = new(timeOfDay)
+	c.audited = new(sync.Map)
 	c.latest.Store(c)
 	for name := range config.Catalog.Services {
 		if config.Drivers[name] == nil {

@@ -186,6 +186,7 @@ func (d *delivery) underKey(ctx context.Context, copyInFlight bool) (*wire.Resul
 		case answer.Kind == driver.Refused && copyInFlight && !d.remembered(answer):
 			return ended(wire.Result_IN_DOUBT, "a resend was refused, but an earlier copy may have taken effect: %s", answer.Reason), nil
 		case answered(answer):
+			d.confirm(answer)
 			return resultOf(answer), nil
 		case answer.Kind == driver.NoAnswer:
 			copyInFlight = true

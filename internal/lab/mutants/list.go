@@ -25,6 +25,15 @@ var mutants = []mutant{
 			case t.stream != l.stream:
 `},
 	}},
+	{name: "verdict-of-an-old-relay", file: "internal/txn/intents/level3_lost.go", edits: []edit{
+		{"in.log.Level() < 4", "true"},
+	}},
+	{name: "lane-reopens-before-its-replay", file: "internal/txn/intents/lost.go", edits: []edit{
+		{"l.Trouble, l.Barred = trouble, true", "l.Trouble = trouble"},
+	}},
+	{name: "replay-forgets-its-number", file: "internal/txn/losses/loss.go", edits: []edit{
+		{"t.edit(database).Replayer = replayer", "r := t.edit(database); r.Replayer, r.Incarnation, r.Decided, r.DecidedId = replayer, t.log.Next(), 0, 0"},
+	}},
 	{name: "job-started-twice", file: "internal/gateway/relay/pool.go", edits: []edit{
 		{">= job.Grant {", "> job.Grant {"},
 	}},

@@ -27,6 +27,7 @@ type front struct {
 	gateway       *gateway.Gateway // nil until it has joined
 	heartbeats    []heartbeat
 	pool          *relay.Pool
+	replays       int
 	deliveries    int // under way
 	awaitingCalls int // how many calls wait for others of their attempts
 	addingHome    bool
@@ -75,6 +76,9 @@ func (f *front) join() {
 		}
 	}
 	config.Offers, config.Await, config.Health = f.offer, f.awaitOtherCall, f.health
+	if w.plan.Failovers {
+		config.Drivers["store"] = replicatedCaller{caller{w.services["store"], f.host}}
+	}
 	config.Open = func(c *catalog.Catalog) (map[string]driver.Driver, error) {
 		w.plan.complete(c)
 		return config.Drivers, nil
@@ -88,6 +92,9 @@ func (f *front) join() {
 	}
 	w.every(f.process, heartbeatBatchEvery, f.heartbeatBatch)
 	w.spawn(f.process, func() { f.gateway.FollowWrites(context.Background(), f) })
+	if w.plan.Failovers {
+		w.spawn(f.process, func() { f.gateway.Relay.AuditDatabases(context.Background(), func(string, int) {}) })
+	}
 	if w.plan.ReconfigureEvery > 0 {
 		must(f.gateway.FollowConfiguration(context.Background(), func(*catalog.Catalog) { w.count("gateway: loaded a new configuration") }))
 	}

@@ -24,8 +24,10 @@ func (w *world) operate() {
 		reply, err := f.gateway.Confirm(ctx, &wire.Query{Body: &wire.Query_Parked{Parked: &api.ListParkedRequest{}}})
 		must(err)
 		for _, e := range reply.Parked {
-			_, err := f.Do(ctx, &wire.Command{Body: &wire.Command_Resolve{Resolve: w.investigate(e)}})
-			must(err)
+			if word := w.investigate(e); word != nil {
+				_, err := f.Do(ctx, &wire.Command{Body: &wire.Command_Resolve{Resolve: word}})
+				must(err)
+			}
 		}
 		for _, flow := range w.workflows {
 			if flow.awaitsRetry() {
@@ -43,6 +45,9 @@ func (flow *workflow) awaitsRetry() bool { return flow.barred }
 // investigate finds out the truth about a parked effect. It has the service void
 // the effect's key first, or a copy that is still in flight could make a lie of it.
 func (w *world) investigate(e *wire.Effect) *api.ResolveRequest {
+	if e.Links.Lost != nil || w.plan.Failovers && e.Links.Intent != 0 {
+		return w.investigateLost(e)
+	}
 	s, key := w.services[e.Service], relay.Key("sim", e)
 	r := &api.ResolveRequest{Effect: e.Id, Action: api.ResolveRequest_RETRY, Round: e.Round()}
 	s.void[key] = true

@@ -39,6 +39,8 @@ type plan struct {
 	Holds    holdsPlan
 	Traces   tracesPlan
 
+	Failovers bool // see failover.go
+
 	Submitted submittedPlan
 	Parallel  parallelPlan
 
@@ -66,6 +68,9 @@ const FirstSeedWithFunctions = 2_000_000_000_000
 
 // FreshSeed draws a seed that may have anything that the simulator can do.
 func FreshSeed() uint64 {
+	if rand.IntN(10) == 0 {
+		return FirstSeedWithFailovers + rand.Uint64N(1e12)
+	}
 	if rand.IntN(8) == 0 {
 		return FirstSeedWithDeploys + rand.Uint64N(1e12)
 	}

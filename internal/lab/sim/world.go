@@ -56,6 +56,7 @@ type world struct {
 	services map[string]*service
 	actual   state
 	db       database
+	primary  primary
 	options  options
 	inFlight int // requests that have not landed
 
@@ -134,6 +135,7 @@ func (w *world) build() {
 	w.plan.drawTraces(w.result.Seed)
 	w.plan.drawRates(w.result.Seed)
 	w.plan.drawTwoDatabases(w.result.Seed)
+	w.plan.drawFailovers(w.result.Seed)
 	if w.scenario != nil {
 		w.scenario(w.plan)
 	}
@@ -209,6 +211,7 @@ func (w *world) progress() {
 	case !slices.ContainsFunc(w.sites, w.lags):
 		w.promises.settled()
 		w.options.settled()
+		w.checkLostStatements()
 		if w.plan.Holds.Restore && w.restoring == beforeRestore {
 			w.buyBeforeRestore()
 		} else {
@@ -228,6 +231,9 @@ func (w *world) startStorm() {
 	w.after(nil, w.upTo(w.plan.FaultGap), w.wreak)
 	if w.plan.Ledger.Outsider && slices.ContainsFunc(w.plan.Tools, func(name string) bool { return toolNamed(name).root == "funds" }) {
 		w.moveMoney()
+	}
+	if w.plan.Failovers {
+		w.startFailovers()
 	}
 	if w.plan.Holds.Lifetime > 0 {
 		w.outlastOptions("email")

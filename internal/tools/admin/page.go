@@ -218,6 +218,8 @@ func (p *page) parked(list []*api.Parked, limit uint32) {
 		}
 		if e.InDoubt {
 			state = "in doubt"
+		} else if e.Lost {
+			state = "lost"
 		}
 		p.row(fmt.Sprintf("%d.%d", e.Effect, e.Round), e.Workflow, e.Service, tool, state, len(e.Followers), shorten(e.Reason), shorten(e.ArgumentsJson))
 	}

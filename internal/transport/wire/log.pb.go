@@ -611,6 +611,9 @@ type Command struct {
 	//	*Command_Refusal
 	//	*Command_ApprovalDecision
 	//	*Command_Verdicts
+	//	*Command_Confirmed
+	//	*Command_Lacking
+	//	*Command_Replay
 	//	*Command_Chunks
 	//	*Command_AddHome
 	//	*Command_RaiseLevel
@@ -1005,6 +1008,33 @@ func (x *Command) GetVerdicts() *Verdicts {
 	return nil
 }
 
+func (x *Command) GetConfirmed() *Confirmed {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Confirmed); ok {
+			return x.Confirmed
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetLacking() *Lacking {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Lacking); ok {
+			return x.Lacking
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetReplay() *Replay {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Replay); ok {
+			return x.Replay
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetChunks() *Chunks {
 	if x != nil {
 		if x, ok := x.Body.(*Command_Chunks); ok {
@@ -1181,6 +1211,18 @@ type Command_Verdicts struct {
 	Verdicts *Verdicts `protobuf:"bytes,130,opt,name=verdicts,proto3,oneof"`
 }
 
+type Command_Confirmed struct {
+	Confirmed *Confirmed `protobuf:"bytes,1170,opt,name=confirmed,proto3,oneof"` // a statement
+}
+
+type Command_Lacking struct {
+	Lacking *Lacking `protobuf:"bytes,1171,opt,name=lacking,proto3,oneof"`
+}
+
+type Command_Replay struct {
+	Replay *Replay `protobuf:"bytes,1172,opt,name=replay,proto3,oneof"`
+}
+
 type Command_Chunks struct {
 	Chunks *Chunks `protobuf:"bytes,300,opt,name=chunks,proto3,oneof"`
 }
@@ -1265,6 +1307,12 @@ func (*Command_ApprovalDecision) isCommand_Body() {}
 
 func (*Command_Verdicts) isCommand_Body() {}
 
+func (*Command_Confirmed) isCommand_Body() {}
+
+func (*Command_Lacking) isCommand_Body() {}
+
+func (*Command_Replay) isCommand_Body() {}
+
 func (*Command_Chunks) isCommand_Body() {}
 
 func (*Command_AddHome) isCommand_Body() {}
@@ -1306,6 +1354,8 @@ type Query struct {
 	//	*Query_Configuration
 	//	*Query_Approvals
 	//	*Query_StoppedIntent
+	//	*Query_Audit
+	//	*Query_LaneGrant
 	//	*Query_Answers
 	//	*Query_OfferedBy
 	//	*Query_HasReached
@@ -1562,6 +1612,24 @@ func (x *Query) GetStoppedIntent() uint64 {
 	return 0
 }
 
+func (x *Query) GetAudit() *Audit {
+	if x != nil {
+		if x, ok := x.Body.(*Query_Audit); ok {
+			return x.Audit
+		}
+	}
+	return nil
+}
+
+func (x *Query) GetLaneGrant() string {
+	if x != nil {
+		if x, ok := x.Body.(*Query_LaneGrant); ok {
+			return x.LaneGrant
+		}
+	}
+	return ""
+}
+
 func (x *Query) GetAnswers() *Answers {
 	if x != nil {
 		if x, ok := x.Body.(*Query_Answers); ok {
@@ -1662,7 +1730,15 @@ type Query_Approvals struct {
 }
 
 type Query_StoppedIntent struct {
-	StoppedIntent uint64 `protobuf:"varint,231,opt,name=stopped_intent,json=stoppedIntent,proto3,oneof"` // a parked effect
+	StoppedIntent uint64 `protobuf:"varint,231,opt,name=stopped_intent,json=stoppedIntent,proto3,oneof"` // a parked effect. Reply.parked has it if it stands for lost writes
+}
+
+type Query_Audit struct {
+	Audit *Audit `protobuf:"bytes,1170,opt,name=audit,proto3,oneof"`
+}
+
+type Query_LaneGrant struct {
+	LaneGrant string `protobuf:"bytes,1171,opt,name=lane_grant,json=laneGrant,proto3,oneof"` // a database. Reply.position is the grant of its lane, or 0 if that has stopped
 }
 
 type Query_Answers struct {
@@ -1713,6 +1789,10 @@ func (*Query_Approvals) isQuery_Body() {}
 
 func (*Query_StoppedIntent) isQuery_Body() {}
 
+func (*Query_Audit) isQuery_Body() {}
+
+func (*Query_LaneGrant) isQuery_Body() {}
+
 func (*Query_Answers) isQuery_Body() {}
 
 func (*Query_OfferedBy) isQuery_Body() {}
@@ -1758,6 +1838,8 @@ type Reply struct {
 	Leases               *api.ListLeasesResponse      `protobuf:"bytes,14,opt,name=leases,proto3" json:"leases,omitempty"`
 	Workflows            *api.ListWorkflowsResponse   `protobuf:"bytes,15,opt,name=workflows,proto3" json:"workflows,omitempty"`
 	Parked               []*Effect                    `protobuf:"bytes,16,rep,name=parked,proto3" json:"parked,omitempty"`
+	Audit                *AuditReply                  `protobuf:"bytes,1170,opt,name=audit,proto3" json:"audit,omitempty"`
+	Replay               *ReplayReply                 `protobuf:"bytes,1171,opt,name=replay,proto3" json:"replay,omitempty"`                                   // not set once the replay is over
 	StoppedIntent        *StoppedIntent               `protobuf:"bytes,231,opt,name=stopped_intent,json=stoppedIntent,proto3" json:"stopped_intent,omitempty"` // not set unless the effect stands for an intent of a stopped lane
 	Submission           *api.Submission              `protobuf:"bytes,400,opt,name=submission,proto3" json:"submission,omitempty"`                            // not set if the id is not among the submissions
 	Submissions          []*api.Submission            `protobuf:"bytes,401,rep,name=submissions,proto3" json:"submissions,omitempty"`
@@ -2067,6 +2149,20 @@ func (x *Reply) GetWorkflows() *api.ListWorkflowsResponse {
 func (x *Reply) GetParked() []*Effect {
 	if x != nil {
 		return x.Parked
+	}
+	return nil
+}
+
+func (x *Reply) GetAudit() *AuditReply {
+	if x != nil {
+		return x.Audit
+	}
+	return nil
+}
+
+func (x *Reply) GetReplay() *ReplayReply {
+	if x != nil {
+		return x.Replay
 	}
 	return nil
 }
@@ -8486,6 +8582,7 @@ func (x *Effect) GetOps() []*Op {
 // Links is an effect's place in the outbox.
 type Links struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
+	Lost              *Confirmed             `protobuf:"bytes,1170,opt,name=lost,proto3" json:"lost,omitempty"`                                                     // the effect is never sent, and stands for this, which its database has lost
 	Inherited         bool                   `protobuf:"varint,310,opt,name=inherited,proto3" json:"inherited,omitempty"`                                           // it was owed at a restore, and no operator has let it go since
 	InheritedEarlier  bool                   `protobuf:"varint,870,opt,name=inherited_earlier,json=inheritedEarlier,proto3" json:"inherited_earlier,omitempty"`     // it was still withheld at a later loss, so no RESEND lets it go
 	HoldWaived        bool                   `protobuf:"varint,844,opt,name=hold_waived,json=holdWaived,proto3" json:"hold_waived,omitempty"`                       // an operator has said that it may go without a good hold
@@ -8584,6 +8681,13 @@ func (x *Links) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Links.ProtoReflect.Descriptor instead.
 func (*Links) Descriptor() ([]byte, []int) {
 	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
+}
+
+func (x *Links) GetLost() *Confirmed {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
 }
 
 func (x *Links) GetInherited() bool {
@@ -10306,7 +10410,7 @@ var File_internal_transport_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"!internal/transport/wire/log.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\"\x8d\x01\n" +
+	"!internal/transport/wire/log.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a\"internal/transport/wire/lost.proto\"\x8d\x01\n" +
 	"\x05Entry\x12\x1d\n" +
 	"\n" +
 	"elapsed_us\x18\x01 \x01(\x03R\telapsedUs\x12\x17\n" +
@@ -10317,7 +10421,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"leadership\"S\n" +
 	"\x05Batch\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x120\n" +
-	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xd7\x12\n" +
+	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xf3\x13\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\aattempt\x18\x02 \x01(\v2\x14.sluice.wire.AttemptR\aattempt\x12+\n" +
@@ -10363,7 +10467,10 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05leave\x18\x12 \x01(\v2\x12.sluice.wire.LeaveH\x00R\x05leave\x121\n" +
 	"\arefusal\x18\xf0\x01 \x01(\v2\x14.sluice.wire.RefusalH\x00R\arefusal\x12J\n" +
 	"\x11approval_decision\x18\x1e \x01(\v2\x1b.sluice.v1.ApprovalDecisionH\x00R\x10approvalDecision\x124\n" +
-	"\bverdicts\x18\x82\x01 \x01(\v2\x15.sluice.wire.VerdictsH\x00R\bverdicts\x12.\n" +
+	"\bverdicts\x18\x82\x01 \x01(\v2\x15.sluice.wire.VerdictsH\x00R\bverdicts\x127\n" +
+	"\tconfirmed\x18\x92\t \x01(\v2\x16.sluice.wire.ConfirmedH\x00R\tconfirmed\x121\n" +
+	"\alacking\x18\x93\t \x01(\v2\x14.sluice.wire.LackingH\x00R\alacking\x12.\n" +
+	"\x06replay\x18\x94\t \x01(\v2\x13.sluice.wire.ReplayH\x00R\x06replay\x12.\n" +
 	"\x06chunks\x18\xac\x02 \x01(\v2\x13.sluice.wire.ChunksH\x00R\x06chunks\x12/\n" +
 	"\badd_home\x18\xad\x02 \x01(\v2\x11.sluice.wire.HomeH\x00R\aaddHome\x12\"\n" +
 	"\vraise_level\x18\xbc\x05 \x01(\rH\x00R\n" +
@@ -10375,7 +10482,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x10LifetimesMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x06\n" +
-	"\x04body\"\x97\v\n" +
+	"\x04body\"\xe6\v\n" +
 	"\x05Query\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12;\n" +
 	"\x0eunless_decided\x18F \x01(\v2\x14.sluice.wire.AttemptR\runlessDecided\x12+\n" +
@@ -10403,13 +10510,16 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\vresolutions\x18\v \x01(\v2!.sluice.v1.ListResolutionsRequestH\x00R\vresolutions\x12J\n" +
 	"\rconfiguration\x18d \x01(\v2\".sluice.v1.GetConfigurationRequestH\x00R\rconfiguration\x12?\n" +
 	"\tapprovals\x18\x1e \x01(\v2\x1f.sluice.v1.ListApprovalsRequestH\x00R\tapprovals\x12(\n" +
-	"\x0estopped_intent\x18\xe7\x01 \x01(\x04H\x00R\rstoppedIntent\x121\n" +
+	"\x0estopped_intent\x18\xe7\x01 \x01(\x04H\x00R\rstoppedIntent\x12+\n" +
+	"\x05audit\x18\x92\t \x01(\v2\x12.sluice.wire.AuditH\x00R\x05audit\x12 \n" +
+	"\n" +
+	"lane_grant\x18\x93\t \x01(\tH\x00R\tlaneGrant\x121\n" +
 	"\aanswers\x18\xe8\a \x01(\v2\x14.sluice.wire.AnswersH\x00R\aanswers\x12 \n" +
 	"\n" +
 	"offered_by\x18\x84\x02 \x01(\tH\x00R\tofferedBy\x125\n" +
 	"\vhas_reached\x18\xb6\x02 \x01(\v2\x11.sluice.wire.MarkH\x00R\n" +
 	"hasReachedB\x06\n" +
-	"\x04body\"\xb3\x12\n" +
+	"\x04body\"\x96\x13\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awall_ms\x18\xc8\x06 \x01(\x03R\x06wallMs\x12&\n" +
@@ -10452,7 +10562,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"waited_for\x18\x14 \x03(\v2\x16.sluice.v1.HotResourceR\twaitedFor\x125\n" +
 	"\x06leases\x18\x0e \x01(\v2\x1d.sluice.v1.ListLeasesResponseR\x06leases\x12>\n" +
 	"\tworkflows\x18\x0f \x01(\v2 .sluice.v1.ListWorkflowsResponseR\tworkflows\x12+\n" +
-	"\x06parked\x18\x10 \x03(\v2\x13.sluice.wire.EffectR\x06parked\x12B\n" +
+	"\x06parked\x18\x10 \x03(\v2\x13.sluice.wire.EffectR\x06parked\x12.\n" +
+	"\x05audit\x18\x92\t \x01(\v2\x17.sluice.wire.AuditReplyR\x05audit\x121\n" +
+	"\x06replay\x18\x93\t \x01(\v2\x18.sluice.wire.ReplayReplyR\x06replay\x12B\n" +
 	"\x0estopped_intent\x18\xe7\x01 \x01(\v2\x1a.sluice.wire.StoppedIntentR\rstoppedIntent\x126\n" +
 	"\n" +
 	"submission\x18\x90\x03 \x01(\v2\x15.sluice.v1.SubmissionR\n" +
@@ -11072,8 +11184,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06record\x18\x11 \x01(\tR\x06record\x12!\n" +
 	"\x03ops\x18\x12 \x03(\v2\x0f.sluice.wire.OpR\x03opsB\x0f\n" +
 	"\r_renewed_holdB\x14\n" +
-	"\x12_version_at_commit\"\x86\x12\n" +
-	"\x05Links\x12\x1d\n" +
+	"\x12_version_at_commit\"\xb3\x12\n" +
+	"\x05Links\x12+\n" +
+	"\x04lost\x18\x92\t \x01(\v2\x16.sluice.wire.ConfirmedR\x04lost\x12\x1d\n" +
 	"\tinherited\x18\xb6\x02 \x01(\bR\tinherited\x12,\n" +
 	"\x11inherited_earlier\x18\xe6\x06 \x01(\bR\x10inheritedEarlier\x12 \n" +
 	"\vhold_waived\x18\xcc\x06 \x01(\bR\n" +
@@ -11408,34 +11521,40 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*api.Release)(nil),                 // 110: sluice.v1.Release
 	(*api.ResolveRequest)(nil),          // 111: sluice.v1.ResolveRequest
 	(*api.ApprovalDecision)(nil),        // 112: sluice.v1.ApprovalDecision
-	(*api.GetOutcomeRequest)(nil),       // 113: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 114: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 115: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 116: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 117: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 118: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 119: sluice.v1.ListSubmissionsRequest
-	(*api.ListResolutionsRequest)(nil),  // 120: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 121: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 122: sluice.v1.ListApprovalsRequest
-	(*api.Error)(nil),                   // 123: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 124: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 125: sluice.v1.Status
-	(*api.HotResource)(nil),             // 126: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 127: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 128: sluice.v1.ListWorkflowsResponse
-	(*api.Submission)(nil),              // 129: sluice.v1.Submission
-	(*api.Assignment)(nil),              // 130: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 131: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 132: sluice.v1.ListApprovalsResponse
-	(*api.Preview)(nil),                 // 133: sluice.v1.Preview
-	(*api.SubmitRequest)(nil),           // 134: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 135: sluice.v1.Take
-	(*api.ConfigureRequest)(nil),        // 136: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 137: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 138: sluice.v1.Declaration
-	(*api.Invocation)(nil),              // 139: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 140: sluice.v1.Return
+	(*Confirmed)(nil),                   // 113: sluice.wire.Confirmed
+	(*Lacking)(nil),                     // 114: sluice.wire.Lacking
+	(*Replay)(nil),                      // 115: sluice.wire.Replay
+	(*api.GetOutcomeRequest)(nil),       // 116: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 117: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 118: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 119: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 120: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 121: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 122: sluice.v1.ListSubmissionsRequest
+	(*api.ListResolutionsRequest)(nil),  // 123: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 124: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 125: sluice.v1.ListApprovalsRequest
+	(*Audit)(nil),                       // 126: sluice.wire.Audit
+	(*api.Error)(nil),                   // 127: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 128: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 129: sluice.v1.Status
+	(*api.HotResource)(nil),             // 130: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 131: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 132: sluice.v1.ListWorkflowsResponse
+	(*AuditReply)(nil),                  // 133: sluice.wire.AuditReply
+	(*ReplayReply)(nil),                 // 134: sluice.wire.ReplayReply
+	(*api.Submission)(nil),              // 135: sluice.v1.Submission
+	(*api.Assignment)(nil),              // 136: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 137: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 138: sluice.v1.ListApprovalsResponse
+	(*api.Preview)(nil),                 // 139: sluice.v1.Preview
+	(*api.SubmitRequest)(nil),           // 140: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 141: sluice.v1.Take
+	(*api.ConfigureRequest)(nil),        // 142: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 143: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 144: sluice.v1.Declaration
+	(*api.Invocation)(nil),              // 145: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 146: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	9,   // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
@@ -11477,171 +11596,178 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	47,  // 36: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
 	112, // 37: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
 	60,  // 38: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
-	22,  // 39: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
-	15,  // 40: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
-	16,  // 41: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
-	23,  // 42: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
-	14,  // 43: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
-	21,  // 44: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
-	23,  // 45: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
-	26,  // 46: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
-	42,  // 47: sluice.wire.Query.search:type_name -> sluice.wire.Search
-	31,  // 48: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	93,  // 49: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	113, // 50: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	114, // 51: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	115, // 52: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	116, // 53: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	117, // 54: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	118, // 55: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	119, // 56: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	120, // 57: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	121, // 58: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	122, // 59: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	38,  // 60: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
-	13,  // 61: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	123, // 62: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	124, // 63: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
-	25,  // 64: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
-	34,  // 65: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	92,  // 66: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
-	45,  // 67: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	87,  // 68: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
-	53,  // 69: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
-	39,  // 70: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
-	76,  // 71: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	70,  // 72: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	125, // 73: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	126, // 74: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	127, // 75: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	128, // 76: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	88,  // 77: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	59,  // 78: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	129, // 79: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	129, // 80: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	130, // 81: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	131, // 82: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	132, // 83: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
-	14,  // 84: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
-	18,  // 85: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
-	22,  // 86: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
-	19,  // 87: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	103, // 88: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
-	97,  // 89: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
-	17,  // 90: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
-	15,  // 91: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
-	20,  // 92: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
-	19,  // 93: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
-	19,  // 94: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
-	0,   // 95: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	25,  // 96: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	25,  // 97: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	25,  // 98: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	28,  // 99: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
-	30,  // 100: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
-	109, // 101: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
-	41,  // 102: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
-	42,  // 103: sluice.wire.Watched.search:type_name -> sluice.wire.Search
-	23,  // 104: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
-	34,  // 105: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	37,  // 106: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
-	101, // 107: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
-	41,  // 108: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	31,  // 109: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
-	42,  // 110: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
-	44,  // 111: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	50,  // 112: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	123, // 113: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	40,  // 114: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	55,  // 115: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	53,  // 116: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
-	39,  // 117: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
-	37,  // 118: sluice.wire.Seal.told:type_name -> sluice.wire.Told
-	37,  // 119: sluice.wire.Answers.told:type_name -> sluice.wire.Told
-	106, // 120: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	133, // 121: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	25,  // 122: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	43,  // 123: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	1,   // 124: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	63,  // 125: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	46,  // 126: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
-	123, // 127: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	87,  // 128: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
-	123, // 129: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
-	53,  // 130: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	134, // 131: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	110, // 132: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	53,  // 133: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	31,  // 134: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	101, // 135: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	135, // 136: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	2,   // 137: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	58,  // 138: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	57,  // 139: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
-	63,  // 140: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	57,  // 141: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
-	62,  // 142: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	43,  // 143: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	101, // 144: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	3,   // 145: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	64,  // 146: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	77,  // 147: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	76,  // 148: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	136, // 149: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	77,  // 150: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	67,  // 151: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	74,  // 152: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	72,  // 153: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	68,  // 154: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	79,  // 155: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	137, // 156: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	73,  // 157: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	74,  // 158: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	72,  // 159: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	67,  // 160: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	69,  // 161: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	138, // 162: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	138, // 163: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	77,  // 164: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	72,  // 165: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	80,  // 166: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	79,  // 167: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	78,  // 168: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	82,  // 169: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	103, // 170: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	83,  // 171: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	139, // 172: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	140, // 173: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	98,  // 174: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	94,  // 175: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	4,   // 176: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	90,  // 177: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	91,  // 178: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	101, // 179: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	100, // 180: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	89,  // 181: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	43,  // 182: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	34,  // 183: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	5,   // 184: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	88,  // 185: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	56,  // 186: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	84,  // 187: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	6,   // 188: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
-	96,  // 189: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
-	101, // 190: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	99,  // 191: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	100, // 192: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	101, // 193: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	7,   // 194: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	63,  // 195: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	25,  // 196: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	31,  // 197: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	101, // 198: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	199, // [199:199] is the sub-list for method output_type
-	199, // [199:199] is the sub-list for method input_type
-	199, // [199:199] is the sub-list for extension type_name
-	199, // [199:199] is the sub-list for extension extendee
-	0,   // [0:199] is the sub-list for field type_name
+	113, // 39: sluice.wire.Command.confirmed:type_name -> sluice.wire.Confirmed
+	114, // 40: sluice.wire.Command.lacking:type_name -> sluice.wire.Lacking
+	115, // 41: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
+	22,  // 42: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
+	15,  // 43: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
+	16,  // 44: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
+	23,  // 45: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
+	14,  // 46: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
+	21,  // 47: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
+	23,  // 48: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
+	26,  // 49: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
+	42,  // 50: sluice.wire.Query.search:type_name -> sluice.wire.Search
+	31,  // 51: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
+	93,  // 52: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	116, // 53: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	117, // 54: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	118, // 55: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	119, // 56: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	120, // 57: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	121, // 58: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	122, // 59: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	123, // 60: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	124, // 61: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	125, // 62: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	126, // 63: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
+	38,  // 64: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
+	13,  // 65: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
+	127, // 66: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	128, // 67: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	25,  // 68: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
+	34,  // 69: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
+	92,  // 70: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	45,  // 71: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
+	87,  // 72: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
+	53,  // 73: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
+	39,  // 74: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
+	76,  // 75: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	70,  // 76: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	129, // 77: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	130, // 78: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	131, // 79: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	132, // 80: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	88,  // 81: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	133, // 82: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
+	134, // 83: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
+	59,  // 84: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
+	135, // 85: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	135, // 86: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	136, // 87: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	137, // 88: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	138, // 89: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	14,  // 90: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
+	18,  // 91: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
+	22,  // 92: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
+	19,  // 93: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
+	103, // 94: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	97,  // 95: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
+	17,  // 96: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
+	15,  // 97: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
+	20,  // 98: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
+	19,  // 99: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
+	19,  // 100: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
+	0,   // 101: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
+	25,  // 102: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	25,  // 103: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	25,  // 104: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	28,  // 105: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
+	30,  // 106: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
+	109, // 107: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
+	41,  // 108: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
+	42,  // 109: sluice.wire.Watched.search:type_name -> sluice.wire.Search
+	23,  // 110: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
+	34,  // 111: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
+	37,  // 112: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
+	101, // 113: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	41,  // 114: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	31,  // 115: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
+	42,  // 116: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
+	44,  // 117: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	50,  // 118: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	127, // 119: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	40,  // 120: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	55,  // 121: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	53,  // 122: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	39,  // 123: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
+	37,  // 124: sluice.wire.Seal.told:type_name -> sluice.wire.Told
+	37,  // 125: sluice.wire.Answers.told:type_name -> sluice.wire.Told
+	106, // 126: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	139, // 127: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	25,  // 128: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	43,  // 129: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	1,   // 130: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	63,  // 131: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	46,  // 132: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
+	127, // 133: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	87,  // 134: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
+	127, // 135: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	53,  // 136: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
+	140, // 137: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	110, // 138: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	53,  // 139: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	31,  // 140: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	101, // 141: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	141, // 142: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	2,   // 143: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	58,  // 144: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	57,  // 145: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
+	63,  // 146: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	57,  // 147: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
+	62,  // 148: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	43,  // 149: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	101, // 150: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	3,   // 151: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	64,  // 152: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	77,  // 153: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	76,  // 154: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	142, // 155: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	77,  // 156: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	67,  // 157: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	74,  // 158: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	72,  // 159: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	68,  // 160: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	79,  // 161: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	143, // 162: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	73,  // 163: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	74,  // 164: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	72,  // 165: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	67,  // 166: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	69,  // 167: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	144, // 168: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	144, // 169: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	77,  // 170: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	72,  // 171: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	80,  // 172: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	79,  // 173: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	78,  // 174: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	82,  // 175: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	103, // 176: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	83,  // 177: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	145, // 178: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	146, // 179: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	98,  // 180: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	94,  // 181: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	4,   // 182: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	90,  // 183: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	91,  // 184: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	101, // 185: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	100, // 186: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	89,  // 187: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	43,  // 188: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	113, // 189: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
+	34,  // 190: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	5,   // 191: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	88,  // 192: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	56,  // 193: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	84,  // 194: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	6,   // 195: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
+	96,  // 196: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
+	101, // 197: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	99,  // 198: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	100, // 199: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	101, // 200: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	7,   // 201: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	63,  // 202: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	25,  // 203: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	31,  // 204: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	101, // 205: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	206, // [206:206] is the sub-list for method output_type
+	206, // [206:206] is the sub-list for method input_type
+	206, // [206:206] is the sub-list for extension type_name
+	206, // [206:206] is the sub-list for extension extendee
+	0,   // [0:206] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -11649,6 +11775,7 @@ func file_internal_transport_wire_log_proto_init() {
 	if File_internal_transport_wire_log_proto != nil {
 		return
 	}
+	file_internal_transport_wire_lost_proto_init()
 	file_internal_transport_wire_log_proto_msgTypes[2].OneofWrappers = []any{
 		(*Command_Begin)(nil),
 		(*Command_Read)(nil),
@@ -11684,6 +11811,9 @@ func file_internal_transport_wire_log_proto_init() {
 		(*Command_Refusal)(nil),
 		(*Command_ApprovalDecision)(nil),
 		(*Command_Verdicts)(nil),
+		(*Command_Confirmed)(nil),
+		(*Command_Lacking)(nil),
+		(*Command_Replay)(nil),
 		(*Command_Chunks)(nil),
 		(*Command_AddHome)(nil),
 		(*Command_RaiseLevel)(nil),
@@ -11708,6 +11838,8 @@ func file_internal_transport_wire_log_proto_init() {
 		(*Query_Configuration)(nil),
 		(*Query_Approvals)(nil),
 		(*Query_StoppedIntent)(nil),
+		(*Query_Audit)(nil),
+		(*Query_LaneGrant)(nil),
 		(*Query_Answers)(nil),
 		(*Query_OfferedBy)(nil),
 		(*Query_HasReached)(nil),

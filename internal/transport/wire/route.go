@@ -23,6 +23,15 @@ func PayloadRoute(encoded []byte) string {
 	return ToolRoute(payload.Tool)
 }
 
+// Route names the collection or the tool of a step.
+func (s *Step) Route() string {
+	if s.Op == nil {
+		return PayloadRoute(s.Payload)
+	}
+	collection, _, _ := strings.Cut(s.Resource, "/")
+	return RecordsRoute(collection)
+}
+
 // Route names the route through which an effect is owed. All the writes of one effect are to one record.
 // An intent for a store goes by its first step.
 func (e *Effect) Route() string {

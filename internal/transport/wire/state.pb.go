@@ -2582,6 +2582,7 @@ type LaneRow struct {
 	MeasuredVerdicts int64                  `protobuf:"varint,1135,opt,name=measured_verdicts,json=measuredVerdicts,proto3" json:"measured_verdicts,omitempty"` // its verdicts in that time
 	SealsAtGate      int64                  `protobuf:"varint,1136,opt,name=seals_at_gate,json=sealsAtGate,proto3" json:"seals_at_gate,omitempty"`              // those that need it, and wait for other attempts first, as last counted
 	Stopped          bool                   `protobuf:"varint,11,opt,name=stopped,proto3" json:"stopped,omitempty"`                                             // its intents are parked for an operator
+	Barred           bool                   `protobuf:"varint,1170,opt,name=barred,proto3" json:"barred,omitempty"`                                             // it stays stopped without any, since its database has a LossRow
 	StoppedIds       []uint64               `protobuf:"fixed64,12,rep,packed,name=stopped_ids,json=stoppedIds,proto3" json:"stopped_ids,omitempty"`             // the ids of all that it had then, by number
 	NeededUs         int64                  `protobuf:"varint,1100,opt,name=needed_us,json=neededUs,proto3" json:"needed_us,omitempty"`                         // when a seal last came that no other lane could take
 	// The position at which seals began to wait for this lane's turn, and the databases that they use.
@@ -2751,6 +2752,13 @@ func (x *LaneRow) GetSealsAtGate() int64 {
 func (x *LaneRow) GetStopped() bool {
 	if x != nil {
 		return x.Stopped
+	}
+	return false
+}
+
+func (x *LaneRow) GetBarred() bool {
+	if x != nil {
+		return x.Barred
 	}
 	return false
 }
@@ -5251,7 +5259,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x04owed\x18\x05 \x03(\tR\x04owed\x12-\n" +
 	"\bdeferred\x18\x06 \x03(\v2\x11.sluice.wire.WaitR\bdeferred\x12\x1c\n" +
 	"\tset_aside\x18\xcc\b \x01(\bR\bsetAside\x12)\n" +
-	"\x04held\x18\xcd\b \x01(\v2\x14.sluice.wire.VerdictR\x04held\"\x8d\x06\n" +
+	"\x04held\x18\xcd\b \x01(\v2\x14.sluice.wire.VerdictR\x04held\"\xa6\x06\n" +
 	"\aLaneRow\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -5278,7 +5286,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"measuredUs\x12,\n" +
 	"\x11measured_verdicts\x18\xef\b \x01(\x03R\x10measuredVerdicts\x12#\n" +
 	"\rseals_at_gate\x18\xf0\b \x01(\x03R\vsealsAtGate\x12\x18\n" +
-	"\astopped\x18\v \x01(\bR\astopped\x12\x1f\n" +
+	"\astopped\x18\v \x01(\bR\astopped\x12\x17\n" +
+	"\x06barred\x18\x92\t \x01(\bR\x06barred\x12\x1f\n" +
 	"\vstopped_ids\x18\f \x03(\x06R\n" +
 	"stoppedIds\x12\x1c\n" +
 	"\tneeded_us\x18\xcc\b \x01(\x03R\bneededUs\x12\x1e\n" +

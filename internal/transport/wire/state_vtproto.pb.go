@@ -2472,6 +2472,18 @@ func (m *LaneRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Barred {
+		i--
+		if m.Barred {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x49
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.LatestUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestUs))
 		i--
@@ -5713,6 +5725,9 @@ func (m *LaneRow) SizeVT() (n int) {
 	}
 	if m.LatestUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LatestUs))
+	}
+	if m.Barred {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13243,6 +13258,26 @@ func (m *LaneRow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Barred", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Barred = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

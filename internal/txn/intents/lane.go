@@ -151,11 +151,13 @@ func (in *Table) TendLanes() {
 
 // TakeVerdicts applies a relay's report.
 //
-// A verdict is final whichever relay fetched it, but counts only if it is for the next number. A relay
-// that wakes late may report on numbers whose stored refusals have been deleted, and take them for accepted.
+// A verdict counts only if it is for the next number, and from the lane's present relay, which finds its predecessor's in the database. Otherwise:
+//
+//	relay A is told "accepted", and its report is slow     a standby that was behind is promoted, and tells relay B "stale"
+//	A's report commits the workflow                        the database is as far as the log, and nobody misses the rows
 func (in *Table) TakeVerdicts(report *wire.Verdicts) {
 	l := in.lanes.Edit(report.Service)
-	if l == nil || l.Stopped || l.Incarnation != report.Incarnation {
+	if l == nil || l.Stopped || l.Incarnation != report.Incarnation || report.Grant != l.Grant && !in.heedsOldGrants() {
 		return
 	}
 	if report.Finished != nil {
@@ -231,7 +233,7 @@ func (in *Table) RetryStopped(e *wire.Effect) bool {
 func (in *Table) leaveStoppedLane(t *attempts.Attempt) {
 	l := in.lane(t.Seal().Decider.Service)
 	in.remove(l, t)
-	if len(l.intents) == 0 {
+	if len(l.intents) == 0 && !l.Barred {
 		in.restartLane(l)
 	}
 }

@@ -1,6 +1,7 @@
 package pgdriver
 
 import (
+	"context"
 	"errors"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -35,4 +36,19 @@ func checkReplicated(conn *pgconn.PgConn, err error) error {
 	}
 	state.unreplicated = false
 	return err
+}
+
+// durabilitySQL reads what any role may see. A synchronous_commit of off counts as on, because of durableSQL.
+const durabilitySQL = `SELECT CASE
+	WHEN current_setting('synchronous_standby_names') = '' THEN 'a failover can lose confirmed commits, since synchronous_standby_names is empty'
+	WHEN current_setting('synchronous_commit') = 'local' THEN 'a failover can lose confirmed commits, since synchronous_commit is local'
+	ELSE 'a failover loses no confirmed commit, if a synchronous standby that has them all is promoted' END
+	|| CASE WHEN current_setting('fsync') = 'off' THEN '; a crash of its machine can, since fsync is off' ELSE '' END`
+
+// Durability says whether the database can lose commits that it has confirmed. It returns "" if the database does not answer.
+func (d *Driver) Durability(ctx context.Context) (line string) {
+	ctx, cancel := context.WithTimeout(ctx, d.service.Timeout)
+	defer cancel()
+	_ = d.ask(ctx, query{sql: durabilitySQL, onRow: scan(&line)}) // Check reports any error
+	return line
 }

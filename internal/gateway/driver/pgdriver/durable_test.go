@@ -53,6 +53,19 @@ func TestACommitCountsOnlyOnceItsWaitForAStandbyHasEnded(t *testing.T) {
 	}
 }
 
+func TestTheDriverSaysWhetherAFailoverCanLoseCommits(t *testing.T) {
+	t.Parallel()
+	l := newLab(t, pgtest.Start(t))
+	l.open()
+	l.wantIn(l.driver.Durability(t.Context()), "can lose confirmed commits, since synchronous_standby_names is empty")
+	l.requireStandby("absent")
+	l.open()
+	l.wantIn(l.driver.Durability(t.Context()), "a failover loses no confirmed commit")
+	l.url += "&synchronous_commit=local"
+	l.open()
+	l.wantIn(l.driver.Durability(t.Context()), "can lose confirmed commits, since synchronous_commit is local")
+}
+
 // requireStandby returns once commits wait for that standby, or for none. The checkpointer tells the sessions so, after it has read the setting.
 func (l *lab) requireStandby(name string) {
 	l.db.Run(l, "ALTER SYSTEM SET synchronous_standby_names = '"+name+"'")

@@ -3,6 +3,7 @@
 package pgdriver_test
 
 import (
+	"context"
 	"io"
 	"net"
 	"strings"
@@ -141,6 +142,20 @@ func TestAnOldPrimaryThatStillTakesWritesIsLeftForGood(t *testing.T) {
 		return strings.Contains(p.driver.Send(t.Context(), soon(), p.call("bump", "{}").Call).Reason, "an old primary")
 	})
 	p.want("TABLE counter", "0")
+}
+
+func TestABatchGoesOnlyToAServerThatItIsPermitted(t *testing.T) {
+	runAll(t, map[string]func(*lab){"by its relay": func(l *lab) {
+		l.start(stockSchema, stockConfig)
+		batch := l.batch(steps{l.add("stock/a", 1)})
+		batch.Permit = func(_ context.Context, server string) driver.Answer {
+			return driver.Answer{Kind: driver.Refused, Reason: server}
+		}
+		if _, answer := l.request(l.driver, soon(), batch); answer.Kind != driver.Refused || answer.Reason != l.driver.Server() {
+			l.Fatalf("got %+v", answer)
+		}
+		l.want("SELECT n FROM stock WHERE k = 'a'", "100")
+	}})
 }
 
 func (p *pair) awaitStandby() {

@@ -110,6 +110,10 @@ func (d *Driver) Decide(ctx context.Context, deadline time.Time, batch *driver.B
 		return nil, d.failed(driver.Retry, err)
 	}
 	for replaced := 0; ; {
+		if answer := batch.Permits(ctx, preparedOn(session.conn).server); answer.Kind != driver.Done {
+			d.returnSession(session)
+			return nil, answer
+		}
 		began := time.Now()
 		verdicts, answer, err := d.decideOnce(ctx, session, batch, replaced < maxReplaced)
 		if answer.Kind == driver.Done && answer.Reason == "" {

@@ -166,6 +166,7 @@ func (d *Driver) transact(ctx context.Context, deadline time.Time, mode pgx.TxAc
 	if err := checkReplicated(conn.Conn().PgConn(), tx.Commit(ctx)); err != nil {
 		return d.failed(driver.NoAnswer, err)
 	}
+	answer.Server = preparedOn(conn.Conn().PgConn()).server
 	return answer
 }
 

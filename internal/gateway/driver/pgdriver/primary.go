@@ -85,7 +85,7 @@ func (p *primary) admit(ctx context.Context, conn *pgconn.PgConn) error {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	s.term, s.admitted = term, true
+	s.term, s.admitted, preparedOn(conn).server = term, true, found.started
 	return nil
 }
 

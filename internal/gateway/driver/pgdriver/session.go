@@ -111,6 +111,7 @@ type prepared struct {
 	planDoubts   uint64 // Driver.planDoubts when the session last discarded its plans
 	types        string // typesSQL when the session was opened
 	pid          string // of its server process, which a pooler does not pass on
+	server       string // see primary.go
 	unreplicated bool   // see durable.go
 	// catchesCancels is catchesCancelsSQL when the session was opened. A change to a function ages the session.
 	catchesCancels bool

@@ -1307,7 +1307,7 @@ class ListParkedResponse(_message.Message):
     def __init__(self, parked: _Optional[_Iterable[_Union[Parked, _Mapping]]] = ...) -> None: ...
 
 class Parked(_message.Message):
-    __slots__ = ("effect", "workflow", "service", "tool", "arguments_json", "compensation", "in_doubt", "reason", "followers", "round", "key", "call_result_json", "has_followers_in_run")
+    __slots__ = ("effect", "workflow", "service", "tool", "arguments_json", "compensation", "in_doubt", "lost", "reason", "followers", "round", "key", "call_result_json", "has_followers_in_run")
     EFFECT_FIELD_NUMBER: _ClassVar[int]
     WORKFLOW_FIELD_NUMBER: _ClassVar[int]
     SERVICE_FIELD_NUMBER: _ClassVar[int]
@@ -1315,6 +1315,7 @@ class Parked(_message.Message):
     ARGUMENTS_JSON_FIELD_NUMBER: _ClassVar[int]
     COMPENSATION_FIELD_NUMBER: _ClassVar[int]
     IN_DOUBT_FIELD_NUMBER: _ClassVar[int]
+    LOST_FIELD_NUMBER: _ClassVar[int]
     REASON_FIELD_NUMBER: _ClassVar[int]
     FOLLOWERS_FIELD_NUMBER: _ClassVar[int]
     ROUND_FIELD_NUMBER: _ClassVar[int]
@@ -1328,13 +1329,14 @@ class Parked(_message.Message):
     arguments_json: str
     compensation: bool
     in_doubt: bool
+    lost: bool
     reason: str
     followers: _containers.RepeatedScalarFieldContainer[int]
     round: int
     key: str
     call_result_json: str
     has_followers_in_run: bool
-    def __init__(self, effect: _Optional[int] = ..., workflow: _Optional[str] = ..., service: _Optional[str] = ..., tool: _Optional[str] = ..., arguments_json: _Optional[str] = ..., compensation: bool = ..., in_doubt: bool = ..., reason: _Optional[str] = ..., followers: _Optional[_Iterable[int]] = ..., round: _Optional[int] = ..., key: _Optional[str] = ..., call_result_json: _Optional[str] = ..., has_followers_in_run: bool = ...) -> None: ...
+    def __init__(self, effect: _Optional[int] = ..., workflow: _Optional[str] = ..., service: _Optional[str] = ..., tool: _Optional[str] = ..., arguments_json: _Optional[str] = ..., compensation: bool = ..., in_doubt: bool = ..., lost: bool = ..., reason: _Optional[str] = ..., followers: _Optional[_Iterable[int]] = ..., round: _Optional[int] = ..., key: _Optional[str] = ..., call_result_json: _Optional[str] = ..., has_followers_in_run: bool = ...) -> None: ...
 
 class ResolveRequest(_message.Message):
     __slots__ = ("service", "effect", "action", "result_json", "round", "by")
@@ -1347,6 +1349,7 @@ class ResolveRequest(_message.Message):
         GIVE_UP_AND_SEND_FOLLOWERS: _ClassVar[ResolveRequest.Action]
         GIVE_UP_AND_DROP_FOLLOWERS: _ClassVar[ResolveRequest.Action]
         RESEND: _ClassVar[ResolveRequest.Action]
+        REPLAY: _ClassVar[ResolveRequest.Action]
     ACTION_UNSPECIFIED: ResolveRequest.Action
     RETRY: ResolveRequest.Action
     DONE: ResolveRequest.Action
@@ -1354,6 +1357,7 @@ class ResolveRequest(_message.Message):
     GIVE_UP_AND_SEND_FOLLOWERS: ResolveRequest.Action
     GIVE_UP_AND_DROP_FOLLOWERS: ResolveRequest.Action
     RESEND: ResolveRequest.Action
+    REPLAY: ResolveRequest.Action
     SERVICE_FIELD_NUMBER: _ClassVar[int]
     EFFECT_FIELD_NUMBER: _ClassVar[int]
     ACTION_FIELD_NUMBER: _ClassVar[int]
@@ -1369,8 +1373,16 @@ class ResolveRequest(_message.Message):
     def __init__(self, service: _Optional[str] = ..., effect: _Optional[int] = ..., action: _Optional[_Union[ResolveRequest.Action, str]] = ..., result_json: _Optional[str] = ..., round: _Optional[int] = ..., by: _Optional[str] = ...) -> None: ...
 
 class ResolveResponse(_message.Message):
-    __slots__ = ()
-    def __init__(self) -> None: ...
+    __slots__ = ("replayed", "found", "kept", "in_doubt")
+    REPLAYED_FIELD_NUMBER: _ClassVar[int]
+    FOUND_FIELD_NUMBER: _ClassVar[int]
+    KEPT_FIELD_NUMBER: _ClassVar[int]
+    IN_DOUBT_FIELD_NUMBER: _ClassVar[int]
+    replayed: int
+    found: int
+    kept: int
+    in_doubt: int
+    def __init__(self, replayed: _Optional[int] = ..., found: _Optional[int] = ..., kept: _Optional[int] = ..., in_doubt: _Optional[int] = ...) -> None: ...
 
 class GetConfigurationRequest(_message.Message):
     __slots__ = ()

@@ -19,12 +19,13 @@ const actionsFor = (e) => ["RETRY", "DONE", ...(e.has_followers_in_run ? ["GIVE_
 
 const tool = (e) => `${e.compensation ? "undo " : ""}${e.tool ?? "writes"}`;
 const key = (e) => [e.key ?? "", e.call_result === undefined ? "" : `, undoes the call that returned ${json(e.call_result)}`];
-const why = (e) => [span("red", e.in_doubt ? "in doubt: " : "refused: "), e.reason ?? ""];
+const why = (e) => [span("red", e.in_doubt ? "in doubt: " : e.lost ? "lost: " : "refused: "), e.reason ?? ""];
 
 // The dialog keeps the round that was on the screen, so it cannot settle a later retry unseen.
 function resolve(e, action) {
   const line = (name, ...parts) => html("p", { class: "effect" }, span("faint", `${name} `), ...parts);
-  const check = e.in_doubt ? `First ask ${e.service} whether it has acted on this key.` : `First find out why ${e.service} has refused it.`;
+  const check = e.lost ? `Lost commits are retried oldest first, or all at once with sluice replay ${e.service}.`
+    : e.in_doubt ? `First ask ${e.service} whether it has acted on this key.` : `First find out why ${e.service} has refused it.`;
   decide({
     id: "resolve", verb: actions[action].label, colour: action.startsWith("GIVE_UP") ? "red" : "blue", subject: `effect ${e.effect} of ${visible(e.workflow)}`,
     body: [html("p", {}, `${actions[action].meaning} ${check}`), line("Why", ...why(e)), line("Key", ...key(e)), line("Call", `${tool(e)} ${json(e.arguments ?? null)}`)],

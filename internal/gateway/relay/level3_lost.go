@@ -1,0 +1,4 @@
+package relay
+
+// logKeepsTail is false at level 3, whose replicas know none of the commands of audit.go and replay.go.
+func (c *Relay) logKeepsTail() bool { return c.config.AtLevel != nil && c.config.AtLevel(4) }

@@ -1,0 +1,260 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"sluice/api"
+	"sluice/internal/catalog"
+	"sluice/internal/gateway/driver"
+	"sluice/internal/transport/wire"
+)
+
+// FirstSeedWithFailovers starts the 10^12 seeds whose store is a database with an asynchronous standby. Each promotion loses its
+// last commits. No other program writes there, so after the operator's replays it must hold just what the commits in epoch order leave.
+const FirstSeedWithFailovers = 17_000_000_000_000
+
+func (p *plan) drawFailovers(seed uint64) {
+	if p.Failovers = seed/1e12 == FirstSeedWithFailovers/1e12; !p.Failovers {
+		return
+	}
+	d := diceOf(seed ^ 0xfa11)
+	p.Deciding = decidingPlan{Store: decidesInLane, Headroom: p.Deciding.Headroom, NeverRefuses: p.Deciding.NeverRefuses}
+	p.Holds, p.SellOut, p.Approval = holdsPlan{}, false, approvalPlan{}
+	p.ReconfigureEvery = 0 // which could rightly keep a commit from being replayed
+	p.Tools = append(some(d, 0.5, []string{"get", "check", "restock", "delete", "total", "bump", "charge", "mail"}), "reserve", "put")
+	store := p.Services["store"]
+	store.Dedupe, store.RemembersRefusals, store.KeyLifetime = catalog.DedupeKey, true, time.Hour
+	p.Services["store"] = store
+}
+
+// primary is the store's present server. It keeps its own lanes, since it may have many.
+type primary struct {
+	promotions int
+	lanes      map[string]laneRow
+	verdicts   map[uint64]wire.Verdict_Kind // by the intent's id and number
+	keys       map[string]bool              // of its statements
+	unshipped  []func()                     // undoes each commit that the standby may not have yet
+
+	// lostKeys has whether the operator has been shown each lost statement. Only its key is taken away, which is all that an audit sees.
+	lostKeys map[string]bool
+}
+
+type laneRow struct {
+	driver.Progress
+	grant uint64
+}
+
+const closedGrant = math.MaxUint64
+
+// startFailovers counts as a fault until the gateways have had some calm in which to audit.
+func (w *world) startFailovers() {
+	w.primary = primary{lanes: map[string]laneRow{}, verdicts: map[uint64]wire.Verdict_Kind{}, keys: map[string]bool{}, lostKeys: map[string]bool{}}
+	w.broken++
+	var calm time.Duration
+	w.every(nil, operateEvery, func() {
+		switch {
+		case w.stormy() && w.chance(0.3):
+			w.promote()
+		case !w.stormy() && w.broken == 1 && calm < 10*operateEvery:
+			calm += operateEvery
+			if calm == 10*operateEvery {
+				w.broken--
+			}
+		}
+		if f := pick(w.dice, w.fronts...); w.broken+w.unfinished > 0 || w.audit.parked > 0 {
+			w.replayThrough(f)
+		}
+	})
+}
+
+func (w *world) promote() {
+	p := &w.primary
+	lost := w.rand.IntN(len(p.unshipped) + 1)
+	for _, undo := range slices.Backward(p.unshipped[len(p.unshipped)-lost:]) {
+		undo()
+	}
+	p.promotions, p.unshipped = p.promotions+1, nil
+	w.db.history = append(w.db.history, w.actual.stock)
+	w.trace(w.services["store"].host, "a promotion loses %d commits, and leaves %v", lost, w.actual.stock)
+	if leaf := w.rand.IntN(w.plan.Keys); w.chance(0.3) {
+		w.db.locked[leaf]++
+		w.after(nil, w.upTo(2*time.Second), func() { w.db.locked[leaf]-- })
+	}
+}
+
+// replayThrough may well start a replay while another is under way.
+func (w *world) replayThrough(f *front) {
+	replaying := func(f *front) bool { return f.running() && f.replays > 0 }
+	if !f.running() || f.gateway == nil || !w.stormy() && slices.ContainsFunc(w.fronts, replaying) {
+		return
+	}
+	f.replays++
+	w.spawn(f.process, func() {
+		counts, _ := f.gateway.Relay.Replay(context.Background(), "store", 0, "the operator") // who simply tries again
+		f.replays--
+		if counts.GetFound() > 0 {
+			w.fail("a late relay has had the new server decide an intent that the log had a verdict for")
+		}
+	})
+}
+
+// investigateLost returns nil for what a replay must end.
+func (w *world) investigateLost(e *wire.Effect) *api.ResolveRequest {
+	if strings.Contains(e.Parked.Reason, "not replayed") {
+		w.fail("%s is parked, though nobody else writes to the database: %s", e.Workflow, e.Parked.Reason)
+	}
+	key := e.Links.Lost.GetKey()
+	if key == "" {
+		return nil
+	}
+	if _, lost := w.primary.lostKeys[key]; !lost {
+		w.fail("the statement %s is parked as lost, and is not", key)
+	}
+	w.primary.lostKeys[key] = true
+	w.count("operator: was shown a lost statement")
+	return &api.ResolveRequest{Effect: e.Id, Action: api.ResolveRequest_DONE, Round: e.Round()}
+}
+
+func (w *world) checkLostStatements() {
+	for _, key := range slices.Sorted(maps.Keys(w.primary.lostKeys)) {
+		if !w.primary.lostKeys[key] && !w.primary.keys[key] {
+			w.fail("the statement %s is lost, and nobody was told", key)
+		}
+	}
+}
+
+// replicatedCaller is a gateway's driver for that store.
+type replicatedCaller struct{ caller }
+
+var _ driver.Replicated = replicatedCaller{}
+
+// Server implements driver.Replicated.
+func (c replicatedCaller) Server() string { return fmt.Sprint("server ", c.world.primary.promotions) }
+
+// Send implements driver.Driver.
+func (c replicatedCaller) Send(ctx context.Context, deadline time.Time, sent *driver.Call) driver.Answer {
+	p, key, answer := &c.world.primary, sent.Key, c.caller.Send(ctx, deadline, sent)
+	answer.Server = c.Server()
+	if answer.Kind == driver.Done && key != "" && !p.keys[key] {
+		p.keys[key] = true
+		p.unshipped = append(p.unshipped, func() { p.keys[key], p.lostKeys[key] = false, false })
+	}
+	return answer
+}
+
+// askFor is request for an answer that comes with a value.
+func askFor[T any](ctx context.Context, c replicatedCaller, deadline time.Time, serve func() (T, driver.Kind)) (value T, _ driver.Answer) {
+	var values []T // one for each copy of the request that lands
+	answer := c.request(ctx, deadline, true, func() driver.Answer {
+		value, kind := serve()
+		values = append(values, value)
+		return driver.Answer{Kind: kind, Version: uint64(len(values) - 1)}
+	})
+	if answer.Kind == driver.Done {
+		value = values[answer.Version]
+	}
+	return value, answer
+}
+
+// Progress implements driver.Replicated.
+func (c replicatedCaller) Progress(ctx context.Context, deadline time.Time) (map[string]driver.Progress, driver.Answer) {
+	return askFor(ctx, c, deadline, func() (map[string]driver.Progress, driver.Kind) {
+		lanes := map[string]driver.Progress{}
+		for name, row := range c.world.primary.lanes {
+			lanes[name] = row.Progress
+		}
+		return lanes, driver.Done
+	})
+}
+
+// Unanswered implements driver.Replicated.
+func (c replicatedCaller) Unanswered(ctx context.Context, deadline time.Time, keys []string) ([]string, driver.Answer) {
+	return askFor(ctx, c, deadline, func() ([]string, driver.Kind) {
+		return slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return c.world.primary.keys[key] }), driver.Done
+	})
+}
+
+// Abandon implements driver.Replicated. The store is nobody's participant.
+func (replicatedCaller) Abandon(context.Context, time.Time, string) driver.Answer {
+	return driver.Answer{Kind: driver.Done}
+}
+
+// CloseLane implements driver.LaneCloser.
+func (c replicatedCaller) CloseLane(ctx context.Context, deadline time.Time, lane string, intent *wire.StoppedIntent) (bool, driver.Answer) {
+	return askFor(ctx, c, deadline, func() (bool, driver.Kind) {
+		p := &c.world.primary
+		at := p.lanes[lane].Progress
+		p.lanes[lane], p.unshipped = laneRow{at, closedGrant}, nil
+		passed := intent.Decided < intent.Number && intent.Number <= at.Number
+		return passed && p.verdicts[intent.Ids[intent.Number-intent.Decided-1]^intent.Number<<32] == wire.Verdict_ACCEPTED, driver.Done
+	})
+}
+
+// Decide implements driver.Decider.
+func (c replicatedCaller) Decide(ctx context.Context, deadline time.Time, batch *driver.Batch) ([]*wire.Verdict, driver.Answer) {
+	w := c.world
+	w.lag(ctx, writeLag)
+	server := c.Server()
+	if answer := batch.Permits(ctx, server); answer.Kind != driver.Done {
+		w.count("database: a relay was kept from a new server")
+		return nil, answer
+	}
+	return askFor(ctx, c, deadline, func() (verdicts []*wire.Verdict, _ driver.Kind) {
+		if c.Server() != server {
+			return nil, driver.NoAnswer // its connection has gone with the old server
+		}
+		if kind := w.primary.lanes[batch.Lane].check(batch); kind != driver.Done {
+			return nil, kind
+		}
+		for _, intent := range batch.Intents[:1+w.rand.IntN(len(batch.Intents))] {
+			verdicts = append(verdicts, c.decideOrRecall(batch, intent))
+		}
+		if !strings.Contains(batch.Lane, wire.ReplayLane("store")) {
+			w.noteRefusals(batch, verdicts)
+			return verdicts, driver.Done
+		}
+		w.count("database: a replay was " + verdicts[0].Kind.String())
+		w.primary.unshipped = nil // a lost replay is left to a person
+		return verdicts, driver.Done
+	})
+}
+
+func (row laneRow) check(batch *driver.Batch) driver.Kind {
+	ids := []uint64{batch.AfterID}
+	for _, intent := range batch.Intents {
+		ids = append(ids, intent.ID)
+	}
+	ahead := row.Number - batch.After
+	switch {
+	case row.grant == closedGrant, row.Number < batch.After, ahead < uint64(len(ids)) && ids[ahead] != row.ID:
+		return driver.Mismatch
+	case batch.Grant < row.grant:
+		return driver.Refused
+	case ahead >= uint64(len(ids)):
+		return driver.Mismatch
+	}
+	return driver.Done
+}
+
+func (c replicatedCaller) decideOrRecall(batch *driver.Batch, intent driver.Intent) *wire.Verdict {
+	w, p := c.world, &c.world.primary
+	before, stock, name := p.lanes[batch.Lane], w.actual.stock, intent.ID^intent.Number<<32
+	p.unshipped = append(p.unshipped, func() { p.lanes[batch.Lane], w.actual.stock = before, stock })
+	if intent.Number <= before.Number {
+		p.lanes[batch.Lane] = laneRow{before.Progress, batch.Grant}
+		return &wire.Verdict{Kind: p.verdicts[name], Number: intent.Number}
+	}
+	v := &wire.Verdict{Kind: wire.Verdict_REVOKED}
+	if !intent.Revoked {
+		v = c.transact(intent)
+	}
+	v.Number, p.verdicts[name] = intent.Number, v.Kind
+	p.lanes[batch.Lane] = laneRow{driver.Progress{Number: intent.Number, ID: intent.ID}, batch.Grant}
+	return v
+}

@@ -1,0 +1,12 @@
+// Package losses remembers what the databases have lately committed, so that the log can name what one of them loses
+// when a standby that was behind is promoted, and can have that replayed (I43).
+//
+// The tail (tail.go) has every accepted intent of a lane, in epoch order, and every statement that a database has committed
+// outside its lane. It is bounded, and knows how far the entries that it has dropped had reached. Whenever a gateway finds a
+// database on a new server, it audits that: it asks for the pages that reach further than the database does, and logs what that lacks.
+//
+// Each lost entry becomes a parked effect. While some are intents that nobody has replayed or resolved, a row (loss.go) keeps
+// the database's lane stopped, and numbers the intents of the replay.
+//
+// The package owns the tables with the prefixes '[', ']', '{' and '}'. Package txn calls it, from lost.go.
+package losses

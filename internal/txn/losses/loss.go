@@ -1,0 +1,115 @@
+package losses
+
+import (
+	"slices"
+	"strings"
+
+	"sluice/internal/transport/wire"
+	"sluice/internal/txn/cluster"
+	"sluice/internal/txn/table"
+)
+
+// Table has a row for each database whose lane awaits a replay.
+type Table struct {
+	log  *cluster.State
+	rows *table.Table[string, wire.LossRow, *wire.LossRow]
+}
+
+// Load opens it.
+func Load(set *table.Set, log *cluster.State) *Table {
+	return &Table{log: log, rows: table.Resident[string, wire.LossRow](set, '}')}
+}
+
+// Get returns a database's row for reading, or nil.
+func (t *Table) Get(database string) *wire.LossRow { return t.rows.Get(database) }
+
+func (t *Table) edit(database string) *wire.LossRow {
+	row := t.rows.Edit(database)
+	if row == nil {
+		row = t.rows.Insert(database)
+		row.Database, row.Incarnation = strings.Clone(database), t.log.Next()
+	}
+	return row
+}
+
+// Add queues the parked effect of a lost intent for the replay.
+func (t *Table) Add(database string, effect uint64, intent *wire.Confirmed) {
+	row := t.edit(database)
+	row.Effects, row.Open = append(row.Effects, effect), row.Open+1
+	row.Behind = raise(row.Behind, intent.ReachIn(database))
+}
+
+// NoteServer records which server has been found to lack a database's intents.
+func (t *Table) NoteServer(database, server string) { t.edit(database).Server = strings.Clone(server) }
+
+// Resolved takes the end of a parked effect. It reports whether the database's row has gone with that.
+func (t *Table) Resolved(database string, effect uint64) (over bool) {
+	if _, queued := slices.BinarySearch(t.Get(database).GetEffects(), effect); !queued {
+		return false
+	}
+	row := t.edit(database)
+	row.Open--
+	return t.deleteIfOver(row)
+}
+
+func (t *Table) deleteIfOver(row *wire.LossRow) bool {
+	if row.Open > 0 || row.Replayer != 0 {
+		return false
+	}
+	t.rows.Delete(row.Database)
+	return true
+}
+
+// First returns the effect that a replay would take next, or 0.
+func (t *Table) First(database string, isParked func(effect uint64) bool) uint64 {
+	row := t.Get(database)
+	if i := slices.IndexFunc(row.GetEffects(), isParked); i >= 0 && row.Current == 0 {
+		return row.Effects[i]
+	}
+	return row.GetCurrent()
+}
+
+// EndReplay must follow the verdict on its last number. It reports whether the database's row has gone.
+func (t *Table) EndReplay(database string) (over bool) {
+	row := t.edit(database)
+	row.Replayer = 0
+	return t.deleteIfOver(row)
+}
+
+// StartReplay keeps a database's row until EndReplay.
+func (t *Table) StartReplay(database string, replayer uint64) { t.edit(database).Replayer = replayer }
+
+// Decide takes a step that ends the replay's present number, and returns that number's effect. It returns 0 for any other step.
+func (t *Table) Decide(step *wire.Replay) (effect uint64) {
+	row := t.rows.Edit(step.Database)
+	if row == nil || row.Current == 0 || step.Incarnation != row.Incarnation || step.Number != row.Decided+1 {
+		return 0
+	}
+	effect = row.Current
+	row.Decided, row.DecidedId = step.Number, effect
+	switch step.Step {
+	case wire.Replay_AGAIN:
+	case wire.Replay_DIVERGED:
+		row.Incarnation, row.Decided, row.DecidedId = t.log.Next(), 0, 0
+	default:
+		row.Current = 0
+	}
+	return effect
+}
+
+// Number gives the replay's next number to the effect that First has returned, and returns the row.
+func (t *Table) Number(database string, effect uint64) *wire.LossRow {
+	row := t.edit(database)
+	if row.Current == 0 {
+		row.Current, row.Open = effect, row.Open-1
+		row.Effects = row.Effects[slices.Index(row.Effects, effect)+1:]
+	}
+	return row
+}
+
+// Clear is for a restored cluster, whose lost history may have replayed any intent. The parked effects stay.
+func (t *Table) Clear() {
+	for _, row := range slices.Collect(t.rows.All()) {
+		t.rows.Delete(row.Database)
+	}
+}
