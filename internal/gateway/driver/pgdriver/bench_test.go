@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"testing"
 
 	"sluice/internal/gateway/driver"
@@ -72,9 +73,18 @@ func BenchmarkLane(b *testing.B) {
 func BenchmarkLoad(b *testing.B) {
 	l := newLab(b, pgtest.Start(b))
 	l.start(stockSchema, stockConfig)
-	b.ResetTimer()
-	for range b.N {
-		l.load("stock/a")
+	for _, callers := range []int{1, 8, 64} {
+		b.Run(fmt.Sprint("callers=", callers), func(b *testing.B) {
+			var group sync.WaitGroup
+			for range callers {
+				group.Go(func() {
+					for range b.N / callers {
+						l.load("stock/a")
+					}
+				})
+			}
+			group.Wait()
+		})
 	}
 }
 

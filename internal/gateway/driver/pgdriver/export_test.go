@@ -9,6 +9,8 @@ import (
 
 	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
+
+	"sluice/internal/catalog"
 )
 
 const QuickLimit, LongestTurn = quickLimit, longestTurn
@@ -20,6 +22,18 @@ func (d *Driver) Turns() time.Time { return d.starved.due }
 func (d *Driver) LaneTraffic() (roundTrips, statements int) {
 	p := preparedOn(d.idleSession.Load().conn)
 	return p.roundTrips, p.executed
+}
+
+// WaitingKeys counts the keys of a collection's next load.
+func (d *Driver) WaitingKeys(records *catalog.Records) int {
+	found, _ := d.loaders.Load(records)
+	l := found.(*loader)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.next == nil {
+		return 0
+	}
+	return len(l.next.keys)
 }
 
 // Unration lets every slow intent have its long attempt at once.

@@ -1,8 +1,12 @@
 package pgdriver
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"slices"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -11,6 +15,32 @@ import (
 	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
 )
+
+// A load costs the server far more for its round trip than for its row. So the keys of a table that are asked for while
+// other loads are in flight leave together. No key joins a load that has left, whose snapshot may lack a commit that its caller knows of.
+
+const (
+	// loadsInFlight is how many of a table's loads leave without waiting for one another.
+	loadsInFlight = 2
+	// maxLoadDelay is how long a further one waits. Those in flight may be stuck on a slow policy or a dead connection.
+	maxLoadDelay = 20 * time.Millisecond
+	maxLoadKeys  = 64
+)
+
+// loader gathers the loads of one collection.
+type loader struct {
+	inFlight chan struct{}
+	mu       sync.Mutex
+	next     *load // which has not left, or nil
+}
+
+// load is one request for some keys.
+type load struct {
+	keys   []string
+	done   chan struct{}
+	values [][]byte
+	err    error
+}
 
 // Load implements driver.Driver, in one round trip unless it may run the user's code.
 func (d *Driver) Load(ctx context.Context, deadline time.Time, records *catalog.Records, key string) driver.Answer {
@@ -21,41 +51,150 @@ func (d *Driver) Load(ctx context.Context, deadline time.Time, records *catalog.
 			return d.failed(driver.Retry, err)
 		}
 	}
-	return d.withFreshPlans(func(judge judge) driver.Answer { return d.loadOnce(ctx, records, key, judge) }, asItIs)
+	return d.withFreshPlans(func(judge judge) driver.Answer {
+		value, err := d.loadWithOthers(ctx, records, key)
+		if err == nil {
+			return driver.Answer{Kind: driver.Done, Value: value}
+		}
+		if refusal, ok := d.refusal(judge(err), pgx.ReadOnly); ok {
+			return refusal
+		}
+		return d.failed(driver.Retry, err)
+	}, asItIs)
 }
 
-func (d *Driver) loadOnce(ctx context.Context, records *catalog.Records, key string, judge judge) driver.Answer {
-	var value []byte
+func (d *Driver) loadWithOthers(ctx context.Context, records *catalog.Records, key string) ([]byte, error) {
+	shared, i := d.joinLoad(records, key)
+	select {
+	case <-shared.done:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	values, err := shared.values, shared.err
+	if err != nil && len(shared.keys) > 1 && causeOf(err) > causeLock { // another key may be to blame
+		values, err = d.readRecords(ctx, records, func() []string { return []string{key} })
+		i = 0
+	}
+	if err != nil {
+		return nil, err
+	}
+	return values[i], nil
+}
+
+// joinLoad returns the collection's next load, and the key's place in it.
+func (d *Driver) joinLoad(records *catalog.Records, key string) (*load, int) {
+	found, ok := d.loaders.Load(records)
+	if !ok {
+		found, _ = d.loaders.LoadOrStore(records, &loader{inFlight: make(chan struct{}, loadsInFlight)})
+	}
+	l := found.(*loader)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.next == nil || len(l.next.keys) == maxLoadKeys {
+		l.next = &load{done: make(chan struct{})}
+		go d.runLoad(records, l, l.next)
+	}
+	l.next.keys = append(l.next.keys, key)
+	return l.next, len(l.next.keys) - 1
+}
+
+// runLoad has a deadline of its own, so that no caller's cancellation fails the others.
+func (d *Driver) runLoad(records *catalog.Records, l *loader, next *load) {
+	defer close(next.done)
+	select {
+	case l.inFlight <- struct{}{}:
+		defer func() { <-l.inFlight }()
+	case <-time.After(maxLoadDelay):
+	}
+	leave := func() []string {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if l.next == next {
+			l.next = nil
+		}
+		return next.keys
+	}
+	defer leave()
+	ctx, cancel := context.WithTimeout(d.background, d.service.Timeout)
+	defer cancel()
+	next.values, next.err = d.readRecords(ctx, records, leave)
+}
+
+// readRecords reads committed records. It asks for their keys only once it has a connection.
+func (d *Driver) readRecords(ctx context.Context, records *catalog.Records, keys func() []string) (values [][]byte, err error) {
 	acquire := d.acquire
 	if t := d.cachedTable(records); t != nil && !t.readRunsCode() {
 		acquire = d.pool.Acquire // a session of any age will do
 	}
-	err := d.borrowBy(ctx, acquire, func(conn *pgconn.PgConn) error {
-		return d.withTable(ctx, conn, records, func(t *table) error {
-			r, err := t.row(key)
-			if err != nil {
-				return err
-			}
-			var found stored
-			if read := r.read(noLock, &found); t.readRunsCode() {
-				err = d.withoutLockTimeout(ctx, conn, func() error { return exchangeAndReset(ctx, conn, read) })
-			} else {
-				err = exchangeAndRollBack(ctx, conn, read)
-			}
-			if err != nil {
-				return err
-			}
-			value, err = r.recordOf(found)
+	err = d.borrowBy(ctx, acquire, func(conn *pgconn.PgConn) error {
+		return d.withTable(ctx, conn, records, func(t *table) (err error) {
+			values, err = d.readRecordsOf(ctx, conn, t, keys())
 			return err
 		})
 	})
-	if err == nil {
-		return driver.Answer{Kind: driver.Done, Value: value}
+	return values, err
+}
+
+func (d *Driver) readRecordsOf(ctx context.Context, conn *pgconn.PgConn, t *table, keys []string) (_ [][]byte, err error) {
+	rows, found, values := make([]row, len(keys)), make([]*stored, len(keys)), make([][]byte, len(keys))
+	for i, key := range keys {
+		found[i] = new(stored)
+		if rows[i], err = t.row(key); err != nil {
+			return nil, err
+		}
 	}
-	if refusal, ok := d.refusal(judge(err), pgx.ReadOnly); ok {
-		return refusal
+	if read := t.readMany(rows, found); t.readRunsCode() {
+		err = d.withoutLockTimeout(ctx, conn, func() error { return exchangeAndReset(ctx, conn, read) })
+	} else {
+		err = exchangeAndRollBack(ctx, conn, read)
 	}
-	return d.failed(driver.Retry, err)
+	for i := 0; err == nil && i < len(rows); i++ {
+		values[i], err = rows[i].recordOf(*found[i])
+	}
+	return values, err
+}
+
+// readMany is row.read, without a lock, for any number of a table's rows.
+func (t *table) readMany(rows []row, into []*stored) query {
+	params := make([][]byte, len(t.key))
+	for i := range params {
+		params[i] = arrayOf(len(rows), func(n int) []byte { return rows[n].segments[i] })
+	}
+	return query{sql: t.manySQL, params: params, onRow: func(_ []pgconn.FieldDescription, columns [][]byte) {
+		found := stored{spelling: string(columns[1]), address: string(columns[2]), writer: string(columns[3])}
+		if columns[2] != nil {
+			found.value = scanValue(columns[4:])
+		}
+		*into[parseNumber(columns[0])-1] = found
+	}}
+}
+
+// manySQLOf takes an array for each of the key's columns. Subqueries hide their lengths, or the server would plan each load anew.
+func manySQLOf(t *table) string {
+	var arrays, names []string
+	for i := range t.key {
+		arrays, names = append(arrays, fmt.Sprintf("pg_catalog.unnest((SELECT $%d::text[]))", i+1)), append(names, fmt.Sprint("s", i))
+	}
+	hasKey, spelling := t.keyFragments(func(i int) string { return "k." + names[i] })
+	return "SELECT k.place, " + spelling + ", found.* FROM ROWS FROM (" + strings.Join(arrays, ", ") + ") WITH ORDINALITY k (" +
+		strings.Join(names, ", ") + ", place) LEFT JOIN LATERAL (SELECT t.ctid, t.xmin, " + t.values + " FROM " + t.Qualified +
+		" t WHERE " + hasKey + " OFFSET 0) found ON true"
+}
+
+// arrayOf returns the text of an array of texts.
+func arrayOf(length int, element func(int) []byte) []byte {
+	text := []byte{'{'}
+	for i := range length {
+		text = append(text, '"')
+		for _, c := range element(i) {
+			if c == '"' || c == '\\' {
+				text = append(text, '\\')
+			}
+			text = append(text, c)
+		}
+		text = append(text, '"', ',')
+	}
+	return append(bytes.TrimSuffix(text, []byte{','}), '}')
 }
 
 // readRunsCode reports whether reading a row may run the user's code: a policy, the check of a key's domain, or a cast to JSON.

@@ -50,6 +50,7 @@ type Driver struct {
 	credentials *driver.Redactor // for results, which may well hold the name of the user or the host
 
 	tables     sync.Map      // *catalog.Records to *table
+	loaders    sync.Map      // *catalog.Records to *loader
 	parameters sync.Map      // a statement's SQL to *parameterTypes
 	planDoubts atomic.Uint64 // counts the errors that an aged plan may have caused (plans.go)
 

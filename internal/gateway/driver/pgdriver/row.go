@@ -21,13 +21,19 @@ type fragments struct {
 	spelling string // the key as it must be spelled
 }
 
-func fragmentsOf(t *table) fragments {
-	var conditions, spellings, values []string
+// keyFragments returns fragments.hasKey and fragments.spelling, given an expression of type text for each of the key's segments.
+func (t *table) keyFragments(segment func(int) string) (hasKey, spelling string) {
+	var conditions, spellings []string
 	for i, c := range t.key {
-		param := fmt.Sprintf("$%d::text", i+1)
-		conditions = append(conditions, fmt.Sprintf("t.%s %s %s::%s", c.quoted, c.equals(), param, c.Base))
-		spellings = append(spellings, c.spelling(param))
+		conditions = append(conditions, fmt.Sprintf("t.%s %s %s::%s", c.quoted, c.equals(), segment(i), c.Base))
+		spellings = append(spellings, c.spelling(segment(i)))
 	}
+	return strings.Join(conditions, " AND "), strings.Join(spellings, " || '/' || ")
+}
+
+func fragmentsOf(t *table) fragments {
+	hasKey, spelling := t.keyFragments(func(i int) string { return fmt.Sprintf("$%d::text", i+1) })
+	var values []string
 	for i, c := range t.columns {
 		text := fmt.Sprintf("pg_catalog.to_json(t.%s)::text", c.quoted)
 		if c.integerBits() > 0 {
@@ -37,7 +43,7 @@ func fragmentsOf(t *table) fragments {
 		}
 		values = append(values, fmt.Sprintf("%s AS c%d", text, i))
 	}
-	return fragments{strings.Join(conditions, " AND "), strings.Join(values, ", "), strings.Join(spellings, " || '/' || ")}
+	return fragments{hasKey, strings.Join(values, ", "), spelling}
 }
 
 // row builds the statements about one record.
@@ -79,6 +85,7 @@ func (u *usage) lock() string {
 type stored struct {
 	value    value
 	address  string // its ctid, which every update changes
+	writer   string // its xmin, if readMany has found it
 	spelling string // of its key
 }
 

@@ -106,6 +106,7 @@ type table struct {
 	key, columns []*column
 	described    time.Time
 	folding      atomic.Pointer[folding] // once the lane has asked for it
+	manySQL      string                  // see readMany
 	fragments
 }
 
@@ -220,6 +221,7 @@ func (t *table) parse(description string) (err error) {
 		return err
 	}
 	t.fragments = fragmentsOf(t)
+	t.manySQL = manySQLOf(t)
 	return nil
 }
 
