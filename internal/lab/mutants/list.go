@@ -359,10 +359,22 @@ var mutants = []mutant{
 		{"if err == nil && s.readsTwice {", "if false {"},
 	}},
 	{name: "pg-second-read-after-other-intents", file: "internal/gateway/driver/pgdriver/transaction.go", edits: []edit{
-		{"maxSubtransactions || a.readsTwice)", "maxSubtransactions)"},
+		{"maxUnfolded || a.readsTwice && len(attempts) > 0", "maxUnfolded"},
 	}},
 	{name: "pg-settings-carry-over", file: "internal/gateway/driver/pgdriver/transaction.go", edits: []edit{
 		{`append([]query{{sql: "RELEASE intent"}}, t.reset(true)...)`, `[]query{{sql: "RELEASE intent"}}`},
+	}},
+	{name: "pg-script-does-not-reset", file: "internal/gateway/driver/pgdriver/script.go", edits: []edit{
+		{"if !a.isPlain() && !s.t.traits.keepsSession {", "if false {"},
+	}},
+	{name: "pg-script-write-not-pinned", file: "internal/gateway/driver/pgdriver/script.go", edits: []edit{
+		{"pin = &r.last.actual", "pin = nil"},
+	}},
+	{name: "pg-script-read-not-proven", file: "internal/gateway/driver/pgdriver/perform.go", edits: []edit{
+		{"!p.byWrite && !same {", "!p.byWrite && !same && false {"},
+	}},
+	{name: "pg-script-not-replayed", file: "internal/gateway/driver/pgdriver/perform.go", edits: []edit{
+		{"if !slices.ContainsFunc(e.requests, request.isUnexpected) {", "if e != nil {"},
 	}},
 	{name: "pg-slow-kind-not-rationed", file: "internal/gateway/driver/pgdriver/transaction.go", edits: []edit{
 		{"slow && !due && !a.long {", "slow && !due && !a.long && false {"},

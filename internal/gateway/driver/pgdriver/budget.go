@@ -22,9 +22,9 @@ const (
 	quickLimit = 250 * time.Millisecond
 	// restFactor is how much time other intents get after a long attempt, as a multiple of what it took.
 	restFactor = 3
-	// maxPipelinedCalls bounds the steps of a plan that run the user's code. The server limits
+	// maxScriptedCalls bounds the steps of a scripted intent that run the user's code. The server limits
 	// each statement separately, so only the stepper can limit the sum of many.
-	maxPipelinedCalls = 8
+	maxScriptedCalls = 8
 )
 
 // longLimit leaves room to commit the verdict within the request's time-out.

@@ -3,7 +3,7 @@
 //
 // The database decides each commit that uses it (driver.Decider). Decide, in lane.go, locks the lane's row, applies
 // a batch of intents in one SQL transaction (transaction.go), and stores the verdicts in that same transaction.
-// stepwise.go defines what an intent's steps mean, and pipelined.go does the usual cases without waiting for each
+// stepwise.go defines what an intent's steps mean, and script.go sends many intents' statements without waiting for each
 // result. locks.go and cancel.go keep other programs' locks from stalling the lane, budget.go a slow intent, and
 // suspects.go a poisonous one. primary.go keeps all sessions on one server, watch.go finds its successor,
 // and durable.go says when a commit counts.

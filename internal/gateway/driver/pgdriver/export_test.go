@@ -36,6 +36,9 @@ func (d *Driver) WaitingKeys(records *catalog.Records) int {
 	return len(l.next.keys)
 }
 
+// Unscript has every intent that does not fold applied stepwise.
+func (d *Driver) Unscript() { d.unscripted = true }
+
 // Unration lets every slow intent have its long attempt at once.
 func (d *Driver) Unration() { d.long.unrationed = true }
 
@@ -71,3 +74,6 @@ func (d *Driver) MayHaveFolded() bool {
 	}
 	return false
 }
+
+// ForgetTables has every table described anew.
+func (d *Driver) ForgetTables() { d.tables.Clear() }

@@ -19,6 +19,7 @@ const (
 	uniqueViolation        = "23505"
 	readOnlyTransaction    = "25006"
 	serializationFailure   = "40001"
+	insufficientPrivilege  = "42501"
 	datatypeMismatch       = "42804"
 	undefinedTable         = "42P01"
 	undefinedObject        = "42704"

@@ -36,7 +36,7 @@ type lab struct {
 	driver      *pgdriver.Driver
 
 	grant, after uint64
-	// stepwise makes every intent start with a statement that has min_rows, which no plan can hold.
+	// stepwise makes every intent start with a statement that has min_rows, which no script can hold.
 	stepwise bool
 	// unfolded keeps the driver from folding.
 	unfolded bool
@@ -52,7 +52,7 @@ type lab struct {
 // runAll gives each check a database of its own.
 func runAll(t *testing.T, checks map[string]func(*lab)) { runModes(t, checks, false) }
 
-// runBothWays runs each check with pipelined intents, and again with stepwise ones.
+// runBothWays runs each check with scripted intents, and again with stepwise ones.
 func runBothWays(t *testing.T, checks map[string]func(*lab)) { runModes(t, checks, false, true) }
 
 // runModes repeats a check without folding, if that may go differently.

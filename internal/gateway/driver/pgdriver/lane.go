@@ -168,6 +168,7 @@ func (d *Driver) decideOnce(ctx context.Context, s *laneSession, batch *driver.B
 		return d.decideJointly(ctx, s, batch, mayAge)
 	}
 	t := d.newTransaction(s)
+	t.early = d.readEarly(batch.Intents)
 	at, unnamable, err := s.begin(ctx, t, len(batch.Intents) > 1)
 	if err != nil {
 		return nil, driver.Answer{}, err
@@ -241,7 +242,7 @@ func (t *transaction) guardSession(ctx context.Context, attempts []*attempt, may
 }
 
 func (d *Driver) newTransaction(s *laneSession) *transaction {
-	return &transaction{driver: d, conn: s.conn, began: time.Now(), tables: map[*catalog.Records]*table{}, guesses: map[*usage]*stored{}}
+	return &transaction{driver: d, conn: s.conn, began: time.Now(), tables: map[*catalog.Records]*table{}}
 }
 
 // begin starts a transaction and locks the lane's row. It also returns a constraint
@@ -278,7 +279,7 @@ func (s *laneSession) begin(ctx context.Context, t *transaction, shared bool, al
 		return nil, "", errRedo
 	}
 	s.rowCreated, t.notifiers = true, &s.notifiers
-	s.notifiers.heard, s.notifiers.intents = false, 0
+	s.notifiers.heard, s.notifiers.intents, s.notifiers.isCurrent = false, 0, shared
 	t.restoreModes = []query{{sql: "SET CONSTRAINTS ALL DEFERRED"}}
 	if len(immediate) > 0 {
 		t.restoreModes = append(t.restoreModes, query{sql: "SET CONSTRAINTS " + strings.Join(immediate, ", ") + " IMMEDIATE"})

@@ -153,13 +153,14 @@ func subtransactions(l *lab) {
 		CREATE TABLE guarded (LIKE plain INCLUDING ALL); CREATE TABLE trail (k text);`+
 		trigger("note", "AFTER INSERT ON guarded", "BEGIN INSERT INTO trail VALUES (new.k); EXCEPTION WHEN others THEN END"),
 		collection("plain", "n"), collection("guarded", "n"))
-	for table, most := range map[string]string{"plain": "60", "guarded": "30"} {
+	for _, table := range []string{"plain", "guarded"} {
 		var intents []steps
 		for i := range 150 {
 			intents = append(intents, steps{l.put(fmt.Sprint(table, "/", i), `{}`)})
 		}
 		l.finish(l.batch(intents...))
-		l.want("SELECT max(n), sum(n) FROM (SELECT count(*) n FROM "+table+" GROUP BY tx) sizes", most+",150")
+		l.want("SELECT max(ids) <= 60, sum(n) FROM (SELECT count(DISTINCT t.xmin::text) + count(DISTINCT trail.xmin::text) AS ids, count(*) AS n FROM "+
+			table+" t LEFT JOIN trail USING (k) GROUP BY tx) sizes", "t,150")
 	}
 }
 
@@ -387,7 +388,7 @@ func deadlock(l *lab) {
 	l.wantIn(l.wantVerdicts(verdicts, "busy")[0].Reason, "55P03")
 }
 
-// The gate is in the COMMIT, so the intent is pipelined and needs no long attempt.
+// The gate is in the COMMIT, so the intent is scripted and needs no long attempt.
 func quickReadLocks(l *lab) {
 	l.start(stockSchema+gateSchema, stockConfig)
 	l.atCommit("PERFORM wait()")
@@ -416,7 +417,8 @@ func TestASlowLaneNamesTheOldSnapshot(t *testing.T) {
 		l.start(stockSchema, stockConfig)
 		l.asRole("GRANT ALL ON stock TO who")
 		other := l.outsider("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT FROM stock")
-		backlog := slices.Repeat([]steps{{l.add("stock/a", 0)}}, 100)
+		backlog := slices.Repeat([]steps{{l.add("stock/a", 0)}}, 300)
+		l.db.Run(l, "DO $$ BEGIN FOR i IN 1..2000 LOOP PERFORM txid_current(); COMMIT; END LOOP; END $$")
 		var reason string
 		l.await(func() bool {
 			verdicts, answer := l.request(l.driver, soon(), l.batch(backlog...))

@@ -1,7 +1,6 @@
 package pgdriver
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -154,19 +153,20 @@ func (d *Driver) readRecordsOf(ctx context.Context, conn *pgconn.PgConn, t *tabl
 	return values, err
 }
 
-// readMany is row.read, without a lock, for any number of a table's rows.
+// readMany is row.read, without a lock, for one or more of a table's rows.
 func (t *table) readMany(rows []row, into []*stored) query {
-	params := make([][]byte, len(t.key))
-	for i := range params {
-		params[i] = arrayOf(len(rows), func(n int) []byte { return rows[n].segments[i] })
+	var keys arrays
+	for _, r := range rows {
+		keys.key(r)
 	}
-	return query{sql: t.manySQL, params: params, onRow: func(_ []pgconn.FieldDescription, columns [][]byte) {
+	read := query{sql: t.manySQL, onRow: func(_ []pgconn.FieldDescription, columns [][]byte) {
 		found := stored{spelling: string(columns[1]), address: string(columns[2]), writer: string(columns[3])}
 		if columns[2] != nil {
 			found.value = scanValue(columns[4:])
 		}
 		*into[parseNumber(columns[0])-1] = found
 	}}
+	return keys.appendQuery(nil, read)[0]
 }
 
 // manySQLOf takes an array for each of the key's columns. Subqueries hide their lengths, or the server would plan each load anew.
@@ -179,22 +179,6 @@ func manySQLOf(t *table) string {
 	return "SELECT k.place, " + spelling + ", found.* FROM ROWS FROM (" + strings.Join(arrays, ", ") + ") WITH ORDINALITY k (" +
 		strings.Join(names, ", ") + ", place) LEFT JOIN LATERAL (SELECT t.ctid, t.xmin, " + t.values + " FROM " + t.Qualified +
 		" t WHERE " + hasKey + " OFFSET 0) found ON true"
-}
-
-// arrayOf returns the text of an array of texts.
-func arrayOf(length int, element func(int) []byte) []byte {
-	text := []byte{'{'}
-	for i := range length {
-		text = append(text, '"')
-		for _, c := range element(i) {
-			if c == '"' || c == '\\' {
-				text = append(text, '\\')
-			}
-			text = append(text, c)
-		}
-		text = append(text, '"', ',')
-	}
-	return append(bytes.TrimSuffix(text, []byte{','}), '}')
 }
 
 // readRunsCode reports whether reading a row may run the user's code: a policy, the check of a key's domain, or a cast to JSON.

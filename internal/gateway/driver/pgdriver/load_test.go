@@ -5,7 +5,6 @@ package pgdriver_test
 import (
 	"context"
 	"fmt"
-	"strconv"
 	"sync"
 	"testing"
 
@@ -97,8 +96,8 @@ func loadsShareStatements(l *lab) {
 	var loads sync.WaitGroup
 	l.expectRecord(&loads, "stock/a", `{"n":100}`)
 	l.awaitLoads("1")
-	for i := range 50 {
-		l.expectRecord(&loads, "stock/"+strconv.Itoa(i), "")
+	for range 50 {
+		l.expectRecord(&loads, "stock/b", `{"n":100}`)
 	}
 	l.await(func() bool { return l.driver.WaitingKeys(l.catalog.Records["stock"]) == 50 })
 	l.db.Run(l, "SELECT nextval('released')")

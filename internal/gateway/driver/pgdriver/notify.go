@@ -28,20 +28,25 @@ const codeSQL = `(SELECT xmin, p::text FROM pg_proc p WHERE oid >= 16384
 	UNION ALL SELECT xmin, adbin::text FROM pg_attrdef
 	UNION ALL SELECT xmin, conbin::text FROM pg_constraint WHERE oid >= 16384 AND conbin IS NOT NULL
 	UNION ALL SELECT xmin, typdefaultbin::text FROM pg_type WHERE oid >= 16384 AND typdefaultbin IS NOT NULL
-	UNION ALL SELECT xmin, tgqual::text FROM pg_trigger WHERE tgqual IS NOT NULL
+	UNION ALL SELECT xmin, tgqual::text FROM pg_trigger
+	UNION ALL SELECT xmin, NULL FROM pg_cast WHERE oid >= 16384 UNION ALL SELECT xmin, NULL FROM pg_operator WHERE oid >= 16384
 	UNION ALL SELECT xmin, concat(polqual, polwithcheck) FROM pg_policy) code (written_by, body)`
+
+const versionOfCodeSQL = `(SELECT concat(count(*), '/', sum(written_by::text::int8)) FROM ` + codeSQL + `)`
 
 // notifiersSQL returns a version of that code. Unless that version is $1, it also searches the code.
 const notifiersSQL = `SELECT version, CASE WHEN version <> $1 THEN EXISTS (SELECT FROM ` + codeSQL + ` WHERE body ~ pattern) END
-	FROM (SELECT (SELECT concat(count(*), '/', sum(written_by::text::int8)) FROM ` + codeSQL + `) AS version,
+	FROM (SELECT ` + versionOfCodeSQL + ` AS version,
 		'` + notifyPattern + `|:funcid ' || 'pg_catalog.pg_notify'::regproc::oid::text || ' ' AS pattern OFFSET 0) present`
 
 // notifiers is what a session has found out about the database's code.
 type notifiers struct {
-	version string
-	exist   bool
-	heard   bool // the server has traced a notification since the last attempt ended
-	intents int  // how many of the current transaction's accepted intents have notified
+	version   string
+	traits    knownTraits
+	isCurrent bool // the present transaction has read the version
+	exist     bool
+	heard     bool // the server has traced a notification since the last attempt ended
+	intents   int  // how many of the current transaction's accepted intents have notified
 }
 
 // traceSettings have the server report each of a session's notifications.
@@ -57,10 +62,16 @@ func (n *notifiers) trace(config *pgconn.Config) {
 
 // endAttempt is called when the server has reached the end of an attempt.
 func (n *notifiers) endAttempt(accepted bool) {
-	if n.heard && accepted {
+	if n.hasHeard() && accepted {
 		n.intents++
 	}
+}
+
+// hasHeard reports whether there has been a notification since it was last called.
+func (n *notifiers) hasHeard() bool {
+	heard := n.heard
 	n.heard = false
+	return heard
 }
 
 // mayHaveMerged follows a transaction's last attempt, and reports whether two of its intents have notified, although no text said so.

@@ -58,11 +58,13 @@ type Driver struct {
 
 	idleSession       atomic.Pointer[laneSession]
 	putOff            atomic.Pointer[putOff]
+	refusers          refusers
 	suspects          suspects
 	locks             locks
 	starved           starvation // in the lane
 	starvedRehearsals starvation
 	long              longAttempts
+	unscripted        bool // for the tests that compare scripts with the stepper
 	explanation       atomic.Pointer[explanation]
 
 	waiters    *waiters

@@ -1,6 +1,11 @@
 package pgdriver
 
-import "slices"
+import (
+	"errors"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
 
 // A popular row takes one overwrite for about every two of the lane's transactions, so their length decides whether its
 // queue grows. To reset the session and check the deferred constraints after every intent would double that length.
@@ -46,6 +51,14 @@ const clockedSQL = `(EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AN
 		JOIN pg_depend ON refclassid = c.tableoid AND refobjid = attrelid AND refobjsubid = attnum AND objid IS DISTINCT FROM d.oid
 		WHERE attrelid = c.oid AND (typcategory IN ('D', 'A', 'R') OR adbin::text ~ ` + clockPattern + `)))`
 
+// steadyChecksSQL is true if nothing but a write's own values and the clock can reach the checks of the table c.
+const steadyChecksSQL = `(c.relkind = 'r' AND NOT c.relispartition AND NOT ` + overloadsSQL + `
+	AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgtype & 2 <> 0)
+	AND NOT EXISTS (SELECT FROM (SELECT adbin::text FROM pg_attrdef WHERE adrelid = c.oid
+			UNION ALL SELECT conbin::text FROM pg_constraint WHERE conrelid = c.oid) expressions (tree),
+		regexp_matches(tree, 'funcid ([0-9]+)', 'g') id JOIN pg_proc p ON p.oid = id[1]::oid
+		WHERE p.oid >= 16384 OR provolatile <> 'i' AND proname NOT IN ('now', 'gen_random_uuid', 'nextval')))`
+
 // isPlain reports whether all the attempt's steps are on records of plain tables.
 func (a *attempt) isPlain() bool {
 	return !slices.ContainsFunc(a.uses, func(u *usage) bool { return u == nil || !u.Plain })
@@ -53,10 +66,23 @@ func (a *attempt) isPlain() bool {
 
 func (a *attempt) mayRunUserCode() bool { return a.foregone == nil && !a.isPlain() }
 
-// mayMindSharing reports whether an attempt could fail only because it shares its transaction with earlier ones.
+// mayMindSharing reports whether a step could have failed only because it shares its transaction with earlier ones.
 //
 // Each of those failures ends a transaction. If every refusal did, a backlog would be taken in short
 // transactions, just when the lane needs long ones to catch up.
-func (a *attempt) mayMindSharing() bool {
+func (a *attempt) mayMindSharing(step int, err error) bool {
+	if a.brokeASteadyCheck(step, err) {
+		return a.uses[step].Clocked
+	}
 	return !a.isPlain() || slices.ContainsFunc(a.uses, func(u *usage) bool { return u.Clocked })
+}
+
+// brokeASteadyCheck reports whether an attempt's first write has broken a check of its own table, before any of the user's code has run.
+func (a *attempt) brokeASteadyCheck(step int, err error) bool {
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	if !ok || failure.Code != checkViolation || failure.Where != "" || step < 0 || step != slices.IndexFunc(a.Steps, writes) {
+		return false
+	}
+	u := a.uses[step]
+	return u != nil && u.SteadyChecks && !u.Rules && !u.readRunsCode()
 }

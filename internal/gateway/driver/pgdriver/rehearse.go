@@ -139,10 +139,8 @@ func (d *Driver) prepareRehearsal(ctx context.Context, conn *pgconn.PgConn, a *a
 
 // rehearse applies an attempt's steps, and returns the record of the last. The caller must roll back.
 func (t *transaction) rehearse(ctx context.Context, a *attempt) ([]byte, error) {
-	s := &stepper{transaction: t, attempt: a, records: map[*usage]*followed{}, rehearsing: true}
-	for _, u := range a.distinct {
-		s.records[u] = &followed{}
-	}
+	s := t.newStepper(a, t)
+	s.rehearsing = true
 	if err := s.read(ctx, a.distinct...); err != nil {
 		return nil, err
 	}

@@ -248,8 +248,8 @@ func exchangeAndReset(ctx context.Context, conn *pgconn.PgConn, queries ...query
 
 // exchangeAndRollBack is exchangeAndReset for a read that runs none of the user's code, unless its table has changed since it was described.
 // A rollback undoes all that such code could leave but advisory locks and sequences' last values, and costs the server far less than a reset.
-func exchangeAndRollBack(ctx context.Context, conn *pgconn.PgConn, read query) error {
-	_, err := exchange(ctx, conn, query{sql: "BEGIN"}, read, query{sql: "ROLLBACK"}, query{sql: "DISCARD SEQUENCES"}, query{sql: unlockAllSQL})
+func exchangeAndRollBack(ctx context.Context, conn *pgconn.PgConn, reads ...query) error {
+	_, err := exchange(ctx, conn, slices.Concat([]query{{sql: "BEGIN"}}, reads, []query{{sql: "ROLLBACK"}, {sql: "DISCARD SEQUENCES"}, {sql: unlockAllSQL}})...)
 	if err != nil && !conn.IsClosed() {
 		_, _ = exchange(ctx, conn, query{sql: "ROLLBACK"}) // or else the pool drops the connection
 	}

@@ -182,6 +182,14 @@ var errSettingDefined = errors.New("an earlier workflow or try may have defined 
 // watchSettings finds the settings that must stay undefined for a transaction to go on, and fails if one is defined already.
 // It returns those of the attempts that may share the session. One of them runs the user's code.
 func (t *transaction) watchSettings(ctx context.Context, attempts []*attempt) ([]*attempt, error) {
+	if err := t.findTraits(ctx, attempts); err != nil {
+		return nil, err
+	}
+	known := &t.notifiers.traits
+	known.undisturbed = known.undisturbed && t.traits.keepsSession
+	if known.undisturbed {
+		return attempts, nil
+	}
 	var settings readSettings
 	if _, err := exchange(ctx, t.conn, t.driver.settingReaders.list(t.conn, &settings)); err != nil {
 		return nil, err
@@ -190,6 +198,10 @@ func (t *transaction) watchSettings(ctx context.Context, attempts []*attempt) ([
 		return nil, errSettingDefined
 	}
 	preparedOn(t.conn).ranUserCode = true
+	if t.traits.keepsSession {
+		known.undisturbed = true
+		return attempts, nil
+	}
 	t.unwatched = settings.areUnwatched()
 	if t.unwatched {
 		return attempts[:1+slices.IndexFunc(attempts, (*attempt).mayRunUserCode)], nil

@@ -76,6 +76,15 @@ func (l *longAttempts) isSlow(steps []driver.Step) (slow, due bool) {
 	return slow, slow && !time.Now().Before(l.due)
 }
 
+// isQuick reports whether an intent's kind has been timed, and has lately taken no more than the ordinary time.
+func (l *longAttempts) isQuick(steps []driver.Step) bool {
+	kind, _ := kindOf(steps)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	k := l.kinds[kind]
+	return k != nil && k.attempts == paceAttempts && k.excess == 0
+}
+
 // lags reports whether a kind is slow. The caller holds mu.
 func (l *longAttempts) lags(k *kindAccount) bool {
 	return k.excess > slowExcess && k.pace > slowFactor*l.quickest.pace
@@ -124,11 +133,11 @@ func (l *longAttempts) charge(steps []driver.Step, took time.Duration) {
 const clockSQL = `SELECT CASE WHEN age > $1::int8 THEN sluice_unexpected()::int ELSE age END
 	FROM (SELECT (date_part('epoch', clock_timestamp() - now()) * 1e6)::int8 AS age OFFSET 0) clock`
 
-// stopwatch times the intents of one pipeline. It asks the server, which sends all of a pipeline's results at once.
+// stopwatch times the groups of one script. It asks the server, which sends all of a script's results at once.
 type stopwatch struct {
 	began    time.Time
 	limit    time.Duration   // on the transaction's age
-	readings []time.Duration // one before each intent, and one after the last
+	readings []time.Duration // one before each group, and one after the last
 }
 
 func (t *transaction) newStopwatch() *stopwatch {
@@ -148,13 +157,15 @@ func (w *stopwatch) read(mayStop bool) query {
 	}}
 }
 
-// charge charges the pipeline's attempts that began. If the pipeline stopped, the last of them took the rest of its time.
-func (w *stopwatch) charge(accounts *longAttempts, attempts []*attempt) {
-	for i, a := range attempts[:min(len(attempts), len(w.readings))] {
+// charge shares out the time of each group that began. If the script stopped, the last of them took the rest of its time.
+func (w *stopwatch) charge(accounts *longAttempts, groups [][]*attempt) {
+	for i, group := range groups[:min(len(groups), len(w.readings))] {
 		took := time.Since(w.began) - (w.readings[i] - w.readings[0])
 		if i+1 < len(w.readings) {
 			took = w.readings[i+1] - w.readings[i]
 		}
-		accounts.charge(a.Steps, took)
+		for _, a := range group {
+			accounts.charge(a.Steps, took/time.Duration(len(group)))
+		}
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/tidwall/gjson"
 
 	"sluice/internal/gateway/driver"
@@ -20,10 +19,11 @@ import (
 )
 
 // stepper applies one intent a statement at a time, and judges each result in the driver. It defines what
-// the steps mean. A plan is only a quicker way to reach the same result when nothing is unexpected.
+// the steps mean. A script (script.go) runs it against a forecast, and sends many intents' statements at once.
 type stepper struct {
 	*transaction
 	*attempt
+	executor   executor
 	step       int // that is being applied, or -1
 	records    map[*usage]*followed
 	seen       sightings
@@ -48,13 +48,22 @@ var (
 	errLockFirst = errors.New("the intent must lock a table before it reads its rows")
 )
 
-// stepwise returns the intent's verdict if that is ACCEPTED or STALE, and otherwise an error and its step.
-// Unless the intent is accepted, the caller must roll back.
-func (t *transaction) stepwise(ctx context.Context, a *attempt) (verdict *wire.Verdict, step int, err error) {
-	s := &stepper{transaction: t, attempt: a, records: map[*usage]*followed{}}
+func (t *transaction) newStepper(a *attempt, executor executor) *stepper {
+	s := &stepper{transaction: t, attempt: a, executor: executor, records: make(map[*usage]*followed, len(a.distinct))}
 	for _, u := range a.distinct {
 		s.records[u] = &followed{}
 	}
+	return s
+}
+
+// send hides the transaction's, so that nothing passes by the stepper's executor.
+func (s *stepper) send(ctx context.Context, queries ...query) (int, error) {
+	return s.executor.send(ctx, queries...)
+}
+
+// decide returns the intent's verdict if that is ACCEPTED or STALE, and otherwise an error and its step.
+// Unless the intent is accepted, the caller must roll back.
+func (s *stepper) decide(ctx context.Context) (verdict *wire.Verdict, step int, err error) {
 	if err := s.timed(false, func() error { return s.readFirst(ctx) }); err != nil {
 		return nil, s.step, err
 	}
@@ -95,10 +104,7 @@ func (s *stepper) applyAll(ctx context.Context) error {
 	}
 	s.step = -1
 	s.outdate()
-	err := s.timed(false, func() error {
-		_, err := s.send(ctx, query{sql: checkConstraintsSQL})
-		return err
-	})
+	err := s.timed(false, func() error { return s.executor.checkConstraints(ctx) })
 	if err == nil && s.readsTwice {
 		err = s.readCommitted(ctx)
 	}
@@ -230,17 +236,15 @@ func (s *stepper) findCommitted(ctx context.Context, apart bool, absent ...*usag
 		return nil, nil
 	}
 	found := make([]stored, len(absent))
-	var queries []query
+	var reads []rowRead
 	for i, u := range absent {
-		queries = append(queries, u.read(noLock, &found[i]))
+		reads = append(reads, rowRead{u, noLock, &found[i]})
 	}
 	var err error
 	if apart {
-		err = s.apart(ctx, s.driver.borrow(ctx, func(conn *pgconn.PgConn) error {
-			return s.driver.withoutLockTimeout(ctx, conn, func() error { return exchangeAndReset(ctx, conn, queries...) })
-		}))
+		err = s.apart(ctx, s.executor.readRowsApart(ctx, reads...))
 	} else {
-		_, err = s.send(ctx, queries...)
+		_, err = s.executor.readRows(ctx, reads...)
 	}
 	i := slices.IndexFunc(found, func(row stored) bool { return row.value != nil })
 	switch {
@@ -298,11 +302,11 @@ func (s *stepper) read(ctx context.Context, uses ...*usage) error {
 	if len(uses) == 0 {
 		return nil
 	}
-	var queries []query
-	for _, u := range uses {
-		queries = append(queries, u.read(u.lock(), &s.records[u].stored))
+	reads := make([]rowRead, len(uses))
+	for i, u := range uses {
+		reads[i] = rowRead{u, u.lock(), &s.records[u].stored}
 	}
-	succeeded, err := s.send(ctx, queries...)
+	succeeded, err := s.executor.readRows(ctx, reads...)
 	for i, u := range uses {
 		if err == nil {
 			err = s.noteRead(ctx, u)
@@ -322,7 +326,7 @@ func (s *stepper) noteRead(ctx context.Context, u *usage) (err error) {
 	if r.value == nil && u.RowSecurity {
 		// A locking read skips the rows that a policy lets the role see but not update.
 		var visible stored
-		if _, err := s.send(ctx, u.read(noLock, &visible), u.read(u.lock(), &r.stored)); err != nil {
+		if _, err := s.executor.readRows(ctx, rowRead{u, noLock, &visible}, rowRead{u, u.lock(), &r.stored}); err != nil {
 			return err
 		}
 		if r.value == nil {
@@ -355,7 +359,8 @@ func (s *stepper) apply(ctx context.Context, step *driver.Step, u *usage) error 
 		if step.Call.Tool.Collection() != "" {
 			clear(s.seen)
 		}
-		return s.call(ctx, step.Call)
+		s.outdate()
+		return s.executor.runCall(ctx, step.Call)
 	}
 	if err := s.refresh(ctx, u); err != nil {
 		return err
@@ -452,27 +457,18 @@ func (s *stepper) blameInsert(ctx context.Context, duplicate error) error {
 
 // write makes a record hold after, and refuses the intent if the database silently did not.
 func (s *stepper) write(ctx context.Context, u *usage, after value) error {
-	r, b := s.records[u], u.build()
+	r := s.records[u]
 	before := r.stored
 	after = u.keepRespelled(before.value, after)
 	var changed []int
-	var q query
-	switch {
-	case before.value == nil && after == nil:
-		return nil
-	case after == nil:
-		q = b.query(u.deleteSQL())
-	case before.value == nil:
-		q = b.query(b.insertSQL(after))
-	default:
+	if before.value != nil && after != nil {
 		changed = u.changes(before.value, after)
-		if len(changed) == 0 {
-			return nil
-		}
-		q = b.query(b.updateSQL(after, changed))
+	}
+	if (before.value == nil) == (after == nil) && len(changed) == 0 {
+		return nil
 	}
 	s.outdate()
-	if _, err := s.send(ctx, q, u.read(noLock, &r.stored)); err != nil {
+	if err := s.executor.writeRow(ctx, rowWrite{u, before.value, after, changed}, &r.stored); err != nil {
 		return err
 	}
 	if err := s.noteRead(ctx, u); err != nil {
@@ -512,20 +508,6 @@ func (s *stepper) ignored(ctx context.Context, u *usage, before stored, after va
 		}
 	}
 	return false, nil
-}
-
-func (s *stepper) call(ctx context.Context, call *driver.Call) error {
-	q, err := s.callQuery(ctx, call)
-	if err != nil {
-		return err
-	}
-	var count int64
-	q.count = &count
-	s.outdate()
-	if _, err := s.send(ctx, q); err != nil {
-		return err
-	}
-	return checkCount(call, count)
 }
 
 // repeatRead runs a SQL read as Send does, in a read-only subtransaction.

@@ -60,6 +60,7 @@ const describeSQL = `SELECT json_build_object(
 	'Triggers', ` + triggersSQL + `,
 	'Plain', ` + plainSQL + `,
 	'Clocked', ` + clockedSQL + `,
+	'SteadyChecks', ` + steadyChecksSQL + `,
 	'MayLockRows', has_any_column_privilege(c.oid, 'UPDATE'),
 	'MayLockTable', has_table_privilege(c.oid, 'UPDATE, DELETE'),
 	'MayDelete', has_table_privilege(c.oid, 'DELETE'),
@@ -93,7 +94,7 @@ type table struct {
 	Ordinary, Unique                     bool
 	Unlogged                             string // the table itself or one of its partitions, if a crash would empty it
 	Rules, RowSecurity, Triggers         bool
-	Plain, Clocked                       bool // see plain.go
+	Plain, Clocked, SteadyChecks         bool // see plain.go
 	MayLockRows, MayLockTable, MayDelete bool
 	Alias                                string // another collection that has some of the same rows
 	All                                  []*column
@@ -107,6 +108,7 @@ type table struct {
 	described    time.Time
 	folding      atomic.Pointer[folding] // once the lane has asked for it
 	manySQL      string                  // see readMany
+	restless     atomic.Int32            // see restlessIntents
 	fragments
 }
 

@@ -19,6 +19,8 @@ const (
 	// maxSubtransactions keeps a transaction within the 64 subtransactions that a snapshot can list.
 	// Beyond that, every session of the database must look in pg_subtrans to see what is visible.
 	maxSubtransactions = 60
+	// maxUnfolded bounds a transaction's intents, and so the time for which their rows stay locked.
+	maxUnfolded = 256
 	// maxReported bounds the bytes of rows in one batch's verdicts, which go into the log.
 	maxReported = 256 << 10
 
@@ -35,8 +37,7 @@ type transaction struct {
 	// restoreModes undoes checkConstraintsSQL, which would otherwise outlast its intent
 	// and refuse a successor that relies on a deferred constraint.
 	restoreModes []query
-	pending      []query // control statements, which go with the next round trip
-	guesses      map[*usage]*stored
+	pending      []query    // control statements, which go with the next round trip
 	notifiers    *notifiers // see notify.go
 	typeChecks   []query    // before and after its intents, if those run the user's code (types.go)
 	undefined    string     // the names of the settings that it watches, with spaces between them (settings.go)
@@ -48,8 +49,15 @@ type transaction struct {
 	waiting   *turn    // of the attempt that is being applied, or nil
 	won       lockName // that a turn has got
 
-	verdicts []*wire.Verdict
-	reported int
+	// See script.go.
+	early        *earlyRead // or nil
+	forecast     map[rowName]stored
+	traits       codeTraits
+	scriptLength int
+
+	verdicts        []*wire.Verdict
+	reported        int
+	subtransactions int // that its accepted intents may have made
 }
 
 // attempt is an intent on its way through one transaction.
@@ -57,7 +65,7 @@ type attempt struct {
 	driver.Intent
 	tries
 	uses, distinct []*usage
-	plan           *plan         // nil if it must be applied stepwise
+	surprises      int           // how many scripts have ended at it
 	foregone       *wire.Verdict // if it is decided without being applied
 	tried          bool          // it has been applied stepwise in this transaction
 	userSteps      int           // how many of its steps run the user's code
@@ -116,6 +124,10 @@ func (t *transaction) send(ctx context.Context, queries ...query) (int, error) {
 	control := len(t.pending)
 	succeeded, err := t.exchange(ctx, append(t.pending, queries...))
 	t.pending = nil
+	if errors.Is(err, errCodeChanged) {
+		t.notifiers.traits.codeTraits = codeTraits{} // for this version, in case that it is an intent which changes it
+		return 0, err
+	}
 	if succeeded < control && !errors.Is(err, errAgedSession) && !errors.Is(err, errCancelUnseen) {
 		return 0, controlError{err}
 	}
@@ -133,14 +145,6 @@ func (t *transaction) exchange(ctx context.Context, queries []query) (succeeded 
 	return succeeded, err
 }
 
-// afterPlan returns the statements that follow an intent's plan in its pipeline.
-func (t *transaction) afterPlan(a *attempt) []query {
-	if a.isPlain() {
-		return []query{{sql: "RELEASE intent"}, {sql: "SAVEPOINT intent"}}
-	}
-	return append([]query{{sql: checkConstraintsSQL}}, t.keep()...)
-}
-
 // keep returns the statements that follow an accepted intent.
 //
 // It resets the session. Even a row with no trigger can run the user's code, through a default, a check, a domain,
@@ -151,13 +155,21 @@ func (t *transaction) keep() []query {
 }
 
 // rollBack resets the session too, since advisory locks and a sequence's last value outlast a rollback.
+// It does nothing if the pending statements already leave the savepoint empty.
 func (t *transaction) rollBack() {
-	t.pending = append(append(t.pending, query{sql: "ROLLBACK TO intent"}), t.reset(false)...)
+	if !slices.ContainsFunc(t.pending, func(q query) bool { return q.sql == "ROLLBACK TO intent" || q.sql == "SAVEPOINT intent" }) {
+		t.pending = append(append(t.pending, query{sql: "ROLLBACK TO intent"}), t.reset(false)...)
+	}
 }
 
 func (t *transaction) reset(accepted bool) []query {
+	return t.resetAndThen(func() { t.notifiers.endAttempt(accepted) })
+}
+
+// resetAndThen calls ended when the server has got that far.
+func (t *transaction) resetAndThen(ended func()) []query {
 	limits := t.limits() // the first of which returns a row
-	limits[0].onRow = func([]pgconn.FieldDescription, [][]byte) { t.notifiers.endAttempt(accepted) }
+	limits[0].onRow = func([]pgconn.FieldDescription, [][]byte) { ended() }
 	if t.plain {
 		return limits
 	}
@@ -187,7 +199,7 @@ func (t *transaction) admit(ctx context.Context, intents []driver.Intent) (attem
 		}
 		return described, err
 	}
-	subtransactions, notified := 0, false
+	notified := false
 	for _, intent := range intents {
 		a := &attempt{Intent: intent}
 		if last := t.driver.putOff.Load(); len(attempts) == 0 && last != nil && last.id == intent.ID {
@@ -210,8 +222,7 @@ func (t *transaction) admit(ctx context.Context, intents []driver.Intent) (attem
 		if a.foregone == nil {
 			a.foregone = cmp.Or(t.admitBeside(a), t.admitSlow(a))
 		}
-		subtransactions += a.subtransactions()
-		if (subtransactions > maxSubtransactions || a.readsTwice) && len(attempts) > 0 {
+		if len(attempts) >= maxUnfolded || a.readsTwice && len(attempts) > 0 {
 			break
 		}
 		notifies := t.mayNotify(a)
@@ -234,9 +245,16 @@ func (t *transaction) admitSlow(a *attempt) *wire.Verdict {
 	return nil
 }
 
-// subtransactions allows for the intent's savepoint, and for an exception block in each trigger or statement.
-func (a *attempt) subtransactions() int {
-	n := 1
+// hasRoomFor reports whether an attempt fits within maxSubtransactions, after so many more.
+func (t *transaction) hasRoomFor(a *attempt, more int) bool {
+	return t.subtransactions+more+1+t.handlersOf(a) <= maxSubtransactions
+}
+
+// handlersOf allows for an exception block in each of an attempt's triggers and statements.
+func (t *transaction) handlersOf(a *attempt) (n int) {
+	if t.traits.handlesNothing {
+		return 0
+	}
 	for i, u := range a.uses {
 		if u == nil && a.Steps[i].Result == nil || u != nil && u.Triggers && record.Writes(a.Steps[i].Op) {
 			n++
@@ -253,24 +271,20 @@ func (t *transaction) decide(ctx context.Context, attempts []*attempt) error {
 	}
 	defer func() { t.lockLimit = nil }() // a cancellation would end the COMMIT's wait for a standby
 	t.plain = !slices.ContainsFunc(attempts, func(a *attempt) bool { return !a.isPlain() })
+	defer t.confirmTraits()
+	t.scriptLength, t.subtransactions = longScript, 0
 	t.pending = slices.Concat(t.pending, t.typeChecks, []query{{sql: "SAVEPOINT intent"}}, t.limits())
-	if err := t.guess(ctx, attempts); err != nil {
+	if err := t.readAhead(ctx, attempts); err != nil {
 		return err
 	}
 	for _, a := range attempts {
 		t.driver.long.expect(a.Steps)
-		if a.foregone == nil && !a.long && a.userSteps <= maxPipelinedCalls && !t.mayCatchCancels(a) {
-			a.plan = t.driver.planOf(a, t.guesses)
-		}
-		if t.mayDefineASetting(a) {
-			a.plan = nil // in a pipeline, its successor would run before its settings are looked at
-		}
 	}
 	for len(t.verdicts) < len(attempts) {
-		if len(t.verdicts) > 0 && time.Since(t.began) > maxBatchTime {
+		next := attempts[len(t.verdicts)]
+		if len(t.verdicts) > 0 && (time.Since(t.began) > maxBatchTime || !t.hasRoomFor(next, 0)) {
 			return nil
 		}
-		next := attempts[len(t.verdicts)]
 		if defined, err := t.hasDefinedASetting(ctx, next); err != nil {
 			return err
 		} else if defined {
@@ -288,47 +302,10 @@ func (t *transaction) decide(ctx context.Context, attempts []*attempt) error {
 	return nil
 }
 
-// guess reads the records that are overwritten without a get, so that a plan can choose between INSERT and UPDATE.
-func (t *transaction) guess(ctx context.Context, attempts []*attempt) error {
-	var queries []query
-	var read []*usage
-	for _, a := range attempts {
-		if t.mayDefineASetting(a) {
-			continue // it gets no plan, and the read would run its table's policies
-		}
-		for _, u := range a.distinct {
-			first := &a.Steps[u.firstStep]
-			overwrites := first.Op.Kind == wire.Op_PUT || first.Op.Kind == wire.Op_DELETE
-			if overwrites && !first.Exact && !t.isBlocked(a) {
-				t.guesses[u] = &stored{}
-				queries, read = append(queries, u.read(noLock, t.guesses[u])), append(read, u)
-			}
-		}
-	}
-	if len(queries) == 0 {
-		return nil
-	}
-	succeeded, err := t.send(ctx, queries...)
-	for i, u := range read {
-		if i >= succeeded || t.guesses[u].spelling != u.id {
-			delete(t.guesses, u) // the intent meets the same trouble stepwise
-		}
-	}
-	if err != nil && causeOf(err) == causeSession {
-		return err
-	}
-	t.rollBack() // even after success, since the reads have run the tables' policies
-	return nil
-}
-
-// advance decides the first of the attempts or prepares its next attempt, and pipelines as many of the others as it
-// can.
+// advance decides the first of the attempts or prepares its next try, and decides as many of the others as fit in one script.
 func (t *transaction) advance(ctx context.Context, attempts []*attempt) error {
-	var queries []query
-	var starts, ends []int // of each attempt's queries
-	var sent []*attempt
-	watch := t.newStopwatch()
-	for _, a := range attempts {
+	s := t.newScript(len(attempts))
+	for _, a := range attempts[:min(len(attempts), t.scriptLength)] {
 		if a.foregone == nil {
 			a.foregone = t.turnAwayIfBlocked(a)
 		}
@@ -336,59 +313,17 @@ func (t *transaction) advance(ctx context.Context, attempts []*attempt) error {
 		if a.foregone == nil && !a.keepsTurn && slow && !due && !a.long {
 			a.foregone = busyWithSlowIntents()
 		}
-		if a.foregone == nil && (a.plan == nil || a.turn != nil) {
+		if !s.add(ctx, a) || a.foregone == nil && slow { // its time decides whether the next slow intent is due
 			break
 		}
-		if a.foregone == nil {
-			queries, sent = append(queries, watch.read(len(sent) > 0)), append(sent, a)
-		}
-		starts = append(starts, len(queries))
-		if a.foregone == nil {
-			queries = append(append(queries, a.plan.queries...), t.afterPlan(a)...)
-		}
-		ends = append(ends, len(queries))
-		if a.foregone == nil && slow {
-			break // its time decides whether the next slow intent is due
-		}
 	}
-	if len(starts) == 0 {
-		return t.advanceStepwise(ctx, attempts[0], attempts[1:])
+	if len(s.entries) == 0 {
+		return t.advanceStepwise(ctx, attempts[0])
 	}
-	succeeded, err := 0, error(nil)
-	if len(queries) > 0 {
-		succeeded, err = t.send(ctx, append(queries, watch.read(false))...)
-	}
-	if err != nil && causeOf(err) == causeSession {
-		return err
-	}
-	watch.charge(&t.driver.long, sent)
-	for i, a := range attempts[:len(starts)] {
-		switch done := succeeded - starts[i]; {
-		case a.foregone != nil:
-			t.conclude(a, a.foregone)
-		case succeeded >= ends[i]:
-			t.conclude(a, t.accepted(a))
-		case done < 0 && hasCode(err, guardFailed): // the stopwatch stopped the pipeline before this intent
-			t.rollBack()
-			return nil
-		case done < 0 || done > len(a.plan.queries) || done == len(a.plan.queries) && a.isPlain():
-			return controlError{err}
-		case hasCode(err, guardFailed) || hasCode(err, uniqueViolation) || causeOf(err) == causeIntent && (a.plan.guessed || a.plan.indirect):
-			// The error may be the plan's own. It may insert a row that an earlier intent has inserted since, and be turned
-			// down by a trigger that an update would pass. Or the user's code may have changed the search path under its guards.
-			t.rollBack()
-			a.plan = nil
-			return nil
-		default:
-			step := append(a.plan.steps, -1)[done]
-			a.plan = nil
-			return t.fail(a, step, err)
-		}
-	}
-	return err
+	return s.perform(ctx)
 }
 
-func (t *transaction) advanceStepwise(ctx context.Context, a *attempt, later []*attempt) error {
+func (t *transaction) advanceStepwise(ctx context.Context, a *attempt) error {
 	if a.long && !a.keepsTurn && !t.driver.long.request(a.Steps) {
 		t.conclude(a, busyWithSlowIntents())
 		return nil
@@ -402,12 +337,11 @@ func (t *transaction) advanceStepwise(ctx context.Context, a *attempt, later []*
 	}
 	if verdict.Kind == wire.Verdict_ACCEPTED {
 		t.pending = append(t.pending, t.keep()...)
+		t.subtransactions += 1 + t.handlersOf(a)
 	} else {
 		t.rollBack()
-		for _, row := range verdict.Rows {
-			dropFailingPlans(later, row)
-		}
 	}
+	t.learn(a, verdict)
 	t.conclude(a, verdict)
 	return nil
 }
@@ -421,7 +355,7 @@ func (t *transaction) applyStepwise(ctx context.Context, a *attempt) (*wire.Verd
 		t.pending = append(t.pending, query{sql: waitForLocksSQL})
 	}
 	a.tried, t.waiting = true, a.turn
-	verdict, step, err := t.stepwise(ctx, a)
+	verdict, step, err := t.newStepper(a, t).decide(ctx)
 	t.waiting = nil
 	if a.turn == nil {
 		t.driver.long.charge(a.Steps, time.Since(began))
@@ -500,7 +434,7 @@ func (t *transaction) fail(a *attempt, step int, err error) error {
 		a.long = true
 	case cause == causeTransient && !a.failedBefore && !ranOutOfTime(err):
 		a.failedBefore = true
-	case cause == causeIntent && t.hasAccepted() && a.mayMindSharing():
+	case cause == causeIntent && t.hasAccepted() && a.mayMindSharing(step, err):
 		// The intents of a transaction share its now() and its id. So a history whose key is (k, now()) turns down the second
 		// that updates k, although it would take the two in either order.
 		t.rollBack()
@@ -526,20 +460,6 @@ func (t *transaction) conclude(a *attempt, verdict *wire.Verdict) {
 	default:
 		t.driver.starved.forget(a.Steps, t.won)
 	}
-}
-
-func (t *transaction) accepted(a *attempt) *wire.Verdict {
-	verdict := &wire.Verdict{Kind: wire.Verdict_ACCEPTED}
-	for _, u := range a.distinct {
-		v, written := a.plan.written[u]
-		if !written || a.plan.indirect {
-			continue
-		}
-		if text, err := u.encode(v); err == nil {
-			t.report(verdict, u, text)
-		}
-	}
-	return verdict
 }
 
 // report adds a row to a verdict if there is room. Gateways load those that are left out.

@@ -93,7 +93,9 @@ func (s *stepper) putWithoutUndoing(ctx context.Context, u *usage, written []byt
 
 // tryPut returns the record as a put would leave it.
 func (s *stepper) tryPut(ctx context.Context, u *usage, written []byte) ([]byte, error) {
-	s.pending = append(s.pending, query{sql: "SAVEPOINT trying"})
+	if _, err := s.send(ctx, query{sql: "SAVEPOINT trying"}); err != nil {
+		return nil, err
+	}
 	if err := s.put(ctx, u, written); err != nil {
 		return nil, err
 	}

@@ -143,6 +143,16 @@ func (u *usage) changes(from, to value) (columns []int) {
 	return columns
 }
 
+// given returns those of the columns that v has a member for.
+func given(v value, columns []int) (given []int) {
+	for _, i := range columns {
+		if v[i] != "" {
+			given = append(given, i)
+		}
+	}
+	return given
+}
+
 // runsUserCode reports whether a step may do more than read or write its own row. u is nil for a call.
 // A delete may cascade to other tables, and to their triggers.
 func runsUserCode(step *driver.Step, u *usage) bool {
