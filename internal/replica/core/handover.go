@@ -175,12 +175,15 @@ func (s successor) beats(other successor) bool {
 	if better := health.MuchWorse(other.delay, s.delay); better || health.MuchWorse(s.delay, other.delay) {
 		return better
 	}
+	if s.health.Slow() != other.health.Slow() {
+		return other.health.Slow()
+	}
 	return cmp.Or(cmp.Compare(s.done(), other.done()), cmp.Compare(s.match, other.match)) > 0
 }
 
 // servesBetter reports whether s is much quicker than this replica, hears it, and could start at once.
 func (n *Node) servesBetter(s successor) bool {
-	return health.MuchWorse(n.delay(), s.delay) && !s.health.Slow() && s.hello.Leader == n.cfg.ID &&
+	return health.MuchWorse(n.delay(), s.delay) && s.hello.Leader == n.cfg.ID &&
 		n.log.bytes(s.done(), n.applied.Index) < n.cfg.Limits.Lag
 }
 

@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"sluice/internal/replica/health"
 )
 
 // TickEvery is how often Tick should be called.
@@ -118,6 +120,9 @@ func (n *Node) changeState(state raft.SoftState) {
 		n.handoverEnd = min(n.handoverEnd, n.clock)
 	}
 	n.state = state
+	if n.isLeader() {
+		n.verdict = health.Verdict{} // or on probation it would hand over at the first slow moment
+	}
 }
 
 // Lost says that a peer's connection was closed, which is quicker news of a

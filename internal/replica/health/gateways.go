@@ -21,7 +21,7 @@ type Ping struct {
 
 // Reach is how well the central gateways reach a replica. It is the answer to a Ping.
 type Reach struct {
-	Gateways uint32
+	Gateways, Sick uint32
 	// Delay is the least that half of them are within. So at most half can be much worse, and one never speaks for the rest.
 	Delay time.Duration
 }
@@ -49,20 +49,27 @@ func (g *Gateways) Last(gateway uint64) Ping { return g.last[gateway].Ping }
 func (g *Gateways) Reach(now time.Duration) Reach {
 	maps.DeleteFunc(g.last, func(_ uint64, h heard) bool { return now-h.at >= forgetAfter+h.Delay })
 	var delays []time.Duration
+	var sick uint32
 	for _, h := range g.last {
-		if !h.Local {
-			delays = append(delays, max(h.Delay, now-h.at-Pause(1)))
+		if h.Local {
+			continue
+		}
+		delays = append(delays, max(h.Delay, now-h.at-Pause(1)))
+		if h.State == Sick {
+			sick++
 		}
 	}
 	if len(delays) == 0 {
 		return Reach{}
 	}
-	return Reach{uint32(len(delays)), median(delays)}
+	return Reach{uint32(len(delays)), sick, median(delays)}
 }
 
-// JudgeGateway takes the leader's answer to a gateway's Ping. A gateway that is the only one left is Well at once.
+// JudgeGateway takes the leader's answer to a gateway's Ping. No probation may keep most of the gateways out. Otherwise:
+//
+//	A has recovered, and is on probation     B falls sick or dies, and a load balancer has nobody left
 func (v *Verdict) JudgeGateway(now time.Duration, own Ping, all Reach) {
-	if all.Gateways == 0 || all.Gateways == 1 && !own.Local && all.Delay >= own.Delay {
+	if all.Gateways == 0 || all.Sick > all.Gateways/2 && !MuchWorse(own.Delay, all.Delay) {
 		*v = Verdict{}
 		return
 	}
