@@ -84,8 +84,12 @@ func TestADrainGivesBackAnUnsentCallOnceItsAttemptHasEnded(t *testing.T) {
 	must(err)
 	attempt, _, err := g.Begin(stream, &api.BeginRequest{Workflow: "w", Attempt: 1, Lease: lease.Id}, nil)
 	must(err)
+	mayMove := attempt.MayMove()
 	call, err := attempt.Accept(&api.CallRequest{Tool: "bump", ArgumentsJson: "{}"})
 	must(err)
+	if !mayMove || attempt.MayMove() {
+		t.Errorf("it may move before the call: %v, and with it: %v", mayMove, attempt.MayMove())
+	}
 	if _, err := attempt.Answer(stream, call); err == nil {
 		t.Fatal("the call was answered")
 	}
