@@ -141,7 +141,7 @@ func (n *Node) considerHandOver() {
 	case n.clock < n.handoverEnd:
 	case n.stopping:
 		n.Stop()
-	case n.health.Slow() && n.clock >= n.handoverEnd+stuckAfter && n.handOver("it is sick", n.servesBetter):
+	case n.health.Slow() && n.clock >= n.handoverEnd+stuckAfter && !n.excused() && n.handOver("it is sick", n.servesBetter):
 		n.yields, n.yielded = n.yields+1, n.lastTick
 		if n.delay() < health.Unusable {
 			n.health.Excuses = min(n.delay(), maxExcuse)

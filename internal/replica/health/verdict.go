@@ -14,7 +14,7 @@ const (
 )
 
 // MuchWorse reports whether a node's delay is enough worse than another's to be worth a move.
-func MuchWorse(own, other time.Duration) bool { return own > margin }
+func MuchWorse(own, other time.Duration) bool { return own > factor*other+margin }
 
 // State is what is thought of a node.
 type State uint8
