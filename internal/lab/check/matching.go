@@ -63,16 +63,27 @@ func (c *checker) match(k *key) {
 
 // search reports whether the ends of both lists can be reached from a cut.
 func (m *matching) search(from cut) bool {
-	for to := range m.successors(from) {
-		if _, tried := m.previous[to]; tried {
-			continue
-		}
-		m.reach(from, to)
-		if m.search(to) {
-			return true
+	for at := from; at != (cut{len(m.uses), len(m.log)}); {
+		switch next, found := m.untried(at); {
+		case found:
+			m.reach(at, next)
+			at = next
+		case at == from:
+			return false
+		default:
+			at = m.previous[at]
 		}
 	}
-	return from == cut{len(m.uses), len(m.log)}
+	return true
+}
+
+func (m *matching) untried(from cut) (_ cut, found bool) {
+	for to := range m.successors(from) {
+		if _, tried := m.previous[to]; !tried {
+			return to, true
+		}
+	}
+	return cut{}, false
 }
 
 func (m *matching) reach(from, to cut) {
