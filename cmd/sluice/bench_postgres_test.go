@@ -15,9 +15,17 @@ import (
 )
 
 func TestBenchKeepsEveryPromiseOnADatabaseThatRefusesAndIsKilled(t *testing.T) {
-	dir := t.TempDir()
-	binary, out := testbuild.Sluice(t), filepath.Join(dir, "run")
-	bench := exec.CommandContext(t.Context(), binary, "bench", "testdata/postgres-kill.toml", "--inventory", "postgres", "--seed", "1", "--out", out)
+	benchOnPostgres(t, "testdata/postgres-kill.toml")
+}
+
+func TestBenchKeepsEveryPromiseOnTwoDatabasesThatLoseAZoneAndAPrimary(t *testing.T) {
+	t.Parallel()
+	benchOnPostgres(t, "testdata/two-databases.toml")
+}
+
+func benchOnPostgres(t *testing.T, file string) {
+	binary, out := testbuild.Sluice(t), filepath.Join(t.TempDir(), "run")
+	bench := exec.CommandContext(t.Context(), binary, "bench", file, "--inventory", "postgres", "--seed", "1", "--out", out)
 	if output, err := bench.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %v\n%s", bench, err, output)
 	}

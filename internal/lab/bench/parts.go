@@ -113,7 +113,11 @@ func (ps *parts) sample() history.Sample {
 }
 
 func (ps *parts) counts(context.Context) (all []history.ProcessCounts) {
-	ps.each(func(p *part) { all = append(all, p.Process) })
+	ps.each(func(p *part) {
+		if p.Process.Role != string(cluster.Database) { // PostgreSQL's work shows only in its machine's busy cores.
+			all = append(all, p.Process)
+		}
+	})
 	return all
 }
 
