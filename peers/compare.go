@@ -45,7 +45,7 @@ func (c comparison) validate() error {
 	if w.Duration() <= w.Warmup {
 		return fmt.Errorf("--for must be longer than the workload's warm-up of %v", w.Warmup)
 	}
-	if !bench.RunsInParts(w) {
+	if len(w.Databases())+len(w.Outsiders) > 0 {
 		return errors.New("the peers cannot run a workload with PostgreSQL or outsiders")
 	}
 	return saga.Supports(w)
