@@ -9,7 +9,24 @@ var reactionsToSickness = []string{"replica: handed over for being sick", "gatew
 
 func TestSeedsWithSickNodes(t *testing.T) {
 	t.Parallel()
-	play(t, seedsFrom(FirstSeedWithSickNodes, 24), nil).mustReach(t, reactionsToSickness...)
+	play(t, seedsFrom(FirstSeedWithSickNodes, 24), nil)
+}
+
+// Few seeds have several gateways, one of which is slow for long enough while it has workers. This plan does on any dice.
+func TestWorkLeavesSickNodes(t *testing.T) {
+	t.Parallel()
+	p := calmPlan(2 * ms)
+	p.Replicas, p.Gateways, p.Workers, p.Pings, p.FaultGap = 3, 2, 3, true, 8*time.Second
+	p.Workflows, p.Steps, p.Tools, p.Storm = 24, 2, []string{"get", "restock"}, 30*time.Second
+	for fault, reactions := range map[string][]string{
+		"node is starved": reactionsToSickness, "node's packets are late": reactionsToSickness,
+		"replica is hidden from the gateways": reactionsToSickness[:1],
+	} {
+		t.Run(fault, func(t *testing.T) {
+			p.Faults = []string{fault}
+			play(t, seedsFrom(0, 5), func(drawn *plan) { *drawn = p }).mustReach(t, reactions...)
+		})
+	}
 }
 
 func TestNothingMovesWhileAllNodesAreEquallySlow(t *testing.T) {
