@@ -660,6 +660,61 @@ func (Event_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_api_sluice_proto_rawDescGZIP(), []int{68, 0}
 }
 
+type Owed_State int32
+
+const (
+	Owed_STATE_UNSPECIFIED Owed_State = 0
+	Owed_FOLLOWING         Owed_State = 1 // an earlier effect must be delivered first
+	Owed_QUEUED            Owed_State = 2 // in its service's backlog
+	Owed_SENDING           Owed_State = 3 // a relay has it, and may be waiting for its service's rate or recovery
+	Owed_POSTPONED         Owed_State = 4 // until its next try
+)
+
+// Enum value maps for Owed_State.
+var (
+	Owed_State_name = map[int32]string{
+		0: "STATE_UNSPECIFIED",
+		1: "FOLLOWING",
+		2: "QUEUED",
+		3: "SENDING",
+		4: "POSTPONED",
+	}
+	Owed_State_value = map[string]int32{
+		"STATE_UNSPECIFIED": 0,
+		"FOLLOWING":         1,
+		"QUEUED":            2,
+		"SENDING":           3,
+		"POSTPONED":         4,
+	}
+)
+
+func (x Owed_State) Enum() *Owed_State {
+	p := new(Owed_State)
+	*p = x
+	return p
+}
+
+func (x Owed_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Owed_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_sluice_proto_enumTypes[10].Descriptor()
+}
+
+func (Owed_State) Type() protoreflect.EnumType {
+	return &file_api_sluice_proto_enumTypes[10]
+}
+
+func (x Owed_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Owed_State.Descriptor instead.
+func (Owed_State) EnumDescriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{77, 0}
+}
+
 type ResolveRequest_Action int32
 
 const (
@@ -713,11 +768,11 @@ func (x ResolveRequest_Action) String() string {
 }
 
 func (ResolveRequest_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[10].Descriptor()
+	return file_api_sluice_proto_enumTypes[11].Descriptor()
 }
 
 func (ResolveRequest_Action) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[10]
+	return &file_api_sluice_proto_enumTypes[11]
 }
 
 func (x ResolveRequest_Action) Number() protoreflect.EnumNumber {
@@ -726,7 +781,7 @@ func (x ResolveRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ResolveRequest_Action.Descriptor instead.
 func (ResolveRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{78, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{81, 0}
 }
 
 type ApprovalDecision_Kind int32
@@ -762,11 +817,11 @@ func (x ApprovalDecision_Kind) String() string {
 }
 
 func (ApprovalDecision_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[11].Descriptor()
+	return file_api_sluice_proto_enumTypes[12].Descriptor()
 }
 
 func (ApprovalDecision_Kind) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[11]
+	return &file_api_sluice_proto_enumTypes[12]
 }
 
 func (x ApprovalDecision_Kind) Number() protoreflect.EnumNumber {
@@ -775,7 +830,7 @@ func (x ApprovalDecision_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ApprovalDecision_Kind.Descriptor instead.
 func (ApprovalDecision_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{93, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{96, 0}
 }
 
 type ListHistoryRequest_State int32
@@ -817,11 +872,11 @@ func (x ListHistoryRequest_State) String() string {
 }
 
 func (ListHistoryRequest_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[12].Descriptor()
+	return file_api_sluice_proto_enumTypes[13].Descriptor()
 }
 
 func (ListHistoryRequest_State) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[12]
+	return &file_api_sluice_proto_enumTypes[13]
 }
 
 func (x ListHistoryRequest_State) Number() protoreflect.EnumNumber {
@@ -830,7 +885,7 @@ func (x ListHistoryRequest_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ListHistoryRequest_State.Descriptor instead.
 func (ListHistoryRequest_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{95, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{98, 0}
 }
 
 type HistoryDelivery_Result int32
@@ -872,11 +927,11 @@ func (x HistoryDelivery_Result) String() string {
 }
 
 func (HistoryDelivery_Result) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[13].Descriptor()
+	return file_api_sluice_proto_enumTypes[14].Descriptor()
 }
 
 func (HistoryDelivery_Result) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[13]
+	return &file_api_sluice_proto_enumTypes[14]
 }
 
 func (x HistoryDelivery_Result) Number() protoreflect.EnumNumber {
@@ -885,7 +940,7 @@ func (x HistoryDelivery_Result) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HistoryDelivery_Result.Descriptor instead.
 func (HistoryDelivery_Result) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{103, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{106, 0}
 }
 
 // Welcome tells a worker what it may call.
@@ -6415,16 +6470,18 @@ func (x *Gateway) GetSick() bool {
 }
 
 type ServiceStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Owed          uint64                 `protobuf:"varint,2,opt,name=owed,proto3" json:"owed,omitempty"`                                // effects and compensations in the outbox
-	InFlight      uint64                 `protobuf:"varint,3,opt,name=in_flight,json=inFlight,proto3" json:"in_flight,omitempty"`        // requests that relays are working on
-	Postponed     uint64                 `protobuf:"varint,90,opt,name=postponed,proto3" json:"postponed,omitempty"`                     // those of owed that have failed, and wait for their next send
-	MayBeOwed     uint64                 `protobuf:"varint,910,opt,name=may_be_owed,json=mayBeOwed,proto3" json:"may_be_owed,omitempty"` // the reversible calls of open attempts, and the held calls of those that have asked to commit
-	SlowedTo      float64                `protobuf:"fixed64,1190,opt,name=slowed_to,json=slowedTo,proto3" json:"slowed_to,omitempty"`    // requests a second, if its 429s have slowed it, and otherwise 0
-	Paused        bool                   `protobuf:"varint,1191,opt,name=paused,proto3" json:"paused,omitempty"`                         // it takes no request, as when a quota is used up, and so gets one at a time
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Owed           uint64                 `protobuf:"varint,2,opt,name=owed,proto3" json:"owed,omitempty"`                                // effects and compensations in the outbox
+	InFlight       uint64                 `protobuf:"varint,3,opt,name=in_flight,json=inFlight,proto3" json:"in_flight,omitempty"`        // requests that relays are working on
+	Postponed      uint64                 `protobuf:"varint,90,opt,name=postponed,proto3" json:"postponed,omitempty"`                     // those of owed that have failed, and wait for their next send
+	MayBeOwed      uint64                 `protobuf:"varint,910,opt,name=may_be_owed,json=mayBeOwed,proto3" json:"may_be_owed,omitempty"` // the reversible calls of open attempts, and the held calls of those that have asked to commit
+	SlowedTo       float64                `protobuf:"fixed64,1190,opt,name=slowed_to,json=slowedTo,proto3" json:"slowed_to,omitempty"`    // requests a second, if its 429s have slowed it, and otherwise 0
+	Paused         bool                   `protobuf:"varint,1191,opt,name=paused,proto3" json:"paused,omitempty"`                         // it takes no request, as when a quota is used up, and so gets one at a time
+	LastError      string                 `protobuf:"bytes,1192,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`   // of any gateway's request within the last hour
+	LastErrorAgoMs int64                  `protobuf:"varint,1193,opt,name=last_error_ago_ms,json=lastErrorAgoMs,proto3" json:"last_error_ago_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ServiceStatus) Reset() {
@@ -6504,6 +6561,20 @@ func (x *ServiceStatus) GetPaused() bool {
 		return x.Paused
 	}
 	return false
+}
+
+func (x *ServiceStatus) GetLastError() string {
+	if x != nil {
+		return x.LastError
+	}
+	return ""
+}
+
+func (x *ServiceStatus) GetLastErrorAgoMs() int64 {
+	if x != nil {
+		return x.LastErrorAgoMs
+	}
+	return 0
 }
 
 type GetActivityRequest struct {
@@ -7303,6 +7374,212 @@ func (x *Wait) GetFrontier() string {
 	return ""
 }
 
+type ListOwedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Workflow      string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOwedRequest) Reset() {
+	*x = ListOwedRequest{}
+	mi := &file_api_sluice_proto_msgTypes[75]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOwedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOwedRequest) ProtoMessage() {}
+
+func (x *ListOwedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_sluice_proto_msgTypes[75]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOwedRequest.ProtoReflect.Descriptor instead.
+func (*ListOwedRequest) Descriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{75}
+}
+
+func (x *ListOwedRequest) GetWorkflow() string {
+	if x != nil {
+		return x.Workflow
+	}
+	return ""
+}
+
+type ListOwedResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its effects that are neither delivered nor parked. An undo that still waits for its turn is left out.
+	Owed []*Owed `protobuf:"bytes,1,rep,name=owed,proto3" json:"owed,omitempty"`
+	// The services that are slowed or have failed lately. Once the workflow has ended, only those to which it owes something.
+	Services      []*ServiceStatus `protobuf:"bytes,2,rep,name=services,proto3" json:"services,omitempty"`
+	Missing       []string         `protobuf:"bytes,3,rep,name=missing,proto3" json:"missing,omitempty"` // the homes that did not answer
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOwedResponse) Reset() {
+	*x = ListOwedResponse{}
+	mi := &file_api_sluice_proto_msgTypes[76]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOwedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOwedResponse) ProtoMessage() {}
+
+func (x *ListOwedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_sluice_proto_msgTypes[76]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOwedResponse.ProtoReflect.Descriptor instead.
+func (*ListOwedResponse) Descriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{76}
+}
+
+func (x *ListOwedResponse) GetOwed() []*Owed {
+	if x != nil {
+		return x.Owed
+	}
+	return nil
+}
+
+func (x *ListOwedResponse) GetServices() []*ServiceStatus {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
+func (x *ListOwedResponse) GetMissing() []string {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
+}
+
+type Owed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Effect        uint64                 `protobuf:"varint,1,opt,name=effect,proto3" json:"effect,omitempty"`
+	Round         uint32                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"` // as in Parked
+	Service       string                 `protobuf:"bytes,3,opt,name=service,proto3" json:"service,omitempty"`
+	Tool          string                 `protobuf:"bytes,4,opt,name=tool,proto3" json:"tool,omitempty"` // empty for writes to a record
+	Compensation  bool                   `protobuf:"varint,5,opt,name=compensation,proto3" json:"compensation,omitempty"`
+	State         Owed_State             `protobuf:"varint,6,opt,name=state,proto3,enum=sluice.v1.Owed_State" json:"state,omitempty"`
+	FailedTries   uint32                 `protobuf:"varint,7,opt,name=failed_tries,json=failedTries,proto3" json:"failed_tries,omitempty"` // as of when a relay last handed it back, which one does from the third
+	LastError     string                 `protobuf:"bytes,8,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Owed) Reset() {
+	*x = Owed{}
+	mi := &file_api_sluice_proto_msgTypes[77]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Owed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Owed) ProtoMessage() {}
+
+func (x *Owed) ProtoReflect() protoreflect.Message {
+	mi := &file_api_sluice_proto_msgTypes[77]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Owed.ProtoReflect.Descriptor instead.
+func (*Owed) Descriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{77}
+}
+
+func (x *Owed) GetEffect() uint64 {
+	if x != nil {
+		return x.Effect
+	}
+	return 0
+}
+
+func (x *Owed) GetRound() uint32 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Owed) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *Owed) GetTool() string {
+	if x != nil {
+		return x.Tool
+	}
+	return ""
+}
+
+func (x *Owed) GetCompensation() bool {
+	if x != nil {
+		return x.Compensation
+	}
+	return false
+}
+
+func (x *Owed) GetState() Owed_State {
+	if x != nil {
+		return x.State
+	}
+	return Owed_STATE_UNSPECIFIED
+}
+
+func (x *Owed) GetFailedTries() uint32 {
+	if x != nil {
+		return x.FailedTries
+	}
+	return 0
+}
+
+func (x *Owed) GetLastError() string {
+	if x != nil {
+		return x.LastError
+	}
+	return ""
+}
+
 type ListParkedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	After uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"` // an effect id, to page on
@@ -7317,7 +7594,7 @@ type ListParkedRequest struct {
 
 func (x *ListParkedRequest) Reset() {
 	*x = ListParkedRequest{}
-	mi := &file_api_sluice_proto_msgTypes[75]
+	mi := &file_api_sluice_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7329,7 +7606,7 @@ func (x *ListParkedRequest) String() string {
 func (*ListParkedRequest) ProtoMessage() {}
 
 func (x *ListParkedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[75]
+	mi := &file_api_sluice_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7342,7 +7619,7 @@ func (x *ListParkedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListParkedRequest.ProtoReflect.Descriptor instead.
 func (*ListParkedRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{75}
+	return file_api_sluice_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ListParkedRequest) GetAfter() uint64 {
@@ -7382,7 +7659,7 @@ type ListParkedResponse struct {
 
 func (x *ListParkedResponse) Reset() {
 	*x = ListParkedResponse{}
-	mi := &file_api_sluice_proto_msgTypes[76]
+	mi := &file_api_sluice_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7394,7 +7671,7 @@ func (x *ListParkedResponse) String() string {
 func (*ListParkedResponse) ProtoMessage() {}
 
 func (x *ListParkedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[76]
+	mi := &file_api_sluice_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7407,7 +7684,7 @@ func (x *ListParkedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListParkedResponse.ProtoReflect.Descriptor instead.
 func (*ListParkedResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{76}
+	return file_api_sluice_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ListParkedResponse) GetParked() []*Parked {
@@ -7439,7 +7716,7 @@ type Parked struct {
 
 func (x *Parked) Reset() {
 	*x = Parked{}
-	mi := &file_api_sluice_proto_msgTypes[77]
+	mi := &file_api_sluice_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7451,7 +7728,7 @@ func (x *Parked) String() string {
 func (*Parked) ProtoMessage() {}
 
 func (x *Parked) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[77]
+	mi := &file_api_sluice_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7464,7 +7741,7 @@ func (x *Parked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parked.ProtoReflect.Descriptor instead.
 func (*Parked) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{77}
+	return file_api_sluice_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Parked) GetEffect() uint64 {
@@ -7581,7 +7858,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_api_sluice_proto_msgTypes[78]
+	mi := &file_api_sluice_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7593,7 +7870,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[78]
+	mi := &file_api_sluice_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7606,7 +7883,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{78}
+	return file_api_sluice_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ResolveRequest) GetService() string {
@@ -7664,7 +7941,7 @@ type ResolveResponse struct {
 
 func (x *ResolveResponse) Reset() {
 	*x = ResolveResponse{}
-	mi := &file_api_sluice_proto_msgTypes[79]
+	mi := &file_api_sluice_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7676,7 +7953,7 @@ func (x *ResolveResponse) String() string {
 func (*ResolveResponse) ProtoMessage() {}
 
 func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[79]
+	mi := &file_api_sluice_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7689,7 +7966,7 @@ func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveResponse.ProtoReflect.Descriptor instead.
 func (*ResolveResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{79}
+	return file_api_sluice_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ResolveResponse) GetReplayed() uint32 {
@@ -7728,7 +8005,7 @@ type GetConfigurationRequest struct {
 
 func (x *GetConfigurationRequest) Reset() {
 	*x = GetConfigurationRequest{}
-	mi := &file_api_sluice_proto_msgTypes[80]
+	mi := &file_api_sluice_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7740,7 +8017,7 @@ func (x *GetConfigurationRequest) String() string {
 func (*GetConfigurationRequest) ProtoMessage() {}
 
 func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[80]
+	mi := &file_api_sluice_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7753,7 +8030,7 @@ func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConfigurationRequest.ProtoReflect.Descriptor instead.
 func (*GetConfigurationRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{80}
+	return file_api_sluice_proto_rawDescGZIP(), []int{83}
 }
 
 // Configuration is the sluice.toml that every gateway of the cluster uses.
@@ -7769,7 +8046,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_api_sluice_proto_msgTypes[81]
+	mi := &file_api_sluice_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7781,7 +8058,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[81]
+	mi := &file_api_sluice_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7794,7 +8071,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{81}
+	return file_api_sluice_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Configuration) GetVersion() uint64 {
@@ -7835,7 +8112,7 @@ type ForgetRequest struct {
 
 func (x *ForgetRequest) Reset() {
 	*x = ForgetRequest{}
-	mi := &file_api_sluice_proto_msgTypes[82]
+	mi := &file_api_sluice_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7847,7 +8124,7 @@ func (x *ForgetRequest) String() string {
 func (*ForgetRequest) ProtoMessage() {}
 
 func (x *ForgetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[82]
+	mi := &file_api_sluice_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7860,7 +8137,7 @@ func (x *ForgetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetRequest.ProtoReflect.Descriptor instead.
 func (*ForgetRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{82}
+	return file_api_sluice_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ForgetRequest) GetTool() string {
@@ -7889,7 +8166,7 @@ type Revision struct {
 
 func (x *Revision) Reset() {
 	*x = Revision{}
-	mi := &file_api_sluice_proto_msgTypes[83]
+	mi := &file_api_sluice_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7901,7 +8178,7 @@ func (x *Revision) String() string {
 func (*Revision) ProtoMessage() {}
 
 func (x *Revision) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[83]
+	mi := &file_api_sluice_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7914,7 +8191,7 @@ func (x *Revision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revision.ProtoReflect.Descriptor instead.
 func (*Revision) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{83}
+	return file_api_sluice_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Revision) GetVersion() uint64 {
@@ -7960,7 +8237,7 @@ type ConfigureRequest struct {
 
 func (x *ConfigureRequest) Reset() {
 	*x = ConfigureRequest{}
-	mi := &file_api_sluice_proto_msgTypes[84]
+	mi := &file_api_sluice_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7972,7 +8249,7 @@ func (x *ConfigureRequest) String() string {
 func (*ConfigureRequest) ProtoMessage() {}
 
 func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[84]
+	mi := &file_api_sluice_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7985,7 +8262,7 @@ func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{84}
+	return file_api_sluice_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ConfigureRequest) GetText() string {
@@ -8032,7 +8309,7 @@ type ListResolutionsRequest struct {
 
 func (x *ListResolutionsRequest) Reset() {
 	*x = ListResolutionsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[85]
+	mi := &file_api_sluice_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8044,7 +8321,7 @@ func (x *ListResolutionsRequest) String() string {
 func (*ListResolutionsRequest) ProtoMessage() {}
 
 func (x *ListResolutionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[85]
+	mi := &file_api_sluice_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8057,7 +8334,7 @@ func (x *ListResolutionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResolutionsRequest.ProtoReflect.Descriptor instead.
 func (*ListResolutionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{85}
+	return file_api_sluice_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ListResolutionsRequest) GetLimit() uint32 {
@@ -8076,7 +8353,7 @@ type ListResolutionsResponse struct {
 
 func (x *ListResolutionsResponse) Reset() {
 	*x = ListResolutionsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[86]
+	mi := &file_api_sluice_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8088,7 +8365,7 @@ func (x *ListResolutionsResponse) String() string {
 func (*ListResolutionsResponse) ProtoMessage() {}
 
 func (x *ListResolutionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[86]
+	mi := &file_api_sluice_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8101,7 +8378,7 @@ func (x *ListResolutionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResolutionsResponse.ProtoReflect.Descriptor instead.
 func (*ListResolutionsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{86}
+	return file_api_sluice_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ListResolutionsResponse) GetResolutions() []*Resolution {
@@ -8126,7 +8403,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_api_sluice_proto_msgTypes[87]
+	mi := &file_api_sluice_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8138,7 +8415,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[87]
+	mi := &file_api_sluice_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8151,7 +8428,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{87}
+	return file_api_sluice_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Resolution) GetEffect() uint64 {
@@ -8206,7 +8483,7 @@ type ListApprovalsRequest struct {
 
 func (x *ListApprovalsRequest) Reset() {
 	*x = ListApprovalsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[88]
+	mi := &file_api_sluice_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8218,7 +8495,7 @@ func (x *ListApprovalsRequest) String() string {
 func (*ListApprovalsRequest) ProtoMessage() {}
 
 func (x *ListApprovalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[88]
+	mi := &file_api_sluice_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8231,7 +8508,7 @@ func (x *ListApprovalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApprovalsRequest.ProtoReflect.Descriptor instead.
 func (*ListApprovalsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{88}
+	return file_api_sluice_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *ListApprovalsRequest) GetAfter() uint64 {
@@ -8258,7 +8535,7 @@ type ListApprovalsResponse struct {
 
 func (x *ListApprovalsResponse) Reset() {
 	*x = ListApprovalsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[89]
+	mi := &file_api_sluice_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8270,7 +8547,7 @@ func (x *ListApprovalsResponse) String() string {
 func (*ListApprovalsResponse) ProtoMessage() {}
 
 func (x *ListApprovalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[89]
+	mi := &file_api_sluice_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8283,7 +8560,7 @@ func (x *ListApprovalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApprovalsResponse.ProtoReflect.Descriptor instead.
 func (*ListApprovalsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{89}
+	return file_api_sluice_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *ListApprovalsResponse) GetPending() []*Approval {
@@ -8316,7 +8593,7 @@ type Approval struct {
 
 func (x *Approval) Reset() {
 	*x = Approval{}
-	mi := &file_api_sluice_proto_msgTypes[90]
+	mi := &file_api_sluice_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8328,7 +8605,7 @@ func (x *Approval) String() string {
 func (*Approval) ProtoMessage() {}
 
 func (x *Approval) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[90]
+	mi := &file_api_sluice_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8341,7 +8618,7 @@ func (x *Approval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Approval.ProtoReflect.Descriptor instead.
 func (*Approval) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{90}
+	return file_api_sluice_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *Approval) GetWorkflow() string {
@@ -8403,7 +8680,7 @@ type Preview struct {
 
 func (x *Preview) Reset() {
 	*x = Preview{}
-	mi := &file_api_sluice_proto_msgTypes[91]
+	mi := &file_api_sluice_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8415,7 +8692,7 @@ func (x *Preview) String() string {
 func (*Preview) ProtoMessage() {}
 
 func (x *Preview) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[91]
+	mi := &file_api_sluice_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8428,7 +8705,7 @@ func (x *Preview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preview.ProtoReflect.Descriptor instead.
 func (*Preview) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{91}
+	return file_api_sluice_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *Preview) GetEffects() []*Effect {
@@ -8452,7 +8729,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_api_sluice_proto_msgTypes[92]
+	mi := &file_api_sluice_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8464,7 +8741,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[92]
+	mi := &file_api_sluice_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8477,7 +8754,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{92}
+	return file_api_sluice_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *Effect) GetTool() string {
@@ -8538,7 +8815,7 @@ type ApprovalDecision struct {
 
 func (x *ApprovalDecision) Reset() {
 	*x = ApprovalDecision{}
-	mi := &file_api_sluice_proto_msgTypes[93]
+	mi := &file_api_sluice_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8550,7 +8827,7 @@ func (x *ApprovalDecision) String() string {
 func (*ApprovalDecision) ProtoMessage() {}
 
 func (x *ApprovalDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[93]
+	mi := &file_api_sluice_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8563,7 +8840,7 @@ func (x *ApprovalDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalDecision.ProtoReflect.Descriptor instead.
 func (*ApprovalDecision) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{93}
+	return file_api_sluice_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *ApprovalDecision) GetWorkflow() string {
@@ -8617,7 +8894,7 @@ type JudgeResponse struct {
 
 func (x *JudgeResponse) Reset() {
 	*x = JudgeResponse{}
-	mi := &file_api_sluice_proto_msgTypes[94]
+	mi := &file_api_sluice_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8629,7 +8906,7 @@ func (x *JudgeResponse) String() string {
 func (*JudgeResponse) ProtoMessage() {}
 
 func (x *JudgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[94]
+	mi := &file_api_sluice_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8642,7 +8919,7 @@ func (x *JudgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeResponse.ProtoReflect.Descriptor instead.
 func (*JudgeResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{94}
+	return file_api_sluice_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *JudgeResponse) GetLate() bool {
@@ -8667,7 +8944,7 @@ type ListHistoryRequest struct {
 
 func (x *ListHistoryRequest) Reset() {
 	*x = ListHistoryRequest{}
-	mi := &file_api_sluice_proto_msgTypes[95]
+	mi := &file_api_sluice_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8679,7 +8956,7 @@ func (x *ListHistoryRequest) String() string {
 func (*ListHistoryRequest) ProtoMessage() {}
 
 func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[95]
+	mi := &file_api_sluice_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8692,7 +8969,7 @@ func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ListHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{95}
+	return file_api_sluice_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *ListHistoryRequest) GetPrefix() string {
@@ -8757,7 +9034,7 @@ type ListHistoryResponse struct {
 
 func (x *ListHistoryResponse) Reset() {
 	*x = ListHistoryResponse{}
-	mi := &file_api_sluice_proto_msgTypes[96]
+	mi := &file_api_sluice_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8769,7 +9046,7 @@ func (x *ListHistoryResponse) String() string {
 func (*ListHistoryResponse) ProtoMessage() {}
 
 func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[96]
+	mi := &file_api_sluice_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8782,7 +9059,7 @@ func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryResponse.ProtoReflect.Descriptor instead.
 func (*ListHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{96}
+	return file_api_sluice_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *ListHistoryResponse) GetFinished() []*Finished {
@@ -8829,7 +9106,7 @@ type Finished struct {
 
 func (x *Finished) Reset() {
 	*x = Finished{}
-	mi := &file_api_sluice_proto_msgTypes[97]
+	mi := &file_api_sluice_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8841,7 +9118,7 @@ func (x *Finished) String() string {
 func (*Finished) ProtoMessage() {}
 
 func (x *Finished) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[97]
+	mi := &file_api_sluice_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8854,7 +9131,7 @@ func (x *Finished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finished.ProtoReflect.Descriptor instead.
 func (*Finished) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{97}
+	return file_api_sluice_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *Finished) GetWorkflow() string {
@@ -8901,7 +9178,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_api_sluice_proto_msgTypes[98]
+	mi := &file_api_sluice_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8913,7 +9190,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[98]
+	mi := &file_api_sluice_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8926,7 +9203,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{98}
+	return file_api_sluice_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *GetHistoryRequest) GetWorkflow() string {
@@ -8947,13 +9224,14 @@ type History struct {
 	Parked        []*Parked              `protobuf:"bytes,4,rep,name=parked,proto3" json:"parked,omitempty"`           // the effects that are parked now, of this workflow or in the way of its effects
 	Resolutions   []*Resolution          `protobuf:"bytes,5,rep,name=resolutions,proto3" json:"resolutions,omitempty"` // what operators have lately decided about its effects
 	Missing       []string               `protobuf:"bytes,6,rep,name=missing,proto3" json:"missing,omitempty"`         // the replicas that did not answer, or that had more than fits in an answer
+	Late          *ListOwedResponse      `protobuf:"bytes,1190,opt,name=late,proto3" json:"late,omitempty"`            // its effects that are still on their way
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_api_sluice_proto_msgTypes[99]
+	mi := &file_api_sluice_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8965,7 +9243,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[99]
+	mi := &file_api_sluice_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8978,7 +9256,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{99}
+	return file_api_sluice_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *History) GetOutcome() *Outcome {
@@ -9023,6 +9301,13 @@ func (x *History) GetMissing() []string {
 	return nil
 }
 
+func (x *History) GetLate() *ListOwedResponse {
+	if x != nil {
+		return x.Late
+	}
+	return nil
+}
+
 // HistoryRun is one pass of a workflow's function, as one gateway saw it.
 type HistoryRun struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -9042,7 +9327,7 @@ type HistoryRun struct {
 
 func (x *HistoryRun) Reset() {
 	*x = HistoryRun{}
-	mi := &file_api_sluice_proto_msgTypes[100]
+	mi := &file_api_sluice_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9054,7 +9339,7 @@ func (x *HistoryRun) String() string {
 func (*HistoryRun) ProtoMessage() {}
 
 func (x *HistoryRun) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[100]
+	mi := &file_api_sluice_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9067,7 +9352,7 @@ func (x *HistoryRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRun.ProtoReflect.Descriptor instead.
 func (*HistoryRun) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{100}
+	return file_api_sluice_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *HistoryRun) GetAttempt() uint32 {
@@ -9155,7 +9440,7 @@ type HistoryCall struct {
 
 func (x *HistoryCall) Reset() {
 	*x = HistoryCall{}
-	mi := &file_api_sluice_proto_msgTypes[101]
+	mi := &file_api_sluice_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9167,7 +9452,7 @@ func (x *HistoryCall) String() string {
 func (*HistoryCall) ProtoMessage() {}
 
 func (x *HistoryCall) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[101]
+	mi := &file_api_sluice_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9180,7 +9465,7 @@ func (x *HistoryCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryCall.ProtoReflect.Descriptor instead.
 func (*HistoryCall) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{101}
+	return file_api_sluice_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *HistoryCall) GetIndex() uint32 {
@@ -9246,7 +9531,7 @@ type HistoryStep struct {
 
 func (x *HistoryStep) Reset() {
 	*x = HistoryStep{}
-	mi := &file_api_sluice_proto_msgTypes[102]
+	mi := &file_api_sluice_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9258,7 +9543,7 @@ func (x *HistoryStep) String() string {
 func (*HistoryStep) ProtoMessage() {}
 
 func (x *HistoryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[102]
+	mi := &file_api_sluice_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9271,7 +9556,7 @@ func (x *HistoryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryStep.ProtoReflect.Descriptor instead.
 func (*HistoryStep) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{102}
+	return file_api_sluice_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *HistoryStep) GetName() string {
@@ -9323,7 +9608,7 @@ type HistoryDelivery struct {
 	Round           uint32                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`                                            // as in Parked
 	EndedMs         int64                  `protobuf:"varint,3,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`                         // Unix time, by the relay's clock
 	TookMs          uint32                 `protobuf:"varint,4,opt,name=took_ms,json=tookMs,proto3" json:"took_ms,omitempty"`                            // on the last relay that had it
-	EarlierFailures uint32                 `protobuf:"varint,5,opt,name=earlier_failures,json=earlierFailures,proto3" json:"earlier_failures,omitempty"` // the requests that went unanswered before that relay got it
+	EarlierFailures uint32                 `protobuf:"varint,5,opt,name=earlier_failures,json=earlierFailures,proto3" json:"earlier_failures,omitempty"` // its requests that failed
 	Service         string                 `protobuf:"bytes,6,opt,name=service,proto3" json:"service,omitempty"`
 	Tool            string                 `protobuf:"bytes,7,opt,name=tool,proto3" json:"tool,omitempty"`                                        // empty for writes to a record
 	ArgumentsJson   string                 `protobuf:"bytes,8,opt,name=arguments_json,json=argumentsJson,proto3" json:"arguments_json,omitempty"` // or the writes
@@ -9331,13 +9616,14 @@ type HistoryDelivery struct {
 	Result          HistoryDelivery_Result `protobuf:"varint,10,opt,name=result,proto3,enum=sluice.v1.HistoryDelivery_Result" json:"result,omitempty"`
 	ValueJson       string                 `protobuf:"bytes,11,opt,name=value_json,json=valueJson,proto3" json:"value_json,omitempty"`
 	Reason          string                 `protobuf:"bytes,12,opt,name=reason,proto3" json:"reason,omitempty"`
+	LastError       string                 `protobuf:"bytes,1190,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"` // of those failures
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HistoryDelivery) Reset() {
 	*x = HistoryDelivery{}
-	mi := &file_api_sluice_proto_msgTypes[103]
+	mi := &file_api_sluice_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9349,7 +9635,7 @@ func (x *HistoryDelivery) String() string {
 func (*HistoryDelivery) ProtoMessage() {}
 
 func (x *HistoryDelivery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[103]
+	mi := &file_api_sluice_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9362,7 +9648,7 @@ func (x *HistoryDelivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryDelivery.ProtoReflect.Descriptor instead.
 func (*HistoryDelivery) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{103}
+	return file_api_sluice_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *HistoryDelivery) GetEffect() uint64 {
@@ -9445,6 +9731,13 @@ func (x *HistoryDelivery) GetValueJson() string {
 func (x *HistoryDelivery) GetReason() string {
 	if x != nil {
 		return x.Reason
+	}
+	return ""
+}
+
+func (x *HistoryDelivery) GetLastError() string {
+	if x != nil {
+		return x.LastError
 	}
 	return ""
 }
@@ -10027,7 +10320,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\fconnected_ms\x18\x02 \x01(\x03R\vconnectedMs\x12\x15\n" +
 	"\x05level\x18\xbc\x05 \x01(\rR\x05level\x12\x18\n" +
 	"\aping_us\x18\xfe\b \x01(\x03R\x06pingUs\x12\x13\n" +
-	"\x04sick\x18\xff\b \x01(\bR\x04sick\"\xca\x01\n" +
+	"\x04sick\x18\xff\b \x01(\bR\x04sick\"\x96\x02\n" +
 	"\rServiceStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04owed\x18\x02 \x01(\x04R\x04owed\x12\x1b\n" +
@@ -10035,7 +10328,10 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\tpostponed\x18Z \x01(\x04R\tpostponed\x12\x1f\n" +
 	"\vmay_be_owed\x18\x8e\a \x01(\x04R\tmayBeOwed\x12\x1c\n" +
 	"\tslowed_to\x18\xa6\t \x01(\x01R\bslowedTo\x12\x17\n" +
-	"\x06paused\x18\xa7\t \x01(\bR\x06paused\"G\n" +
+	"\x06paused\x18\xa7\t \x01(\bR\x06paused\x12\x1e\n" +
+	"\n" +
+	"last_error\x18\xa8\t \x01(\tR\tlastError\x12*\n" +
+	"\x11last_error_ago_ms\x18\xa9\t \x01(\x03R\x0elastErrorAgoMs\"G\n" +
 	"\x12GetActivityRequest\x12\x1b\n" +
 	"\twindow_ms\x18\x01 \x01(\rR\bwindowMs\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xd7\x01\n" +
@@ -10106,7 +10402,30 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x15\n" +
 	"\x06for_ms\x18\x03 \x01(\x03R\x05forMs\x12\x1a\n" +
-	"\bfrontier\x18\x04 \x01(\tR\bfrontier\"\x97\x01\n" +
+	"\bfrontier\x18\x04 \x01(\tR\bfrontier\"-\n" +
+	"\x0fListOwedRequest\x12\x1a\n" +
+	"\bworkflow\x18\x01 \x01(\tR\bworkflow\"\x87\x01\n" +
+	"\x10ListOwedResponse\x12#\n" +
+	"\x04owed\x18\x01 \x03(\v2\x0f.sluice.v1.OwedR\x04owed\x124\n" +
+	"\bservices\x18\x02 \x03(\v2\x18.sluice.v1.ServiceStatusR\bservices\x12\x18\n" +
+	"\amissing\x18\x03 \x03(\tR\amissing\"\xcc\x02\n" +
+	"\x04Owed\x12\x16\n" +
+	"\x06effect\x18\x01 \x01(\x04R\x06effect\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\rR\x05round\x12\x18\n" +
+	"\aservice\x18\x03 \x01(\tR\aservice\x12\x12\n" +
+	"\x04tool\x18\x04 \x01(\tR\x04tool\x12\"\n" +
+	"\fcompensation\x18\x05 \x01(\bR\fcompensation\x12+\n" +
+	"\x05state\x18\x06 \x01(\x0e2\x15.sluice.v1.Owed.StateR\x05state\x12!\n" +
+	"\ffailed_tries\x18\a \x01(\rR\vfailedTries\x12\x1d\n" +
+	"\n" +
+	"last_error\x18\b \x01(\tR\tlastError\"U\n" +
+	"\x05State\x12\x15\n" +
+	"\x11STATE_UNSPECIFIED\x10\x00\x12\r\n" +
+	"\tFOLLOWING\x10\x01\x12\n" +
+	"\n" +
+	"\x06QUEUED\x10\x02\x12\v\n" +
+	"\aSENDING\x10\x03\x12\r\n" +
+	"\tPOSTPONED\x10\x04\"\x97\x01\n" +
 	"\x11ListParkedRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12*\n" +
@@ -10248,7 +10567,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x14\n" +
 	"\x05tools\x18\x05 \x03(\tR\x05tools\"/\n" +
 	"\x11GetHistoryRequest\x12\x1a\n" +
-	"\bworkflow\x18\x01 \x01(\tR\bworkflow\"\x9c\x02\n" +
+	"\bworkflow\x18\x01 \x01(\tR\bworkflow\"\xce\x02\n" +
 	"\aHistory\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\x12)\n" +
 	"\x04runs\x18\x02 \x03(\v2\x15.sluice.v1.HistoryRunR\x04runs\x12:\n" +
@@ -10257,7 +10576,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"deliveries\x12)\n" +
 	"\x06parked\x18\x04 \x03(\v2\x11.sluice.v1.ParkedR\x06parked\x127\n" +
 	"\vresolutions\x18\x05 \x03(\v2\x15.sluice.v1.ResolutionR\vresolutions\x12\x18\n" +
-	"\amissing\x18\x06 \x03(\tR\amissing\"\xdd\x02\n" +
+	"\amissing\x18\x06 \x03(\tR\amissing\x120\n" +
+	"\x04late\x18\xa6\t \x01(\v2\x1b.sluice.v1.ListOwedResponseR\x04late\"\xdd\x02\n" +
 	"\n" +
 	"HistoryRun\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x10\n" +
@@ -10290,7 +10610,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\atook_ms\x18\x04 \x01(\rR\x06tookMs\x12\x16\n" +
 	"\x06reused\x18\x05 \x01(\bR\x06reused\x12\x1f\n" +
 	"\vafter_calls\x18\x06 \x01(\rR\n" +
-	"afterCalls\"\xe4\x03\n" +
+	"afterCalls\"\x84\x04\n" +
 	"\x0fHistoryDelivery\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x19\n" +
@@ -10305,7 +10625,9 @@ const file_api_sluice_proto_rawDesc = "" +
 	" \x01(\x0e2!.sluice.v1.HistoryDelivery.ResultR\x06result\x12\x1d\n" +
 	"\n" +
 	"value_json\x18\v \x01(\tR\tvalueJson\x12\x16\n" +
-	"\x06reason\x18\f \x01(\tR\x06reason\"Y\n" +
+	"\x06reason\x18\f \x01(\tR\x06reason\x12\x1e\n" +
+	"\n" +
+	"last_error\x18\xa6\t \x01(\tR\tlastError\"Y\n" +
 	"\x06Result\x12\x16\n" +
 	"\x12RESULT_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04DONE\x10\x01\x12\v\n" +
@@ -10322,7 +10644,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x05Steer\x12\x17.sluice.v1.SteerRequest\x1a\x15.sluice.v1.Submission\x12>\n" +
 	"\n" +
 	"GetOutcome\x12\x1c.sluice.v1.GetOutcomeRequest\x1a\x12.sluice.v1.Outcome\x12F\n" +
-	"\tListTools\x12\x1b.sluice.v1.ListToolsRequest\x1a\x1c.sluice.v1.ListToolsResponse2\xa4\n" +
+	"\tListTools\x12\x1b.sluice.v1.ListToolsRequest\x1a\x1c.sluice.v1.ListToolsResponse2\xe9\n" +
 	"\n" +
 	"\x05Admin\x12;\n" +
 	"\tGetStatus\x12\x1b.sluice.v1.GetStatusRequest\x1a\x11.sluice.v1.Status\x12A\n" +
@@ -10336,7 +10658,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"GetHistory\x12\x1c.sluice.v1.GetHistoryRequest\x1a\x12.sluice.v1.History\x12X\n" +
 	"\x0fListSubmissions\x12!.sluice.v1.ListSubmissionsRequest\x1a\".sluice.v1.ListSubmissionsResponse\x12I\n" +
 	"\n" +
-	"ListParked\x12\x1c.sluice.v1.ListParkedRequest\x1a\x1d.sluice.v1.ListParkedResponse\x12@\n" +
+	"ListParked\x12\x1c.sluice.v1.ListParkedRequest\x1a\x1d.sluice.v1.ListParkedResponse\x12C\n" +
+	"\bListOwed\x12\x1a.sluice.v1.ListOwedRequest\x1a\x1b.sluice.v1.ListOwedResponse\x12@\n" +
 	"\aResolve\x12\x19.sluice.v1.ResolveRequest\x1a\x1a.sluice.v1.ResolveResponse\x12X\n" +
 	"\x0fListResolutions\x12!.sluice.v1.ListResolutionsRequest\x1a\".sluice.v1.ListResolutionsResponse\x12R\n" +
 	"\rListApprovals\x12\x1f.sluice.v1.ListApprovalsRequest\x1a .sluice.v1.ListApprovalsResponse\x12>\n" +
@@ -10360,8 +10683,8 @@ func file_api_sluice_proto_rawDescGZIP() []byte {
 	return file_api_sluice_proto_rawDescData
 }
 
-var file_api_sluice_proto_enumTypes = make([]protoimpl.EnumInfo, 14)
-var file_api_sluice_proto_msgTypes = make([]protoimpl.MessageInfo, 105)
+var file_api_sluice_proto_enumTypes = make([]protoimpl.EnumInfo, 15)
+var file_api_sluice_proto_msgTypes = make([]protoimpl.MessageInfo, 108)
 var file_api_sluice_proto_goTypes = []any{
 	(Return_Kind)(0),                // 0: sluice.v1.Return.Kind
 	(Answer_Kind)(0),                // 1: sluice.v1.Answer.Kind
@@ -10373,291 +10696,301 @@ var file_api_sluice_proto_goTypes = []any{
 	(Error_Code)(0),                 // 7: sluice.v1.Error.Code
 	(Replica_State)(0),              // 8: sluice.v1.Replica.State
 	(Event_Kind)(0),                 // 9: sluice.v1.Event.Kind
-	(ResolveRequest_Action)(0),      // 10: sluice.v1.ResolveRequest.Action
-	(ApprovalDecision_Kind)(0),      // 11: sluice.v1.ApprovalDecision.Kind
-	(ListHistoryRequest_State)(0),   // 12: sluice.v1.ListHistoryRequest.State
-	(HistoryDelivery_Result)(0),     // 13: sluice.v1.HistoryDelivery.Result
-	(*Welcome)(nil),                 // 14: sluice.v1.Welcome
-	(*Shortcut)(nil),                // 15: sluice.v1.Shortcut
-	(*ArgumentRule)(nil),            // 16: sluice.v1.ArgumentRule
-	(*WorkRequest)(nil),             // 17: sluice.v1.WorkRequest
-	(*WorkResponse)(nil),            // 18: sluice.v1.WorkResponse
-	(*Request)(nil),                 // 19: sluice.v1.Request
-	(*Response)(nil),                // 20: sluice.v1.Response
-	(*Heartbeat)(nil),               // 21: sluice.v1.Heartbeat
-	(*Lease)(nil),                   // 22: sluice.v1.Lease
-	(*Register)(nil),                // 23: sluice.v1.Register
-	(*Declaration)(nil),             // 24: sluice.v1.Declaration
-	(*CollectionDeclaration)(nil),   // 25: sluice.v1.CollectionDeclaration
-	(*ToolDeclaration)(nil),         // 26: sluice.v1.ToolDeclaration
-	(*Invocation)(nil),              // 27: sluice.v1.Invocation
-	(*Return)(nil),                  // 28: sluice.v1.Return
-	(*Returned)(nil),                // 29: sluice.v1.Returned
-	(*BeginRequest)(nil),            // 30: sluice.v1.BeginRequest
-	(*BeginResponse)(nil),           // 31: sluice.v1.BeginResponse
-	(*CallRequest)(nil),             // 32: sluice.v1.CallRequest
-	(*Note)(nil),                    // 33: sluice.v1.Note
-	(*MadeCall)(nil),                // 34: sluice.v1.MadeCall
-	(*CallResponse)(nil),            // 35: sluice.v1.CallResponse
-	(*Answer)(nil),                  // 36: sluice.v1.Answer
-	(*Headroom)(nil),                // 37: sluice.v1.Headroom
-	(*ServiceWait)(nil),             // 38: sluice.v1.ServiceWait
-	(*CommitRequest)(nil),           // 39: sluice.v1.CommitRequest
-	(*CommitResponse)(nil),          // 40: sluice.v1.CommitResponse
-	(*Repair)(nil),                  // 41: sluice.v1.Repair
-	(*Change)(nil),                  // 42: sluice.v1.Change
-	(*AbortRequest)(nil),            // 43: sluice.v1.AbortRequest
-	(*GetOutcomeRequest)(nil),       // 44: sluice.v1.GetOutcomeRequest
-	(*Outcome)(nil),                 // 45: sluice.v1.Outcome
-	(*SubmitRequest)(nil),           // 46: sluice.v1.SubmitRequest
-	(*GetSubmissionRequest)(nil),    // 47: sluice.v1.GetSubmissionRequest
-	(*Submission)(nil),              // 48: sluice.v1.Submission
-	(*Question)(nil),                // 49: sluice.v1.Question
-	(*SteerRequest)(nil),            // 50: sluice.v1.SteerRequest
-	(*Take)(nil),                    // 51: sluice.v1.Take
-	(*Offer)(nil),                   // 52: sluice.v1.Offer
-	(*Assignments)(nil),             // 53: sluice.v1.Assignments
-	(*Assignment)(nil),              // 54: sluice.v1.Assignment
-	(*RecordedStep)(nil),            // 55: sluice.v1.RecordedStep
-	(*RecordSteps)(nil),             // 56: sluice.v1.RecordSteps
-	(*Release)(nil),                 // 57: sluice.v1.Release
-	(*Acknowledgement)(nil),         // 58: sluice.v1.Acknowledgement
-	(*ListSubmissionsRequest)(nil),  // 59: sluice.v1.ListSubmissionsRequest
-	(*ListSubmissionsResponse)(nil), // 60: sluice.v1.ListSubmissionsResponse
-	(*Error)(nil),                   // 61: sluice.v1.Error
-	(*ListToolsRequest)(nil),        // 62: sluice.v1.ListToolsRequest
-	(*ListToolsResponse)(nil),       // 63: sluice.v1.ListToolsResponse
-	(*Tool)(nil),                    // 64: sluice.v1.Tool
-	(*GetStatusRequest)(nil),        // 65: sluice.v1.GetStatusRequest
-	(*Status)(nil),                  // 66: sluice.v1.Status
-	(*PreparedTransaction)(nil),     // 67: sluice.v1.PreparedTransaction
-	(*Home)(nil),                    // 68: sluice.v1.Home
-	(*AddHomeRequest)(nil),          // 69: sluice.v1.AddHomeRequest
-	(*AddHomeResponse)(nil),         // 70: sluice.v1.AddHomeResponse
-	(*Replica)(nil),                 // 71: sluice.v1.Replica
-	(*ReplicaHealth)(nil),           // 72: sluice.v1.ReplicaHealth
-	(*UpgradeRequest)(nil),          // 73: sluice.v1.UpgradeRequest
-	(*UpgradeResponse)(nil),         // 74: sluice.v1.UpgradeResponse
-	(*Gateway)(nil),                 // 75: sluice.v1.Gateway
-	(*ServiceStatus)(nil),           // 76: sluice.v1.ServiceStatus
-	(*GetActivityRequest)(nil),      // 77: sluice.v1.GetActivityRequest
-	(*Activity)(nil),                // 78: sluice.v1.Activity
-	(*HotResource)(nil),             // 79: sluice.v1.HotResource
-	(*GetTimelineRequest)(nil),      // 80: sluice.v1.GetTimelineRequest
-	(*Timeline)(nil),                // 81: sluice.v1.Timeline
-	(*Event)(nil),                   // 82: sluice.v1.Event
-	(*ListLeasesRequest)(nil),       // 83: sluice.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),      // 84: sluice.v1.ListLeasesResponse
-	(*ListWorkflowsRequest)(nil),    // 85: sluice.v1.ListWorkflowsRequest
-	(*ListWorkflowsResponse)(nil),   // 86: sluice.v1.ListWorkflowsResponse
-	(*Workflow)(nil),                // 87: sluice.v1.Workflow
-	(*Wait)(nil),                    // 88: sluice.v1.Wait
-	(*ListParkedRequest)(nil),       // 89: sluice.v1.ListParkedRequest
-	(*ListParkedResponse)(nil),      // 90: sluice.v1.ListParkedResponse
-	(*Parked)(nil),                  // 91: sluice.v1.Parked
-	(*ResolveRequest)(nil),          // 92: sluice.v1.ResolveRequest
-	(*ResolveResponse)(nil),         // 93: sluice.v1.ResolveResponse
-	(*GetConfigurationRequest)(nil), // 94: sluice.v1.GetConfigurationRequest
-	(*Configuration)(nil),           // 95: sluice.v1.Configuration
-	(*ForgetRequest)(nil),           // 96: sluice.v1.ForgetRequest
-	(*Revision)(nil),                // 97: sluice.v1.Revision
-	(*ConfigureRequest)(nil),        // 98: sluice.v1.ConfigureRequest
-	(*ListResolutionsRequest)(nil),  // 99: sluice.v1.ListResolutionsRequest
-	(*ListResolutionsResponse)(nil), // 100: sluice.v1.ListResolutionsResponse
-	(*Resolution)(nil),              // 101: sluice.v1.Resolution
-	(*ListApprovalsRequest)(nil),    // 102: sluice.v1.ListApprovalsRequest
-	(*ListApprovalsResponse)(nil),   // 103: sluice.v1.ListApprovalsResponse
-	(*Approval)(nil),                // 104: sluice.v1.Approval
-	(*Preview)(nil),                 // 105: sluice.v1.Preview
-	(*Effect)(nil),                  // 106: sluice.v1.Effect
-	(*ApprovalDecision)(nil),        // 107: sluice.v1.ApprovalDecision
-	(*JudgeResponse)(nil),           // 108: sluice.v1.JudgeResponse
-	(*ListHistoryRequest)(nil),      // 109: sluice.v1.ListHistoryRequest
-	(*ListHistoryResponse)(nil),     // 110: sluice.v1.ListHistoryResponse
-	(*Finished)(nil),                // 111: sluice.v1.Finished
-	(*GetHistoryRequest)(nil),       // 112: sluice.v1.GetHistoryRequest
-	(*History)(nil),                 // 113: sluice.v1.History
-	(*HistoryRun)(nil),              // 114: sluice.v1.HistoryRun
-	(*HistoryCall)(nil),             // 115: sluice.v1.HistoryCall
-	(*HistoryStep)(nil),             // 116: sluice.v1.HistoryStep
-	(*HistoryDelivery)(nil),         // 117: sluice.v1.HistoryDelivery
-	nil,                             // 118: sluice.v1.Welcome.ShortcutsEntry
+	(Owed_State)(0),                 // 10: sluice.v1.Owed.State
+	(ResolveRequest_Action)(0),      // 11: sluice.v1.ResolveRequest.Action
+	(ApprovalDecision_Kind)(0),      // 12: sluice.v1.ApprovalDecision.Kind
+	(ListHistoryRequest_State)(0),   // 13: sluice.v1.ListHistoryRequest.State
+	(HistoryDelivery_Result)(0),     // 14: sluice.v1.HistoryDelivery.Result
+	(*Welcome)(nil),                 // 15: sluice.v1.Welcome
+	(*Shortcut)(nil),                // 16: sluice.v1.Shortcut
+	(*ArgumentRule)(nil),            // 17: sluice.v1.ArgumentRule
+	(*WorkRequest)(nil),             // 18: sluice.v1.WorkRequest
+	(*WorkResponse)(nil),            // 19: sluice.v1.WorkResponse
+	(*Request)(nil),                 // 20: sluice.v1.Request
+	(*Response)(nil),                // 21: sluice.v1.Response
+	(*Heartbeat)(nil),               // 22: sluice.v1.Heartbeat
+	(*Lease)(nil),                   // 23: sluice.v1.Lease
+	(*Register)(nil),                // 24: sluice.v1.Register
+	(*Declaration)(nil),             // 25: sluice.v1.Declaration
+	(*CollectionDeclaration)(nil),   // 26: sluice.v1.CollectionDeclaration
+	(*ToolDeclaration)(nil),         // 27: sluice.v1.ToolDeclaration
+	(*Invocation)(nil),              // 28: sluice.v1.Invocation
+	(*Return)(nil),                  // 29: sluice.v1.Return
+	(*Returned)(nil),                // 30: sluice.v1.Returned
+	(*BeginRequest)(nil),            // 31: sluice.v1.BeginRequest
+	(*BeginResponse)(nil),           // 32: sluice.v1.BeginResponse
+	(*CallRequest)(nil),             // 33: sluice.v1.CallRequest
+	(*Note)(nil),                    // 34: sluice.v1.Note
+	(*MadeCall)(nil),                // 35: sluice.v1.MadeCall
+	(*CallResponse)(nil),            // 36: sluice.v1.CallResponse
+	(*Answer)(nil),                  // 37: sluice.v1.Answer
+	(*Headroom)(nil),                // 38: sluice.v1.Headroom
+	(*ServiceWait)(nil),             // 39: sluice.v1.ServiceWait
+	(*CommitRequest)(nil),           // 40: sluice.v1.CommitRequest
+	(*CommitResponse)(nil),          // 41: sluice.v1.CommitResponse
+	(*Repair)(nil),                  // 42: sluice.v1.Repair
+	(*Change)(nil),                  // 43: sluice.v1.Change
+	(*AbortRequest)(nil),            // 44: sluice.v1.AbortRequest
+	(*GetOutcomeRequest)(nil),       // 45: sluice.v1.GetOutcomeRequest
+	(*Outcome)(nil),                 // 46: sluice.v1.Outcome
+	(*SubmitRequest)(nil),           // 47: sluice.v1.SubmitRequest
+	(*GetSubmissionRequest)(nil),    // 48: sluice.v1.GetSubmissionRequest
+	(*Submission)(nil),              // 49: sluice.v1.Submission
+	(*Question)(nil),                // 50: sluice.v1.Question
+	(*SteerRequest)(nil),            // 51: sluice.v1.SteerRequest
+	(*Take)(nil),                    // 52: sluice.v1.Take
+	(*Offer)(nil),                   // 53: sluice.v1.Offer
+	(*Assignments)(nil),             // 54: sluice.v1.Assignments
+	(*Assignment)(nil),              // 55: sluice.v1.Assignment
+	(*RecordedStep)(nil),            // 56: sluice.v1.RecordedStep
+	(*RecordSteps)(nil),             // 57: sluice.v1.RecordSteps
+	(*Release)(nil),                 // 58: sluice.v1.Release
+	(*Acknowledgement)(nil),         // 59: sluice.v1.Acknowledgement
+	(*ListSubmissionsRequest)(nil),  // 60: sluice.v1.ListSubmissionsRequest
+	(*ListSubmissionsResponse)(nil), // 61: sluice.v1.ListSubmissionsResponse
+	(*Error)(nil),                   // 62: sluice.v1.Error
+	(*ListToolsRequest)(nil),        // 63: sluice.v1.ListToolsRequest
+	(*ListToolsResponse)(nil),       // 64: sluice.v1.ListToolsResponse
+	(*Tool)(nil),                    // 65: sluice.v1.Tool
+	(*GetStatusRequest)(nil),        // 66: sluice.v1.GetStatusRequest
+	(*Status)(nil),                  // 67: sluice.v1.Status
+	(*PreparedTransaction)(nil),     // 68: sluice.v1.PreparedTransaction
+	(*Home)(nil),                    // 69: sluice.v1.Home
+	(*AddHomeRequest)(nil),          // 70: sluice.v1.AddHomeRequest
+	(*AddHomeResponse)(nil),         // 71: sluice.v1.AddHomeResponse
+	(*Replica)(nil),                 // 72: sluice.v1.Replica
+	(*ReplicaHealth)(nil),           // 73: sluice.v1.ReplicaHealth
+	(*UpgradeRequest)(nil),          // 74: sluice.v1.UpgradeRequest
+	(*UpgradeResponse)(nil),         // 75: sluice.v1.UpgradeResponse
+	(*Gateway)(nil),                 // 76: sluice.v1.Gateway
+	(*ServiceStatus)(nil),           // 77: sluice.v1.ServiceStatus
+	(*GetActivityRequest)(nil),      // 78: sluice.v1.GetActivityRequest
+	(*Activity)(nil),                // 79: sluice.v1.Activity
+	(*HotResource)(nil),             // 80: sluice.v1.HotResource
+	(*GetTimelineRequest)(nil),      // 81: sluice.v1.GetTimelineRequest
+	(*Timeline)(nil),                // 82: sluice.v1.Timeline
+	(*Event)(nil),                   // 83: sluice.v1.Event
+	(*ListLeasesRequest)(nil),       // 84: sluice.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),      // 85: sluice.v1.ListLeasesResponse
+	(*ListWorkflowsRequest)(nil),    // 86: sluice.v1.ListWorkflowsRequest
+	(*ListWorkflowsResponse)(nil),   // 87: sluice.v1.ListWorkflowsResponse
+	(*Workflow)(nil),                // 88: sluice.v1.Workflow
+	(*Wait)(nil),                    // 89: sluice.v1.Wait
+	(*ListOwedRequest)(nil),         // 90: sluice.v1.ListOwedRequest
+	(*ListOwedResponse)(nil),        // 91: sluice.v1.ListOwedResponse
+	(*Owed)(nil),                    // 92: sluice.v1.Owed
+	(*ListParkedRequest)(nil),       // 93: sluice.v1.ListParkedRequest
+	(*ListParkedResponse)(nil),      // 94: sluice.v1.ListParkedResponse
+	(*Parked)(nil),                  // 95: sluice.v1.Parked
+	(*ResolveRequest)(nil),          // 96: sluice.v1.ResolveRequest
+	(*ResolveResponse)(nil),         // 97: sluice.v1.ResolveResponse
+	(*GetConfigurationRequest)(nil), // 98: sluice.v1.GetConfigurationRequest
+	(*Configuration)(nil),           // 99: sluice.v1.Configuration
+	(*ForgetRequest)(nil),           // 100: sluice.v1.ForgetRequest
+	(*Revision)(nil),                // 101: sluice.v1.Revision
+	(*ConfigureRequest)(nil),        // 102: sluice.v1.ConfigureRequest
+	(*ListResolutionsRequest)(nil),  // 103: sluice.v1.ListResolutionsRequest
+	(*ListResolutionsResponse)(nil), // 104: sluice.v1.ListResolutionsResponse
+	(*Resolution)(nil),              // 105: sluice.v1.Resolution
+	(*ListApprovalsRequest)(nil),    // 106: sluice.v1.ListApprovalsRequest
+	(*ListApprovalsResponse)(nil),   // 107: sluice.v1.ListApprovalsResponse
+	(*Approval)(nil),                // 108: sluice.v1.Approval
+	(*Preview)(nil),                 // 109: sluice.v1.Preview
+	(*Effect)(nil),                  // 110: sluice.v1.Effect
+	(*ApprovalDecision)(nil),        // 111: sluice.v1.ApprovalDecision
+	(*JudgeResponse)(nil),           // 112: sluice.v1.JudgeResponse
+	(*ListHistoryRequest)(nil),      // 113: sluice.v1.ListHistoryRequest
+	(*ListHistoryResponse)(nil),     // 114: sluice.v1.ListHistoryResponse
+	(*Finished)(nil),                // 115: sluice.v1.Finished
+	(*GetHistoryRequest)(nil),       // 116: sluice.v1.GetHistoryRequest
+	(*History)(nil),                 // 117: sluice.v1.History
+	(*HistoryRun)(nil),              // 118: sluice.v1.HistoryRun
+	(*HistoryCall)(nil),             // 119: sluice.v1.HistoryCall
+	(*HistoryStep)(nil),             // 120: sluice.v1.HistoryStep
+	(*HistoryDelivery)(nil),         // 121: sluice.v1.HistoryDelivery
+	nil,                             // 122: sluice.v1.Welcome.ShortcutsEntry
 }
 var file_api_sluice_proto_depIdxs = []int32{
-	64,  // 0: sluice.v1.Welcome.tools:type_name -> sluice.v1.Tool
-	118, // 1: sluice.v1.Welcome.shortcuts:type_name -> sluice.v1.Welcome.ShortcutsEntry
-	16,  // 2: sluice.v1.Shortcut.arguments:type_name -> sluice.v1.ArgumentRule
-	19,  // 3: sluice.v1.WorkRequest.requests:type_name -> sluice.v1.Request
-	20,  // 4: sluice.v1.WorkResponse.responses:type_name -> sluice.v1.Response
-	21,  // 5: sluice.v1.Request.heartbeat:type_name -> sluice.v1.Heartbeat
-	30,  // 6: sluice.v1.Request.begin:type_name -> sluice.v1.BeginRequest
-	32,  // 7: sluice.v1.Request.call:type_name -> sluice.v1.CallRequest
-	39,  // 8: sluice.v1.Request.commit:type_name -> sluice.v1.CommitRequest
-	43,  // 9: sluice.v1.Request.abort:type_name -> sluice.v1.AbortRequest
-	46,  // 10: sluice.v1.Request.submit:type_name -> sluice.v1.SubmitRequest
-	47,  // 11: sluice.v1.Request.submission:type_name -> sluice.v1.GetSubmissionRequest
-	50,  // 12: sluice.v1.Request.steer:type_name -> sluice.v1.SteerRequest
-	51,  // 13: sluice.v1.Request.take:type_name -> sluice.v1.Take
-	56,  // 14: sluice.v1.Request.record_steps:type_name -> sluice.v1.RecordSteps
-	57,  // 15: sluice.v1.Request.release:type_name -> sluice.v1.Release
-	44,  // 16: sluice.v1.Request.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	33,  // 17: sluice.v1.Request.note:type_name -> sluice.v1.Note
-	23,  // 18: sluice.v1.Request.register:type_name -> sluice.v1.Register
-	28,  // 19: sluice.v1.Request.return:type_name -> sluice.v1.Return
-	22,  // 20: sluice.v1.Response.lease:type_name -> sluice.v1.Lease
-	31,  // 21: sluice.v1.Response.begin:type_name -> sluice.v1.BeginResponse
-	35,  // 22: sluice.v1.Response.call:type_name -> sluice.v1.CallResponse
-	40,  // 23: sluice.v1.Response.commit:type_name -> sluice.v1.CommitResponse
-	45,  // 24: sluice.v1.Response.abort:type_name -> sluice.v1.Outcome
-	48,  // 25: sluice.v1.Response.submission:type_name -> sluice.v1.Submission
-	53,  // 26: sluice.v1.Response.assignments:type_name -> sluice.v1.Assignments
-	58,  // 27: sluice.v1.Response.acknowledgement:type_name -> sluice.v1.Acknowledgement
-	61,  // 28: sluice.v1.Response.error:type_name -> sluice.v1.Error
-	45,  // 29: sluice.v1.Response.outcome:type_name -> sluice.v1.Outcome
-	14,  // 30: sluice.v1.Response.registered:type_name -> sluice.v1.Welcome
-	29,  // 31: sluice.v1.Response.returned:type_name -> sluice.v1.Returned
-	27,  // 32: sluice.v1.Response.invoke:type_name -> sluice.v1.Invocation
-	24,  // 33: sluice.v1.Register.declarations:type_name -> sluice.v1.Declaration
-	26,  // 34: sluice.v1.Declaration.tool:type_name -> sluice.v1.ToolDeclaration
-	25,  // 35: sluice.v1.Declaration.collection:type_name -> sluice.v1.CollectionDeclaration
+	65,  // 0: sluice.v1.Welcome.tools:type_name -> sluice.v1.Tool
+	122, // 1: sluice.v1.Welcome.shortcuts:type_name -> sluice.v1.Welcome.ShortcutsEntry
+	17,  // 2: sluice.v1.Shortcut.arguments:type_name -> sluice.v1.ArgumentRule
+	20,  // 3: sluice.v1.WorkRequest.requests:type_name -> sluice.v1.Request
+	21,  // 4: sluice.v1.WorkResponse.responses:type_name -> sluice.v1.Response
+	22,  // 5: sluice.v1.Request.heartbeat:type_name -> sluice.v1.Heartbeat
+	31,  // 6: sluice.v1.Request.begin:type_name -> sluice.v1.BeginRequest
+	33,  // 7: sluice.v1.Request.call:type_name -> sluice.v1.CallRequest
+	40,  // 8: sluice.v1.Request.commit:type_name -> sluice.v1.CommitRequest
+	44,  // 9: sluice.v1.Request.abort:type_name -> sluice.v1.AbortRequest
+	47,  // 10: sluice.v1.Request.submit:type_name -> sluice.v1.SubmitRequest
+	48,  // 11: sluice.v1.Request.submission:type_name -> sluice.v1.GetSubmissionRequest
+	51,  // 12: sluice.v1.Request.steer:type_name -> sluice.v1.SteerRequest
+	52,  // 13: sluice.v1.Request.take:type_name -> sluice.v1.Take
+	57,  // 14: sluice.v1.Request.record_steps:type_name -> sluice.v1.RecordSteps
+	58,  // 15: sluice.v1.Request.release:type_name -> sluice.v1.Release
+	45,  // 16: sluice.v1.Request.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	34,  // 17: sluice.v1.Request.note:type_name -> sluice.v1.Note
+	24,  // 18: sluice.v1.Request.register:type_name -> sluice.v1.Register
+	29,  // 19: sluice.v1.Request.return:type_name -> sluice.v1.Return
+	23,  // 20: sluice.v1.Response.lease:type_name -> sluice.v1.Lease
+	32,  // 21: sluice.v1.Response.begin:type_name -> sluice.v1.BeginResponse
+	36,  // 22: sluice.v1.Response.call:type_name -> sluice.v1.CallResponse
+	41,  // 23: sluice.v1.Response.commit:type_name -> sluice.v1.CommitResponse
+	46,  // 24: sluice.v1.Response.abort:type_name -> sluice.v1.Outcome
+	49,  // 25: sluice.v1.Response.submission:type_name -> sluice.v1.Submission
+	54,  // 26: sluice.v1.Response.assignments:type_name -> sluice.v1.Assignments
+	59,  // 27: sluice.v1.Response.acknowledgement:type_name -> sluice.v1.Acknowledgement
+	62,  // 28: sluice.v1.Response.error:type_name -> sluice.v1.Error
+	46,  // 29: sluice.v1.Response.outcome:type_name -> sluice.v1.Outcome
+	15,  // 30: sluice.v1.Response.registered:type_name -> sluice.v1.Welcome
+	30,  // 31: sluice.v1.Response.returned:type_name -> sluice.v1.Returned
+	28,  // 32: sluice.v1.Response.invoke:type_name -> sluice.v1.Invocation
+	25,  // 33: sluice.v1.Register.declarations:type_name -> sluice.v1.Declaration
+	27,  // 34: sluice.v1.Declaration.tool:type_name -> sluice.v1.ToolDeclaration
+	26,  // 35: sluice.v1.Declaration.collection:type_name -> sluice.v1.CollectionDeclaration
 	0,   // 36: sluice.v1.Return.kind:type_name -> sluice.v1.Return.Kind
-	45,  // 37: sluice.v1.BeginResponse.outcome:type_name -> sluice.v1.Outcome
-	34,  // 38: sluice.v1.CallRequest.made:type_name -> sluice.v1.MadeCall
-	34,  // 39: sluice.v1.Note.made:type_name -> sluice.v1.MadeCall
-	36,  // 40: sluice.v1.CallResponse.answer:type_name -> sluice.v1.Answer
-	45,  // 41: sluice.v1.CallResponse.outcome:type_name -> sluice.v1.Outcome
+	46,  // 37: sluice.v1.BeginResponse.outcome:type_name -> sluice.v1.Outcome
+	35,  // 38: sluice.v1.CallRequest.made:type_name -> sluice.v1.MadeCall
+	35,  // 39: sluice.v1.Note.made:type_name -> sluice.v1.MadeCall
+	37,  // 40: sluice.v1.CallResponse.answer:type_name -> sluice.v1.Answer
+	46,  // 41: sluice.v1.CallResponse.outcome:type_name -> sluice.v1.Outcome
 	1,   // 42: sluice.v1.Answer.kind:type_name -> sluice.v1.Answer.Kind
-	61,  // 43: sluice.v1.Answer.error:type_name -> sluice.v1.Error
-	38,  // 44: sluice.v1.Answer.waits:type_name -> sluice.v1.ServiceWait
+	62,  // 43: sluice.v1.Answer.error:type_name -> sluice.v1.Error
+	39,  // 44: sluice.v1.Answer.waits:type_name -> sluice.v1.ServiceWait
 	2,   // 45: sluice.v1.Answer.tool_kind:type_name -> sluice.v1.Answer.ToolKind
-	37,  // 46: sluice.v1.Answer.headroom:type_name -> sluice.v1.Headroom
-	34,  // 47: sluice.v1.CommitRequest.made:type_name -> sluice.v1.MadeCall
-	46,  // 48: sluice.v1.CommitRequest.submissions:type_name -> sluice.v1.SubmitRequest
-	116, // 49: sluice.v1.CommitRequest.steps:type_name -> sluice.v1.HistoryStep
-	64,  // 50: sluice.v1.CommitRequest.relied_on:type_name -> sluice.v1.Tool
-	45,  // 51: sluice.v1.CommitResponse.outcome:type_name -> sluice.v1.Outcome
-	41,  // 52: sluice.v1.CommitResponse.repair:type_name -> sluice.v1.Repair
-	36,  // 53: sluice.v1.Repair.answers:type_name -> sluice.v1.Answer
-	42,  // 54: sluice.v1.Repair.changes:type_name -> sluice.v1.Change
-	64,  // 55: sluice.v1.Repair.tools:type_name -> sluice.v1.Tool
+	38,  // 46: sluice.v1.Answer.headroom:type_name -> sluice.v1.Headroom
+	35,  // 47: sluice.v1.CommitRequest.made:type_name -> sluice.v1.MadeCall
+	47,  // 48: sluice.v1.CommitRequest.submissions:type_name -> sluice.v1.SubmitRequest
+	120, // 49: sluice.v1.CommitRequest.steps:type_name -> sluice.v1.HistoryStep
+	65,  // 50: sluice.v1.CommitRequest.relied_on:type_name -> sluice.v1.Tool
+	46,  // 51: sluice.v1.CommitResponse.outcome:type_name -> sluice.v1.Outcome
+	42,  // 52: sluice.v1.CommitResponse.repair:type_name -> sluice.v1.Repair
+	37,  // 53: sluice.v1.Repair.answers:type_name -> sluice.v1.Answer
+	43,  // 54: sluice.v1.Repair.changes:type_name -> sluice.v1.Change
+	65,  // 55: sluice.v1.Repair.tools:type_name -> sluice.v1.Tool
 	3,   // 56: sluice.v1.Outcome.state:type_name -> sluice.v1.Outcome.State
-	61,  // 57: sluice.v1.Outcome.error:type_name -> sluice.v1.Error
+	62,  // 57: sluice.v1.Outcome.error:type_name -> sluice.v1.Error
 	4,   // 58: sluice.v1.Submission.state:type_name -> sluice.v1.Submission.State
-	45,  // 59: sluice.v1.Submission.outcome:type_name -> sluice.v1.Outcome
-	49,  // 60: sluice.v1.Submission.question:type_name -> sluice.v1.Question
+	46,  // 59: sluice.v1.Submission.outcome:type_name -> sluice.v1.Outcome
+	50,  // 60: sluice.v1.Submission.question:type_name -> sluice.v1.Question
 	5,   // 61: sluice.v1.SteerRequest.action:type_name -> sluice.v1.SteerRequest.Action
-	52,  // 62: sluice.v1.Take.offers:type_name -> sluice.v1.Offer
-	54,  // 63: sluice.v1.Assignments.assignments:type_name -> sluice.v1.Assignment
-	55,  // 64: sluice.v1.Assignment.steps:type_name -> sluice.v1.RecordedStep
-	55,  // 65: sluice.v1.RecordSteps.steps:type_name -> sluice.v1.RecordedStep
+	53,  // 62: sluice.v1.Take.offers:type_name -> sluice.v1.Offer
+	55,  // 63: sluice.v1.Assignments.assignments:type_name -> sluice.v1.Assignment
+	56,  // 64: sluice.v1.Assignment.steps:type_name -> sluice.v1.RecordedStep
+	56,  // 65: sluice.v1.RecordSteps.steps:type_name -> sluice.v1.RecordedStep
 	6,   // 66: sluice.v1.Release.kind:type_name -> sluice.v1.Release.Kind
-	49,  // 67: sluice.v1.Release.question:type_name -> sluice.v1.Question
+	50,  // 67: sluice.v1.Release.question:type_name -> sluice.v1.Question
 	4,   // 68: sluice.v1.ListSubmissionsRequest.state:type_name -> sluice.v1.Submission.State
-	48,  // 69: sluice.v1.ListSubmissionsResponse.submissions:type_name -> sluice.v1.Submission
+	49,  // 69: sluice.v1.ListSubmissionsResponse.submissions:type_name -> sluice.v1.Submission
 	7,   // 70: sluice.v1.Error.code:type_name -> sluice.v1.Error.Code
-	64,  // 71: sluice.v1.ListToolsResponse.tools:type_name -> sluice.v1.Tool
-	76,  // 72: sluice.v1.Status.services:type_name -> sluice.v1.ServiceStatus
-	71,  // 73: sluice.v1.Status.replicas:type_name -> sluice.v1.Replica
-	75,  // 74: sluice.v1.Status.connected:type_name -> sluice.v1.Gateway
-	68,  // 75: sluice.v1.Status.homes:type_name -> sluice.v1.Home
-	67,  // 76: sluice.v1.Status.prepared:type_name -> sluice.v1.PreparedTransaction
-	71,  // 77: sluice.v1.Home.replicas:type_name -> sluice.v1.Replica
-	76,  // 78: sluice.v1.Home.services:type_name -> sluice.v1.ServiceStatus
+	65,  // 71: sluice.v1.ListToolsResponse.tools:type_name -> sluice.v1.Tool
+	77,  // 72: sluice.v1.Status.services:type_name -> sluice.v1.ServiceStatus
+	72,  // 73: sluice.v1.Status.replicas:type_name -> sluice.v1.Replica
+	76,  // 74: sluice.v1.Status.connected:type_name -> sluice.v1.Gateway
+	69,  // 75: sluice.v1.Status.homes:type_name -> sluice.v1.Home
+	68,  // 76: sluice.v1.Status.prepared:type_name -> sluice.v1.PreparedTransaction
+	72,  // 77: sluice.v1.Home.replicas:type_name -> sluice.v1.Replica
+	77,  // 78: sluice.v1.Home.services:type_name -> sluice.v1.ServiceStatus
 	8,   // 79: sluice.v1.Replica.state:type_name -> sluice.v1.Replica.State
-	72,  // 80: sluice.v1.Replica.health:type_name -> sluice.v1.ReplicaHealth
-	79,  // 81: sluice.v1.Activity.resources:type_name -> sluice.v1.HotResource
-	82,  // 82: sluice.v1.Timeline.events:type_name -> sluice.v1.Event
+	73,  // 80: sluice.v1.Replica.health:type_name -> sluice.v1.ReplicaHealth
+	80,  // 81: sluice.v1.Activity.resources:type_name -> sluice.v1.HotResource
+	83,  // 82: sluice.v1.Timeline.events:type_name -> sluice.v1.Event
 	9,   // 83: sluice.v1.Event.kind:type_name -> sluice.v1.Event.Kind
-	22,  // 84: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
-	87,  // 85: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
-	88,  // 86: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
-	104, // 87: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
-	91,  // 88: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
-	10,  // 89: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
-	97,  // 90: sluice.v1.Configuration.history:type_name -> sluice.v1.Revision
-	24,  // 91: sluice.v1.Configuration.declarations:type_name -> sluice.v1.Declaration
-	101, // 92: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
-	10,  // 93: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
-	104, // 94: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
-	107, // 95: sluice.v1.ListApprovalsResponse.decisions:type_name -> sluice.v1.ApprovalDecision
-	105, // 96: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
-	106, // 97: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
-	11,  // 98: sluice.v1.ApprovalDecision.kind:type_name -> sluice.v1.ApprovalDecision.Kind
-	12,  // 99: sluice.v1.ListHistoryRequest.state:type_name -> sluice.v1.ListHistoryRequest.State
-	111, // 100: sluice.v1.ListHistoryResponse.finished:type_name -> sluice.v1.Finished
-	45,  // 101: sluice.v1.Finished.outcome:type_name -> sluice.v1.Outcome
-	45,  // 102: sluice.v1.History.outcome:type_name -> sluice.v1.Outcome
-	114, // 103: sluice.v1.History.runs:type_name -> sluice.v1.HistoryRun
-	117, // 104: sluice.v1.History.deliveries:type_name -> sluice.v1.HistoryDelivery
-	91,  // 105: sluice.v1.History.parked:type_name -> sluice.v1.Parked
-	101, // 106: sluice.v1.History.resolutions:type_name -> sluice.v1.Resolution
-	115, // 107: sluice.v1.HistoryRun.calls:type_name -> sluice.v1.HistoryCall
-	116, // 108: sluice.v1.HistoryRun.steps:type_name -> sluice.v1.HistoryStep
-	115, // 109: sluice.v1.HistoryRun.changes:type_name -> sluice.v1.HistoryCall
-	45,  // 110: sluice.v1.HistoryRun.outcome:type_name -> sluice.v1.Outcome
-	1,   // 111: sluice.v1.HistoryCall.kind:type_name -> sluice.v1.Answer.Kind
-	61,  // 112: sluice.v1.HistoryCall.error:type_name -> sluice.v1.Error
-	13,  // 113: sluice.v1.HistoryDelivery.result:type_name -> sluice.v1.HistoryDelivery.Result
-	15,  // 114: sluice.v1.Welcome.ShortcutsEntry.value:type_name -> sluice.v1.Shortcut
-	30,  // 115: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
-	32,  // 116: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
-	39,  // 117: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
-	43,  // 118: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
-	46,  // 119: sluice.v1.Sluice.Submit:input_type -> sluice.v1.SubmitRequest
-	47,  // 120: sluice.v1.Sluice.GetSubmission:input_type -> sluice.v1.GetSubmissionRequest
-	50,  // 121: sluice.v1.Sluice.Steer:input_type -> sluice.v1.SteerRequest
-	44,  // 122: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
-	62,  // 123: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
-	65,  // 124: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
-	77,  // 125: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
-	80,  // 126: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
-	83,  // 127: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
-	85,  // 128: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
-	109, // 129: sluice.v1.Admin.ListHistory:input_type -> sluice.v1.ListHistoryRequest
-	112, // 130: sluice.v1.Admin.GetHistory:input_type -> sluice.v1.GetHistoryRequest
-	59,  // 131: sluice.v1.Admin.ListSubmissions:input_type -> sluice.v1.ListSubmissionsRequest
-	89,  // 132: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
-	92,  // 133: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
-	99,  // 134: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
-	102, // 135: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
-	107, // 136: sluice.v1.Admin.Judge:input_type -> sluice.v1.ApprovalDecision
-	94,  // 137: sluice.v1.Admin.GetConfiguration:input_type -> sluice.v1.GetConfigurationRequest
-	98,  // 138: sluice.v1.Admin.Configure:input_type -> sluice.v1.ConfigureRequest
-	96,  // 139: sluice.v1.Admin.Forget:input_type -> sluice.v1.ForgetRequest
-	69,  // 140: sluice.v1.Admin.AddHome:input_type -> sluice.v1.AddHomeRequest
-	73,  // 141: sluice.v1.Admin.Upgrade:input_type -> sluice.v1.UpgradeRequest
-	31,  // 142: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
-	35,  // 143: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
-	40,  // 144: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
-	45,  // 145: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
-	48,  // 146: sluice.v1.Sluice.Submit:output_type -> sluice.v1.Submission
-	48,  // 147: sluice.v1.Sluice.GetSubmission:output_type -> sluice.v1.Submission
-	48,  // 148: sluice.v1.Sluice.Steer:output_type -> sluice.v1.Submission
-	45,  // 149: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
-	63,  // 150: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
-	66,  // 151: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
-	78,  // 152: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
-	81,  // 153: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
-	84,  // 154: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
-	86,  // 155: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
-	110, // 156: sluice.v1.Admin.ListHistory:output_type -> sluice.v1.ListHistoryResponse
-	113, // 157: sluice.v1.Admin.GetHistory:output_type -> sluice.v1.History
-	60,  // 158: sluice.v1.Admin.ListSubmissions:output_type -> sluice.v1.ListSubmissionsResponse
-	90,  // 159: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
-	93,  // 160: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
-	100, // 161: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
-	103, // 162: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
-	108, // 163: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
-	95,  // 164: sluice.v1.Admin.GetConfiguration:output_type -> sluice.v1.Configuration
-	95,  // 165: sluice.v1.Admin.Configure:output_type -> sluice.v1.Configuration
-	95,  // 166: sluice.v1.Admin.Forget:output_type -> sluice.v1.Configuration
-	70,  // 167: sluice.v1.Admin.AddHome:output_type -> sluice.v1.AddHomeResponse
-	74,  // 168: sluice.v1.Admin.Upgrade:output_type -> sluice.v1.UpgradeResponse
-	142, // [142:169] is the sub-list for method output_type
-	115, // [115:142] is the sub-list for method input_type
-	115, // [115:115] is the sub-list for extension type_name
-	115, // [115:115] is the sub-list for extension extendee
-	0,   // [0:115] is the sub-list for field type_name
+	23,  // 84: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
+	88,  // 85: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
+	89,  // 86: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
+	108, // 87: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
+	92,  // 88: sluice.v1.ListOwedResponse.owed:type_name -> sluice.v1.Owed
+	77,  // 89: sluice.v1.ListOwedResponse.services:type_name -> sluice.v1.ServiceStatus
+	10,  // 90: sluice.v1.Owed.state:type_name -> sluice.v1.Owed.State
+	95,  // 91: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
+	11,  // 92: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
+	101, // 93: sluice.v1.Configuration.history:type_name -> sluice.v1.Revision
+	25,  // 94: sluice.v1.Configuration.declarations:type_name -> sluice.v1.Declaration
+	105, // 95: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
+	11,  // 96: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
+	108, // 97: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
+	111, // 98: sluice.v1.ListApprovalsResponse.decisions:type_name -> sluice.v1.ApprovalDecision
+	109, // 99: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
+	110, // 100: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
+	12,  // 101: sluice.v1.ApprovalDecision.kind:type_name -> sluice.v1.ApprovalDecision.Kind
+	13,  // 102: sluice.v1.ListHistoryRequest.state:type_name -> sluice.v1.ListHistoryRequest.State
+	115, // 103: sluice.v1.ListHistoryResponse.finished:type_name -> sluice.v1.Finished
+	46,  // 104: sluice.v1.Finished.outcome:type_name -> sluice.v1.Outcome
+	46,  // 105: sluice.v1.History.outcome:type_name -> sluice.v1.Outcome
+	118, // 106: sluice.v1.History.runs:type_name -> sluice.v1.HistoryRun
+	121, // 107: sluice.v1.History.deliveries:type_name -> sluice.v1.HistoryDelivery
+	95,  // 108: sluice.v1.History.parked:type_name -> sluice.v1.Parked
+	105, // 109: sluice.v1.History.resolutions:type_name -> sluice.v1.Resolution
+	91,  // 110: sluice.v1.History.late:type_name -> sluice.v1.ListOwedResponse
+	119, // 111: sluice.v1.HistoryRun.calls:type_name -> sluice.v1.HistoryCall
+	120, // 112: sluice.v1.HistoryRun.steps:type_name -> sluice.v1.HistoryStep
+	119, // 113: sluice.v1.HistoryRun.changes:type_name -> sluice.v1.HistoryCall
+	46,  // 114: sluice.v1.HistoryRun.outcome:type_name -> sluice.v1.Outcome
+	1,   // 115: sluice.v1.HistoryCall.kind:type_name -> sluice.v1.Answer.Kind
+	62,  // 116: sluice.v1.HistoryCall.error:type_name -> sluice.v1.Error
+	14,  // 117: sluice.v1.HistoryDelivery.result:type_name -> sluice.v1.HistoryDelivery.Result
+	16,  // 118: sluice.v1.Welcome.ShortcutsEntry.value:type_name -> sluice.v1.Shortcut
+	31,  // 119: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
+	33,  // 120: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
+	40,  // 121: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
+	44,  // 122: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
+	47,  // 123: sluice.v1.Sluice.Submit:input_type -> sluice.v1.SubmitRequest
+	48,  // 124: sluice.v1.Sluice.GetSubmission:input_type -> sluice.v1.GetSubmissionRequest
+	51,  // 125: sluice.v1.Sluice.Steer:input_type -> sluice.v1.SteerRequest
+	45,  // 126: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
+	63,  // 127: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
+	66,  // 128: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
+	78,  // 129: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
+	81,  // 130: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
+	84,  // 131: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
+	86,  // 132: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
+	113, // 133: sluice.v1.Admin.ListHistory:input_type -> sluice.v1.ListHistoryRequest
+	116, // 134: sluice.v1.Admin.GetHistory:input_type -> sluice.v1.GetHistoryRequest
+	60,  // 135: sluice.v1.Admin.ListSubmissions:input_type -> sluice.v1.ListSubmissionsRequest
+	93,  // 136: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
+	90,  // 137: sluice.v1.Admin.ListOwed:input_type -> sluice.v1.ListOwedRequest
+	96,  // 138: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
+	103, // 139: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
+	106, // 140: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
+	111, // 141: sluice.v1.Admin.Judge:input_type -> sluice.v1.ApprovalDecision
+	98,  // 142: sluice.v1.Admin.GetConfiguration:input_type -> sluice.v1.GetConfigurationRequest
+	102, // 143: sluice.v1.Admin.Configure:input_type -> sluice.v1.ConfigureRequest
+	100, // 144: sluice.v1.Admin.Forget:input_type -> sluice.v1.ForgetRequest
+	70,  // 145: sluice.v1.Admin.AddHome:input_type -> sluice.v1.AddHomeRequest
+	74,  // 146: sluice.v1.Admin.Upgrade:input_type -> sluice.v1.UpgradeRequest
+	32,  // 147: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
+	36,  // 148: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
+	41,  // 149: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
+	46,  // 150: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
+	49,  // 151: sluice.v1.Sluice.Submit:output_type -> sluice.v1.Submission
+	49,  // 152: sluice.v1.Sluice.GetSubmission:output_type -> sluice.v1.Submission
+	49,  // 153: sluice.v1.Sluice.Steer:output_type -> sluice.v1.Submission
+	46,  // 154: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
+	64,  // 155: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
+	67,  // 156: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
+	79,  // 157: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
+	82,  // 158: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
+	85,  // 159: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
+	87,  // 160: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
+	114, // 161: sluice.v1.Admin.ListHistory:output_type -> sluice.v1.ListHistoryResponse
+	117, // 162: sluice.v1.Admin.GetHistory:output_type -> sluice.v1.History
+	61,  // 163: sluice.v1.Admin.ListSubmissions:output_type -> sluice.v1.ListSubmissionsResponse
+	94,  // 164: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
+	91,  // 165: sluice.v1.Admin.ListOwed:output_type -> sluice.v1.ListOwedResponse
+	97,  // 166: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
+	104, // 167: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
+	107, // 168: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
+	112, // 169: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
+	99,  // 170: sluice.v1.Admin.GetConfiguration:output_type -> sluice.v1.Configuration
+	99,  // 171: sluice.v1.Admin.Configure:output_type -> sluice.v1.Configuration
+	99,  // 172: sluice.v1.Admin.Forget:output_type -> sluice.v1.Configuration
+	71,  // 173: sluice.v1.Admin.AddHome:output_type -> sluice.v1.AddHomeResponse
+	75,  // 174: sluice.v1.Admin.Upgrade:output_type -> sluice.v1.UpgradeResponse
+	147, // [147:175] is the sub-list for method output_type
+	119, // [119:147] is the sub-list for method input_type
+	119, // [119:119] is the sub-list for extension type_name
+	119, // [119:119] is the sub-list for extension extendee
+	0,   // [0:119] is the sub-list for field type_name
 }
 
 func init() { file_api_sluice_proto_init() }
@@ -10713,8 +11046,8 @@ func file_api_sluice_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_sluice_proto_rawDesc), len(file_api_sluice_proto_rawDesc)),
-			NumEnums:      14,
-			NumMessages:   105,
+			NumEnums:      15,
+			NumMessages:   108,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

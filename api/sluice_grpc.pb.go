@@ -470,6 +470,7 @@ const (
 	Admin_GetHistory_FullMethodName       = "/sluice.v1.Admin/GetHistory"
 	Admin_ListSubmissions_FullMethodName  = "/sluice.v1.Admin/ListSubmissions"
 	Admin_ListParked_FullMethodName       = "/sluice.v1.Admin/ListParked"
+	Admin_ListOwed_FullMethodName         = "/sluice.v1.Admin/ListOwed"
 	Admin_Resolve_FullMethodName          = "/sluice.v1.Admin/Resolve"
 	Admin_ListResolutions_FullMethodName  = "/sluice.v1.Admin/ListResolutions"
 	Admin_ListApprovals_FullMethodName    = "/sluice.v1.Admin/ListApprovals"
@@ -498,6 +499,8 @@ type AdminClient interface {
 	GetHistory(ctx context.Context, in *GetHistoryRequest, opts ...grpc.CallOption) (*History, error)
 	ListSubmissions(ctx context.Context, in *ListSubmissionsRequest, opts ...grpc.CallOption) (*ListSubmissionsResponse, error)
 	ListParked(ctx context.Context, in *ListParkedRequest, opts ...grpc.CallOption) (*ListParkedResponse, error)
+	// ListOwed says why a workflow's effects are late.
+	ListOwed(ctx context.Context, in *ListOwedRequest, opts ...grpc.CallOption) (*ListOwedResponse, error)
 	Resolve(ctx context.Context, in *ResolveRequest, opts ...grpc.CallOption) (*ResolveResponse, error)
 	ListResolutions(ctx context.Context, in *ListResolutionsRequest, opts ...grpc.CallOption) (*ListResolutionsResponse, error)
 	ListApprovals(ctx context.Context, in *ListApprovalsRequest, opts ...grpc.CallOption) (*ListApprovalsResponse, error)
@@ -604,6 +607,16 @@ func (c *adminClient) ListParked(ctx context.Context, in *ListParkedRequest, opt
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListParkedResponse)
 	err := c.cc.Invoke(ctx, Admin_ListParked_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) ListOwed(ctx context.Context, in *ListOwedRequest, opts ...grpc.CallOption) (*ListOwedResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListOwedResponse)
+	err := c.cc.Invoke(ctx, Admin_ListOwed_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -717,6 +730,8 @@ type AdminServer interface {
 	GetHistory(context.Context, *GetHistoryRequest) (*History, error)
 	ListSubmissions(context.Context, *ListSubmissionsRequest) (*ListSubmissionsResponse, error)
 	ListParked(context.Context, *ListParkedRequest) (*ListParkedResponse, error)
+	// ListOwed says why a workflow's effects are late.
+	ListOwed(context.Context, *ListOwedRequest) (*ListOwedResponse, error)
 	Resolve(context.Context, *ResolveRequest) (*ResolveResponse, error)
 	ListResolutions(context.Context, *ListResolutionsRequest) (*ListResolutionsResponse, error)
 	ListApprovals(context.Context, *ListApprovalsRequest) (*ListApprovalsResponse, error)
@@ -765,6 +780,9 @@ func (UnimplementedAdminServer) ListSubmissions(context.Context, *ListSubmission
 }
 func (UnimplementedAdminServer) ListParked(context.Context, *ListParkedRequest) (*ListParkedResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListParked not implemented")
+}
+func (UnimplementedAdminServer) ListOwed(context.Context, *ListOwedRequest) (*ListOwedResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListOwed not implemented")
 }
 func (UnimplementedAdminServer) Resolve(context.Context, *ResolveRequest) (*ResolveResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Resolve not implemented")
@@ -976,6 +994,24 @@ func _Admin_ListParked_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_ListOwed_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListOwedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ListOwed(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ListOwed_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ListOwed(ctx, req.(*ListOwedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_Resolve_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ResolveRequest)
 	if err := dec(in); err != nil {
@@ -1180,6 +1216,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListParked",
 			Handler:    _Admin_ListParked_Handler,
+		},
+		{
+			MethodName: "ListOwed",
+			Handler:    _Admin_ListOwed_Handler,
 		},
 		{
 			MethodName: "Resolve",

@@ -27,6 +27,7 @@ Entries keep the words of their time. [words](words.md) translates them.
 | [lost-commits](lost-commits.md) | naming and replaying what an asynchronous standby has lost |
 | [json-parameters](json-parameters.md) | a string for a JSON parameter, an undo's key, and MCP's results and headers |
 | [reaching-services](reaching-services.md) | tokens that expire, connections that close, and other people's files |
+| [keys-and-late-effects](keys-and-late-effects.md) | keys of a fixed form, a failure that a service has saved, and saying why an effect is late |
 | [rate-limits](rate-limits.md) | permits from the log, a rate that is learned from 429s, and quotas |
 | [embedded-store](embedded-store.md), [search](search.md) | records that the orderer keeps, and the same code on PostgreSQL; a search is validated by making it again |
 | [exactly-once](exactly-once.md) | keys, versions, lookups, and services with none |

@@ -40,7 +40,16 @@ So each report tells the outbox how many jobs the rate can keep busy. Homes need
 | a fixed window of a second | 1.48% | 140 s |
 | a fixed window of 30 s | 0.84% | 124 s |
 
-On a real cluster, `throttled.toml` at a fifth of its size drew no 429 with the rates configured, and 0.47% and 0.50% without. Both runs failed nothing, and drained in 3 s.
+`throttled.toml` on a real cluster, one run each, on three cores that builds and tests also used. No run failed a workflow or broke a promise.
+
+| `--scale` | rates | 429s from the carrier | from the mail service | drain |
+| --- | --- | --- | --- | --- |
+| 0.2 | configured | 0 | 0 | 2.9 s |
+| 0.3 | configured | 0 | 0 | 2.5 s |
+| 0.2 | learned | 0.47% | 0.50% | 2.7 s |
+| 0.3 | learned | 0.37% | 0.52% | 3.0 s |
+
+The mail service of the first paragraph now gets 152 requests a second.
 
 ## What failed
 

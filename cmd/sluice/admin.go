@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -67,19 +68,45 @@ func abortCommand() *cobra.Command {
 func parkedCommand() *cobra.Command {
 	var after uint64
 	var limit uint32
+	var filter admin.Filter
 	cmd := adminCommand("parked", "List the effects that are in doubt or were refused for good", 0,
-		func(ctx context.Context, o *admin.Operator, _ []string) error { return o.Parked(ctx, after, limit) })
+		func(ctx context.Context, o *admin.Operator, _ []string) error {
+			if filter != (admin.Filter{}) {
+				return o.ParkedMatching(ctx, filter, after, limit)
+			}
+			return o.Parked(ctx, after, limit)
+		})
+	filterFlags(cmd, &filter)
 	cmd.Flags().Uint64Var(&after, "after", 0, "start after this `effect`")
 	cmd.Flags().Uint32Var(&limit, "limit", 100, "the most to list")
 	return cmd
 }
 
+func filterFlags(cmd *cobra.Command, f *admin.Filter) {
+	// An empty value is refused, so that an unset variable in a script does not widen the filter.
+	flag := func(value *string, name, usage string) {
+		cmd.Flags().Func(name, usage, func(text string) error {
+			if text == "" {
+				return errors.New("it is empty")
+			}
+			*value = text
+			return nil
+		})
+	}
+	flag(&f.Service, "service", "only the effects of this `service`")
+	flag(&f.Tool, "tool", "only the calls and undos of this `tool`")
+	flag(&f.Workflow, "workflow", "only the effects of workflows whose ids have this `prefix`")
+	flag(&f.Reason, "reason", "only the effects whose reason has this `text`")
+	flag(&f.State, "state", "only the effects that are `refused|in-doubt`")
+}
+
 func resolveCommand() *cobra.Command {
-	var result, by string
+	var result, by, listed string
+	var filter admin.Filter
 	var send, drop bool
-	cmd := adminCommand("resolve EFFECT.ROUND retry|done|give-up", "Settle a parked effect", 2,
+	cmd := adminCommand("resolve EFFECT.ROUND|FILTER retry|done|give-up", "Settle a parked effect, or all that match a filter", 2,
 		func(ctx context.Context, o *admin.Operator, args []string) error {
-			action := args[1]
+			action := args[len(args)-1]
 			if (send || drop) && action != "give-up" {
 				return fmt.Errorf("--send-followers and --drop-followers go with give-up, not with %s", action)
 			} else if send {
@@ -87,14 +114,31 @@ func resolveCommand() *cobra.Command {
 			} else if drop {
 				action += " --drop-followers"
 			}
+			if len(args) == 1 {
+				return o.ResolveMatching(ctx, filter, action, listed, by)
+			}
 			return o.Resolve(ctx, args[0], action, result, by)
 		})
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		switch filtered := filter != (admin.Filter{}); {
+		case filtered && result != "":
+			return errors.New("--result goes with one effect, and not with a filter")
+		case filtered && len(args) == 1, !filtered && len(args) == 2 && listed == "":
+			return nil
+		}
+		return fmt.Errorf("usage: %s", cmd.UseLine())
+	}
+	filterFlags(cmd, &filter)
+	cmd.Flags().StringVar(&listed, "listed", "", "with a filter: the `digest` that sluice parked gave for it")
 	cmd.Long = `Settle a parked effect, once you have found out from its service what happened.
 Name it as "sluice parked" listed it before you looked. If it has been retried since, this fails.
 
   retry    it did not take effect: send it again, under a new key
   done     it took effect
   give-up  send it no more
+
+A filter is any of --service, --tool, --workflow, --reason and --state, which "sluice parked" takes too.
+If it matches an effect that is in doubt, it needs --listed.
 
 If later effects of its workflow wait for it, as a mail does for a booking, give-up needs --send-followers or --drop-followers.
 If it is a reversible call or an undo, the call may stand. After a give-up its workflow makes no more

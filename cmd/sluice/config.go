@@ -49,7 +49,7 @@ func applyCommand() *cobra.Command {
 
 Each gateway takes every ${NAME} from its own environment, and stops serving if it lacks one.
 A file from "sluice config" is refused if the version that it was copied from is no longer in force.
-Any other file, such as one from version control, needs --replaces.
+Any other file, such as one from version control, needs --replaces once anybody has applied a change.
 A file that drops or changes a tool is refused while an effect or an undo is owed through that tool.`
 	// --park-unroutable changes a tool without waiting for what is owed through it. It is off because committed effects then wait for
 	// an operator. Give it if they can never go out as the tool stands. The gain was not measured. See journal/configuration.md.

@@ -33,7 +33,7 @@ func TestConnectYourOwnService(t *testing.T) {
 		blocks[block[1]] += block[2]
 	}
 	script := blocks["sh"]
-	for _, address := range []string{"127.0.0.1:7420", "127.0.0.1:8391"} {
+	for _, address := range []string{"127.0.0.1:7420", "127.0.0.1:8391", "127.0.0.1:8392"} {
 		// Holding a port on one loopback address keeps it free on another.
 		held, err := net.Listen("tcp", "127.0.0.1:0")
 		must(err)

@@ -89,6 +89,7 @@ type Service struct {
 	MaxAnswer    int           // bytes
 
 	Dedupe      Dedupe        // the default for its tools
+	KeyFormat   string        // one of the constants below, or empty if the file does not say
 	KeyLifetime time.Duration // how long it remembers a key, or a reference for a lookup
 	ClockError  time.Duration // the most that two clocks may differ
 	// RemembersRefusals says that a key which was refused once never takes effect.
@@ -123,6 +124,13 @@ const (
 	DriverMCP      = "mcp"
 	DriverEmbedded = "embedded" // no file can name it: see documents.go
 	DriverWorker   = "worker"   // a function that workers have declared
+)
+
+// The formats of idempotency keys.
+const (
+	KeyUUID   = "uuid"
+	KeyQuoted = "quoted" // a UUID, which its header has in quotes
+	KeyShort  = "short"  // 25 letters and digits
 )
 
 // Dedupe is the help that a service gives towards delivering exactly once.

@@ -20,6 +20,8 @@ type HTTP struct {
 
 	// What statuses mean, besides those that a request's Evidence names. Any other leaves the outcome unknown.
 	Retry, Refuse, Mismatch []int
+	Throttled               Signs // that mean the same as a 429
+	InDoubt                 Signs // the request may have taken effect, and a resend would only get the same answer
 
 	KeyHeader       string   // carries the key for DedupeKey
 	ReferenceHeader string   // carries it for DedupeLookup, with
@@ -54,6 +56,9 @@ type Parameter struct {
 	Value *template.Text
 }
 
+// savedByStripe is a 500 that Stripe has saved under its key, and replays to every resend.
+var savedByStripe = Signs{{statuses: []int{500}, headers: map[string]string{"Stripe-Should-Retry": "false"}}}
+
 func parseHTTP(t *table, service *Service) {
 	service.HTTP = HTTP{
 		URL:     parseURL(t, service, "http", "https"),
@@ -73,6 +78,10 @@ func parseHTTP(t *table, service *Service) {
 		DeadlineHeader:  headerName(t, "deadline_header", t.text("deadline_header", "Deadline")),
 	}
 	service.HTTP.Access = parseAccess(t, service)
+	service.HTTP.Throttled, service.HTTP.InDoubt = parseSignsWithHeaders(t, "throttled"), parseSignsWithHeaders(t, "in_doubt")
+	if !t.has("in_doubt") {
+		service.HTTP.InDoubt = savedByStripe
+	}
 	for _, status := range service.HTTP.Retry {
 		if slices.Contains(service.HTTP.Refuse, status) {
 			t.failf("retry_statuses", "%d is also in refuse_statuses", status)

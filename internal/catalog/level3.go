@@ -20,7 +20,7 @@ func (c *Catalog) CheckKnownAt(level uint32) error {
 // findNewKeys lists the keys that level 3 lacks.
 func (c *Catalog) findNewKeys(file *table) {
 	file.each("services", func(name string, t *table) {
-		for _, key := range []string{"rate"} {
+		for _, key := range []string{"rate", "throttled", "key_format", "in_doubt"} {
 			if t.has(key) {
 				c.newKeys = append(c.newKeys, t.field(key))
 			}

@@ -145,10 +145,21 @@ func parseService(name string, t *table) *Service {
 		service.Rate = parseRate(t)
 	}
 	if driver == DriverHTTP || driver == DriverMCP {
-		service.refusal = parseRefusal(t, "never_refuses")
+		service.refusal, service.KeyFormat = parseRefusal(t, "never_refuses"), parseKeyFormat(t, driver)
 	}
 	service.NeverRefuses, service.declaresDedupe = service.refusal == neverRefuses, t.has("dedupe")
 	return service
+}
+
+func parseKeyFormat(t *table, driver string) string {
+	choices := []string{KeyUUID, KeyShort}
+	if driver == DriverHTTP {
+		choices = append(choices, KeyQuoted)
+	}
+	if format := t.choice("key_format", KeyUUID, choices...); t.has("key_format") {
+		return format
+	}
+	return ""
 }
 
 // parseDedupe reads the dedupe of a service or of one of its tools, if its driver leaves a choice.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 
@@ -33,6 +34,7 @@ type Sign struct {
 	equals   []field
 	has      []string // paths that exist and are not null
 	contains string
+	headers  map[string]string // only a service's throttled and in_doubt may have these
 }
 
 // field is a path in a body, and the value that must be there.
@@ -50,6 +52,18 @@ func (signs Signs) Match(status int, body []byte, texts ...string) *Sign {
 		}
 	}
 	return nil
+}
+
+// Shown reports whether an answer shows a sign that may name headers.
+func (signs Signs) Shown(status int, headers http.Header, body []byte) bool {
+	return slices.ContainsFunc(signs, func(s Sign) bool {
+		for name, value := range s.headers {
+			if !strings.EqualFold(headers.Get(name), value) {
+				return false
+			}
+		}
+		return s.matches(status, body, nil)
+	})
 }
 
 // NeedsBody reports whether an answer with this status could show done or refused by its body.
@@ -144,8 +158,27 @@ func parseDone(t *table, key string) Signs {
 
 const needsBody = `needs a condition on the body too, such as body = { error = "not_found" }, because a proxy can send any status`
 
-// parseSigns reads a table, or a list of tables.
-func parseSigns(parent *table, key string) (signs Signs) {
+func parseSigns(parent *table, key string) Signs { return parseEach(parent, key, parseSign) }
+
+func parseSignsWithHeaders(parent *table, key string) Signs {
+	return parseEach(parent, key, func(t *table) Sign {
+		headers, sign := t.table("headers"), parseSign(t)
+		sign.headers = map[string]string{}
+		for _, name := range headers.keys() {
+			sign.headers[headerName(headers, name, name)] = headers.text(name, "")
+		}
+		if len(sign.headers) > 0 && (len(sign.statuses) == 0 || slices.Min(sign.statuses) < 300) {
+			t.failf("headers", "needs a list of statuses from 300 to 599")
+		}
+		if len(sign.headers) == 0 && !sign.ReadsBody() && (len(sign.statuses) == 0 || slices.Min(sign.statuses) < 300) {
+			t.failf("status", "a 2xx needs a condition on the body too, or every success would show this sign")
+		}
+		return sign
+	})
+}
+
+// parseEach reads a table, or a list of tables.
+func parseEach(parent *table, key string, parse func(*table) Sign) (signs Signs) {
 	written := get[any](parent, key, nil, "a value")
 	alternatives, isList := written.([]any)
 	if !isList && written != nil {
@@ -156,7 +189,7 @@ func parseSigns(parent *table, key string) (signs Signs) {
 		if len(values) == 0 {
 			parent.failf(key, "must be a table with status, body, has or contains, or a list of such tables")
 		}
-		signs = append(signs, parseSign(&table{parent.field(key), values, map[string]bool{}, parent.mistakes}))
+		signs = append(signs, parse(&table{parent.field(key), values, map[string]bool{}, parent.mistakes}))
 	}
 	return signs
 }

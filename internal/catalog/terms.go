@@ -25,7 +25,7 @@ var admissionKeys = []string{"description", "retired", "repeat", "approval", "sc
 
 // dedupeKeys are a service's part in the terms. Its other keys say where it is and how it
 // behaves, which must be able to change while effects are owed to it.
-var dedupeKeys = []string{"driver", "decide", "key_header", "reference_header", "deadline_header", "lookup"}
+var dedupeKeys = []string{"driver", "decide", "key_header", "key_format", "reference_header", "deadline_header", "lookup"}
 
 // digestTerms is called on a file that has no mistakes.
 func (c *Catalog) digestTerms(file *table) {

@@ -268,6 +268,7 @@ func (t *Attempt) addAccess(seal *wire.Seal, c *Call) {
 
 func (t *Attempt) payload(c *Call) []byte {
 	payload := &wire.Payload{Tool: c.Tool.Name, Arguments: c.Arguments, Strings: t.gateway.Relay.StringsFor(c.Tool)}
+	payload.KeyForm = t.gateway.Relay.KeyFormFor(c.Tool.Service)
 	if c.reversible != nil {
 		payload.Hold = t.pendingCall(c).GetResult().GetValue()
 	}

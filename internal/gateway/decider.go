@@ -264,6 +264,9 @@ func (t *Attempt) nameDecider(seal *wire.Seal, calls []*Call, steps *wire.Steps)
 		return
 	}
 	service := calls[0].Tool.Service
+	if !service.HasLane {
+		steps.KeyForm = t.gateway.Relay.KeyFormFor(service)
+	}
 	seal.Decider = &wire.Decider{Kind: wire.Decider_STORE, Service: service.Name, Steps: encode(steps)}
 	if service.HasLane {
 		seal.Decider.Kind = wire.Decider_LANE

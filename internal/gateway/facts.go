@@ -340,6 +340,7 @@ func (t *Attempt) newPendingCall(c *Call, name callName) *wire.PendingCall {
 	p := &wire.PendingCall{Name: name[:], Service: call.Tool.Service.Name, Resources: call.Resources}
 	p.ConfigurationVersion = c.version
 	payload := &wire.Payload{Tool: call.Tool.Name, Arguments: call.Arguments, Strings: t.gateway.Relay.StringsFor(call.Tool)}
+	payload.KeyForm = t.gateway.Relay.KeyFormFor(call.Tool.Service)
 	if c.completed != nil {
 		payload.Arguments = c.completed
 	}

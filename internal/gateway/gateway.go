@@ -167,6 +167,7 @@ func (g *Gateway) HeartbeatBatch(ctx context.Context, heartbeats []*api.Heartbea
 		heartbeatBatch.Leases, heartbeatBatch.ClocksUs = append(heartbeatBatch.Leases, h.Lease), append(heartbeatBatch.ClocksUs, h.ClockUs)
 	}
 	sent := g.Clock.Now()
+	heartbeatBatch.Errors = g.Relay.TakeErrors(sent)
 	return g.LeaderClient.Start(ctx, &wire.Command{Body: &wire.Command_HeartbeatBatch{HeartbeatBatch: heartbeatBatch}}, func(reply *wire.Reply, err error) {
 		if err == nil {
 			g.Relay.HearTime(sent, reply.WallMs)

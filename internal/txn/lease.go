@@ -44,6 +44,7 @@ func (m *Machine) heartbeatBatch(gateway uint64, batch *wire.HeartbeatBatch) *wi
 	reply := &wire.Reply{ClockUs: m.log.ClockUs, WallMs: m.log.WallMs, Status: m.summary(), ConfigurationVersion: m.configurationVersion()}
 	reply.Placement, reply.Digest = m.dispatch.Placement(), m.compareDigest(batch.Digest)
 	reply.ClosedLanes = m.closedLanes()
+	m.noteErrors(batch.Errors)
 	m.noteOutdated(batch.OutdatedLeases)
 	reply.LostLeases, reply.Strangers = m.leases.Renew(batch)
 	return reply

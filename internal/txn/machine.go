@@ -33,6 +33,7 @@ type Machine struct {
 	waitingLists *waitinglists.Table
 	rates        *rates.Table
 	overflow     *overflow.Table
+	lastErrors   lastErrors
 	embedded     *embedded.Store
 	resources    *resources.Table
 	attempts     *attempts.Table
@@ -89,7 +90,7 @@ func Load(store table.Store) *Machine {
 	m := &Machine{Set: set, log: cluster.Load(set), configurations: table.Resident[uint64, wire.Configuration](set, 'f')}
 	m.givenUp = table.Resident[string, wire.GivenUpRow](set, '!')
 	m.undoCounts = table.Resident[string, wire.UndoCountRow](set, 'U')
-	m.rates = rates.Load(set)
+	m.rates, m.lastErrors = rates.Load(set), lastErrors{}
 	m.leases, m.outdated = leases.Load(set, m.log), outdatedLeases{}
 	m.submissions = submissions.Load(set, m.log, owner{m})
 	m.waitingLists = waitinglists.Load(set, m.log, m.noteRefusal)

@@ -33,6 +33,8 @@ func (m *Machine) show(q *wire.Query) *wire.Reply {
 		r.Workflows = m.listWorkflows(body.Workflows)
 	case *wire.Query_Parked:
 		r.Parked = cluster.Cut(m.listParked(body.Parked))
+	case *wire.Query_OwedTo:
+		r.Owed = m.listOwed(body.OwedTo)
 	case *wire.Query_Submissions:
 		r.Submissions = m.submissions.List(body.Submissions)
 	case *wire.Query_Resolutions:
@@ -73,6 +75,7 @@ func (m *Machine) summary() *api.Status {
 
 func (m *Machine) status() *api.Status {
 	s := m.summary()
+	m.addErrors(s)
 	s.FinishingUpgrade = m.stillRenews()
 	s.OutdatedWorkers = m.outdatedWorkers()
 	s.SoleWriterContradicted = m.accounts.OtherWriters()

@@ -49,7 +49,7 @@ func (a admin) ListParked(ctx context.Context, r *api.ListParkedRequest) (*api.L
 			list.Parked = append(list.Parked, describeLost(a.gateway.Catalog(), e))
 			continue
 		}
-		list.Parked = append(list.Parked, describeParked(a.gateway.Identity.Cluster, e))
+		list.Parked = append(list.Parked, describeParked(a.gateway.Identity.Cluster, a.gateway.Catalog(), e))
 	}
 	return typed(list, err)
 }
@@ -59,7 +59,7 @@ func (a admin) ListResolutions(ctx context.Context, r *api.ListResolutionsReques
 	return typed(reply.GetResolutions(), err)
 }
 
-func describeParked(cluster string, e *wire.Effect) *api.Parked {
+func describeParked(cluster string, tools *catalog.Catalog, e *wire.Effect) *api.Parked {
 	var payload wire.Payload
 	_ = payload.UnmarshalVT(e.Payload) // if it cannot be read, the reason says so
 	if len(e.Writes) > 0 {
@@ -75,7 +75,7 @@ func describeParked(cluster string, e *wire.Effect) *api.Parked {
 	return &api.Parked{
 		Effect: e.Id, Workflow: e.Workflow, Service: e.Service, Tool: payload.Tool, ArgumentsJson: string(payload.Arguments),
 		Compensation: e.Undo, InDoubt: e.Parked.Kind == wire.Result_IN_DOUBT,
-		Reason: validText(e.Parked.Reason), Round: e.Round(), Key: relay.Key(cluster, e), CallResultJson: validText(string(callResult)),
+		Reason: validText(e.Parked.Reason), Round: e.Round(), Key: relay.SentKey(cluster, tools, e), CallResultJson: validText(string(callResult)),
 		Followers: slices.Concat(e.Links.GetFollowers(), e.Links.GetFollowersInHome()), HasFollowersInRun: e.HasFollowersInRun(),
 	}
 }

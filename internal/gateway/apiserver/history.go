@@ -28,6 +28,7 @@ func (a admin) GetHistory(ctx context.Context, r *api.GetHistoryRequest) (*api.H
 	reading.Go(func() { h = a.History.Details(ctx, r.Workflow) })
 	present, err := a.presentOf(ctx, r.Workflow)
 	reading.Wait()
+	h.Late = present.Late
 	if h.Outcome, h.Parked, h.Resolutions = present.Outcome, present.Parked, present.Resolutions; err != nil {
 		h.Missing = append(h.Missing, "the outcome or the parked effects: "+asError(err).Message)
 	}
@@ -49,5 +50,8 @@ func (a admin) presentOf(ctx context.Context, workflow string) (h *api.History, 
 	}
 	resolved, err := a.ListResolutions(ctx, &api.ListResolutionsRequest{Limit: maxHistoryResolutions})
 	h.Resolutions = slices.DeleteFunc(resolved.GetResolutions(), func(r *api.Resolution) bool { return r.Workflow != workflow })
+	if err == nil {
+		h.Late, err = a.listOwed(ctx, workflow, h.Outcome)
+	}
 	return h, err
 }

@@ -127,6 +127,8 @@ type Answer struct {
 	NotSent bool
 	// Throttled says that the service gets too many requests, or that a quota is used up.
 	Throttled bool
+	// Saved says of NoAnswer that the service would give the same answer to every resend under this key.
+	Saved bool
 
 	RetryAfter  time.Duration // 0 if the service gave no hint
 	ServiceTime time.Duration // as the service reported it, or 0

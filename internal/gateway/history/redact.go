@@ -81,7 +81,7 @@ func (f *fields) addRun(run *api.HistoryRun) {
 }
 
 func (f *fields) addDelivery(d *api.HistoryDelivery) {
-	f.values, f.texts = append(f.values, &d.ArgumentsJson, &d.ValueJson), append(f.texts, &d.Reason)
+	f.values, f.texts = append(f.values, &d.ArgumentsJson, &d.ValueJson), append(f.texts, &d.Reason, &d.LastError)
 }
 
 func (f *fields) addOutcome(o *api.Outcome) {
@@ -359,6 +359,7 @@ func (k *Keeper) Redact(h *api.History) {
 		h.Outcome = asRecorded(h.Outcome, h.Runs)
 	}
 	f.addOutcome(h.Outcome)
+	f.texts = append(f.texts, errorsIn(h.Late)...)
 	for _, p := range h.Parked {
 		f.values, f.texts = append(f.values, &p.ArgumentsJson, &p.CallResultJson), append(f.texts, &p.Reason)
 	}
@@ -391,6 +392,17 @@ func (k *Keeper) Redact(h *api.History) {
 		p.CallResultJson = ""
 		(&fields{texts: []*string{&p.Reason}}).withhold()
 	}
+	(&fields{texts: errorsIn(h.Late)}).withhold()
+}
+
+func errorsIn(late *api.ListOwedResponse) (texts []*string) {
+	for _, e := range late.GetOwed() {
+		texts = append(texts, &e.LastError)
+	}
+	for _, s := range late.GetServices() {
+		texts = append(texts, &s.LastError)
+	}
+	return texts
 }
 
 // An effect may quote a secret of its run, which the gateway that delivers it does not know:
@@ -418,7 +430,7 @@ func callsOf(runs []*api.HistoryRun) map[string]string {
 }
 
 func withholdAnswer(d *api.HistoryDelivery) {
-	(&fields{values: []*string{&d.ValueJson}, texts: []*string{&d.Reason}}).withhold()
+	(&fields{values: []*string{&d.ValueJson}, texts: []*string{&d.Reason, &d.LastError}}).withhold()
 }
 
 // asRecorded returns an outcome with the result and the message that were recorded with its run, and withholds them if none was.

@@ -28,7 +28,7 @@ func (e *retryLoop) decide(ctx context.Context, job *wire.Job) (*wire.Result, er
 	if err != nil {
 		return unsendable(job, err), nil
 	}
-	writeSet := &driver.Batch{Intents: []driver.Intent{{Key: Key(e.config.Cluster, effect), Steps: steps}}}
+	writeSet := &driver.Batch{Intents: []driver.Intent{{Key: SentKey(e.config.Cluster, e.config.Catalog, effect), Steps: steps}}}
 	lifetime := e.config.Catalog.KeyLifetime(service, effect.ConfigurationVersion)
 	forgotten := time.UnixMilli(effect.FirstWallMs).Add(lifetime - service.ClockError)
 	d := e.deliveryOf(job, &driver.Call{})

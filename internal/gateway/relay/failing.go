@@ -62,6 +62,9 @@ type health struct {
 	asked      map[requestKind]time.Time // when the latest request that was answered had been sent
 	turnedAway map[requestKind]rejections
 	failed     rejections // of requests of any kind, however they failed
+
+	untoldError string // see lasterror.go
+	toldErrorAt time.Time
 }
 
 // rejections says which effect a service turned away last, and when it last turned away any other.
@@ -170,7 +173,8 @@ func (e *retryLoop) noteFailure(answer driver.Answer, now time.Time) {
 	if answer.RetryAfter == 0 && !answer.Throttled && (singledOut || e.health.answeredSince(e.kind, now.Add(-quarter))) {
 		f.BlamedMs += min(max(wallMs-f.LastWallMs, 0), quarter.Milliseconds())
 	}
-	f.Count, f.LastWallMs = f.Count+1, wallMs
+	f.Count, f.LastWallMs, f.Reason = f.Count+1, wallMs, shown(answer.Reason)
+	e.health.noteError(f.Reason)
 	var effect uint64
 	if e.job != nil {
 		effect = e.job.Effects[0].Id

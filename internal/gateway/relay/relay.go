@@ -97,7 +97,7 @@ func (c *Relay) deliver(ctx context.Context, job *wire.Job, by waiter) (*wire.Re
 	e := &retryLoop{Relay: c.latest.Load(), seed: first.Id, job: job, waiter: by, uncertain: first.Grants > 1}
 	if f := first.Failing; f != nil {
 		e.failing = wire.Failing{
-			Count: f.Count, FirstWallMs: f.FirstWallMs, LastWallMs: f.LastWallMs, BlamedMs: f.BlamedMs, Sent: f.Sent, Throttled: f.Throttled,
+			Count: f.Count, FirstWallMs: f.FirstWallMs, LastWallMs: f.LastWallMs, BlamedMs: f.BlamedMs, Sent: f.Sent, Throttled: f.Throttled, Reason: f.Reason,
 		}
 	}
 	if len(first.Writes) > 0 {
@@ -149,6 +149,9 @@ func (c *Relay) deliver(ctx context.Context, job *wire.Job, by waiter) (*wire.Re
 		return nil, e.waits, err
 	}
 	c.report(job, result)
+	if e.failing.Count > 0 { // for the history
+		first.Failing = &wire.Failing{Count: e.failing.Count, Reason: e.failing.Reason}
+	}
 	return result, e.waits, nil
 }
 

@@ -118,7 +118,7 @@ func (c *Relay) callOf(effect *wire.Effect) (*driver.Call, error) {
 	call := &driver.Call{
 		Tool:      tool,
 		Arguments: payload.Arguments,
-		Key:       Key(c.config.Cluster, effect),
+		Key:       spellKey(c.config.Cluster, c.config.Catalog, effect, payload.KeyForm),
 		Hold:      payload.Hold,
 		Undo:      effect.Undo,
 		Strings:   payload.Strings,
@@ -176,7 +176,7 @@ func (d *delivery) underKey(ctx context.Context, copyInFlight bool) (*wire.Resul
 		}
 		if d.forgottenBy(deadline) {
 			d.breaker().forgo()
-			return ended(wire.Result_IN_DOUBT, "there was no answer within the key's lifetime of %s", d.keyLifetime()), nil
+			return ended(wire.Result_IN_DOUBT, "there was no answer within the key's lifetime of %s%s", d.keyLifetime(), d.tries()), nil
 		}
 		if now := d.now(); d.isTooLateToSend(now) || !copyInFlight && d.needsNewHold(now) {
 			d.breaker().forgo()
@@ -188,6 +188,8 @@ func (d *delivery) underKey(ctx context.Context, copyInFlight bool) (*wire.Resul
 		case answered(answer):
 			d.confirm(answer)
 			return resultOf(answer), nil
+		case answer.Saved:
+			return ended(wire.Result_IN_DOUBT, "a resend would get the same answer: %s", answer.Reason), nil
 		case answer.Kind == driver.NoAnswer:
 			copyInFlight = true
 		}

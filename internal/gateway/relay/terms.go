@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
 	"time"
 
 	"sluice/internal/catalog"
@@ -14,23 +13,6 @@ import (
 
 // versionPoll is how often a wait for a new configuration looks whether it has come.
 const versionPoll = 10 * time.Millisecond
-
-// Key returns an effect's idempotency key.
-func Key(cluster string, e *wire.Effect) string {
-	if e.KeyId != 0 && e.Generation == 0 {
-		return Key(cluster, &wire.Effect{Id: e.KeyId, Generation: e.KeyGeneration, Leadership: e.KeyLeadership})
-	}
-	return history(cluster, e) + "-" + strconv.FormatUint(e.Id, 10) + "-" + strconv.FormatUint(uint64(e.Generation), 10)
-}
-
-// history names the stretch of log in which an effect's id is unique. A log that is rewound or
-// copied gives the same ids to other effects, and a service would drop those as repeats.
-func history(cluster string, e *wire.Effect) string {
-	if e.Leadership == 0 {
-		return cluster
-	}
-	return cluster + "-" + strconv.FormatUint(e.Leadership, 36)
-}
 
 // Reconfigure has all work use a later version of the catalog from its next request on.
 // One goroutine at a time may call it.

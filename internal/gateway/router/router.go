@@ -92,7 +92,7 @@ func (r *Router) groupOf(c *wire.Command) Group {
 	case *wire.Command_Send:
 		number = body.Send.Home
 	case *wire.Command_Query:
-		number = body.Query.GetAssigned().GetHome()
+		number = max(body.Query.GetAssigned().GetHome(), body.Query.GetOwedTo().GetHome())
 	}
 	if number == 0 {
 		return r.config.Orderer

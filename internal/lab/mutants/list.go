@@ -64,7 +64,7 @@ var mutants = []mutant{
 	{name: "blank-majority-joins", file: "internal/replica/core/recovery.go", edits: []edit{
 		{"if n.blank && n.majorityLostData() {", "if false {"},
 	}},
-	{name: "forked-history-reuses-keys", file: "internal/gateway/relay/terms.go", edits: []edit{
+	{name: "forked-history-reuses-keys", file: "internal/gateway/relay/key.go", edits: []edit{
 		{"if e.Leadership == 0 {", "if true {"},
 	}},
 	{name: "seal-under-an-old-configuration", file: "internal/txn/validate.go", edits: []edit{

@@ -235,7 +235,7 @@ func (w *world) noteStoreIntents(jobs []*wire.Job) {
 		for _, e := range job.Effects {
 			if len(e.Steps) > 0 {
 				i := slices.IndexFunc(w.workflows, func(flow *workflow) bool { return flow.id == e.Workflow })
-				w.db.workflows[relay.Key("sim", e)] = w.workflows[i]
+				w.db.workflows[relay.SentKey("sim", w.catalog, e)] = w.workflows[i]
 			}
 		}
 	}

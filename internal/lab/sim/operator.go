@@ -48,7 +48,7 @@ func (w *world) investigate(e *wire.Effect) *api.ResolveRequest {
 	if e.Links.Lost != nil || w.plan.Failovers && e.Links.Intent != 0 {
 		return w.investigateLost(e)
 	}
-	s, key := w.services[e.Service], relay.Key("sim", e)
+	s, key := w.services[e.Service], relay.SentKey("sim", w.catalog, e)
 	r := &api.ResolveRequest{Effect: e.Id, Action: api.ResolveRequest_RETRY, Round: e.Round()}
 	s.void[key] = true
 	first, known := s.answers[key]

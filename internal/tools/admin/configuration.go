@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -32,6 +33,17 @@ func present(c *api.Configuration) *api.Revision {
 	return c.History[len(c.History)-1]
 }
 
+// lastEdit returns the revision that brought the text which is in force. Any later ones are workers' declarations.
+func lastEdit(c *api.Configuration) (edit *api.Revision) {
+	for _, r := range slices.Backward(c.History) {
+		if r.Sha256 != present(c).Sha256 {
+			break
+		}
+		edit = r
+	}
+	return edit
+}
+
 // ConfigurationHistory lists who applied which version, the oldest first.
 func (o *Operator) ConfigurationHistory(ctx context.Context) error {
 	c, err := o.admin.GetConfiguration(ctx, &api.GetConfigurationRequest{})
@@ -54,14 +66,15 @@ func (o *Operator) Configure(ctx context.Context, r *api.ConfigureRequest, repla
 		return err
 	}
 	text, copiedFrom := origin.Cut(r.Text)
-	switch now := present(before); {
+	switch now := lastEdit(before); {
 	case text == before.Text:
+	case replaces == nil && copiedFrom == "" && now.GetVersion() == 0: // nobody has applied a change that it could undo
 	case replaces != nil && *replaces != before.Version && !before.HasTextOf(*replaces):
 		return fmt.Errorf("version %d, by %q, is in force, and not version %d: see `sluice config` for what this file would undo",
-			before.Version, now.GetBy(), *replaces)
+			now.GetVersion(), now.GetBy(), *replaces)
 	case replaces == nil && copiedFrom != now.GetSha256():
 		return fmt.Errorf("this file is not an edit of version %d, by %q, and may undo it; run `sluice config` and make "+
-			"your change to that, or compare the two and give --replaces %[1]d", before.Version, now.GetBy())
+			"your change to that, or compare the two and give --replaces %[1]d", now.GetVersion(), now.GetBy())
 	}
 	r.Replaces = before.Version
 	after, err := o.admin.Configure(ctx, r)

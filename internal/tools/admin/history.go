@@ -115,6 +115,7 @@ func (p historyPage) history(id string, h *api.History) {
 		p.row()
 		p.parkedInTheWay(h.Parked)
 	}
+	p.owed(h.Late)
 	for _, missing := range h.Missing {
 		p.line("Something may be missing: %s.", missing)
 	}
@@ -184,7 +185,7 @@ func (p historyPage) delivery(d *api.HistoryDelivery) {
 		result += ": " + p.value(said)
 	}
 	if d.EarlierFailures > 0 {
-		result += fmt.Sprintf(", after at least %d failures", d.EarlierFailures)
+		result += strings.TrimSuffix(fmt.Sprintf(", after %d failed tries: %s", d.EarlierFailures, p.value(d.LastError)), ": ")
 	}
 	p.row(moment(d.EndedMs), fmt.Sprintf("%d.%d", d.Effect, d.Round), d.Service, call, duration(int64(d.TookMs)), result)
 }

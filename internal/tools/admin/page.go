@@ -75,6 +75,7 @@ func (p *page) status(s *api.Status) {
 	for _, service := range s.Services {
 		p.row(service.Name, service.Owed, service.InFlight, service.MayBeOwed)
 	}
+	p.troubles(s.Services)
 }
 
 func (p *page) members(s *api.Status) {
@@ -136,6 +137,8 @@ func state(w *api.Workflow) string {
 	switch {
 	case w.Sealed:
 		return "sealed"
+	case w.Detached:
+		return "paused"
 	case w.Repairs > 0:
 		return "repairing"
 	}

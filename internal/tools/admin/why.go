@@ -16,8 +16,15 @@ const maxChain = 20
 
 // Why shows what a workflow waits for, and then what each holder waits for in turn, down to the roots: a
 // workflow that is running, a person, a service or a parked effect. As JSON it is one list of workflows, and
-// then a list of parked effects if there are any.
+// then a list of parked effects and one of those still owed, if there are any.
 func (o *Operator) Why(ctx context.Context, id string) error {
+	if err := o.showChain(ctx, id); err != nil {
+		return err
+	}
+	return o.showOwed(ctx, id)
+}
+
+func (o *Operator) showChain(ctx context.Context, id string) error {
 	var p page
 	chain, roots := &api.ListWorkflowsResponse{}, &api.ListParkedResponse{}
 	queue := []string{id}

@@ -30,7 +30,7 @@ const (
 
 // methods lists what each role may call. A method that is added to the API is nobody's until it is here.
 var methods = func() map[Role][]string {
-	view := []string{"ListTools", "GetOutcome", "GetStatus", "ListLeases", "ListWorkflows", "ListParked", "ListResolutions",
+	view := []string{"ListTools", "GetOutcome", "GetStatus", "ListLeases", "ListWorkflows", "ListParked", "ListOwed", "ListResolutions",
 		"ListApprovals", "GetActivity", "GetTimeline", "GetConfiguration", "metrics", "GetSubmission", "ListSubmissions",
 		"ListHistory", "GetHistory"}
 	return map[Role][]string{

@@ -24,6 +24,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// KeyForm is how an effect's idempotency key is spelt.
+type KeyForm int32
+
+const (
+	KeyForm_NAME  KeyForm = 0 // as at level 3: the cluster's name and the effect's numbers, which grow
+	KeyForm_UUID  KeyForm = 1
+	KeyForm_SHORT KeyForm = 2 // 25 letters and digits
+)
+
+// Enum value maps for KeyForm.
+var (
+	KeyForm_name = map[int32]string{
+		0: "NAME",
+		1: "UUID",
+		2: "SHORT",
+	}
+	KeyForm_value = map[string]int32{
+		"NAME":  0,
+		"UUID":  1,
+		"SHORT": 2,
+	}
+)
+
+func (x KeyForm) Enum() *KeyForm {
+	p := new(KeyForm)
+	*p = x
+	return p
+}
+
+func (x KeyForm) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (KeyForm) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_transport_wire_log_proto_enumTypes[0].Descriptor()
+}
+
+func (KeyForm) Type() protoreflect.EnumType {
+	return &file_internal_transport_wire_log_proto_enumTypes[0]
+}
+
+func (x KeyForm) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use KeyForm.Descriptor instead.
+func (KeyForm) EnumDescriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{0}
+}
+
 type Base_State int32
 
 const (
@@ -57,11 +107,11 @@ func (x Base_State) String() string {
 }
 
 func (Base_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_transport_wire_log_proto_enumTypes[0].Descriptor()
+	return file_internal_transport_wire_log_proto_enumTypes[1].Descriptor()
 }
 
 func (Base_State) Type() protoreflect.EnumType {
-	return &file_internal_transport_wire_log_proto_enumTypes[0]
+	return &file_internal_transport_wire_log_proto_enumTypes[1]
 }
 
 func (x Base_State) Number() protoreflect.EnumNumber {
@@ -112,11 +162,11 @@ func (x Op_Kind) String() string {
 }
 
 func (Op_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_transport_wire_log_proto_enumTypes[1].Descriptor()
+	return file_internal_transport_wire_log_proto_enumTypes[2].Descriptor()
 }
 
 func (Op_Kind) Type() protoreflect.EnumType {
-	return &file_internal_transport_wire_log_proto_enumTypes[1]
+	return &file_internal_transport_wire_log_proto_enumTypes[2]
 }
 
 func (x Op_Kind) Number() protoreflect.EnumNumber {
@@ -161,11 +211,11 @@ func (x Decider_Kind) String() string {
 }
 
 func (Decider_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_transport_wire_log_proto_enumTypes[2].Descriptor()
+	return file_internal_transport_wire_log_proto_enumTypes[3].Descriptor()
 }
 
 func (Decider_Kind) Type() protoreflect.EnumType {
-	return &file_internal_transport_wire_log_proto_enumTypes[2]
+	return &file_internal_transport_wire_log_proto_enumTypes[3]
 }
 
 func (x Decider_Kind) Number() protoreflect.EnumNumber {
@@ -219,11 +269,11 @@ func (x Verdict_Kind) String() string {
 }
 
 func (Verdict_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_transport_wire_log_proto_enumTypes[3].Descriptor()
+	return file_internal_transport_wire_log_proto_enumTypes[4].Descriptor()
 }
 
 func (Verdict_Kind) Type() protoreflect.EnumType {
-	return &file_internal_transport_wire_log_proto_enumTypes[3]
+	return &file_internal_transport_wire_log_proto_enumTypes[4]
 }
 
 func (x Verdict_Kind) Number() protoreflect.EnumNumber {
@@ -269,11 +319,11 @@ func (x Payload_Strings) String() string {
 }
 
 func (Payload_Strings) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_transport_wire_log_proto_enumTypes[4].Descriptor()
+	return file_internal_transport_wire_log_proto_enumTypes[5].Descriptor()
 }
 
 func (Payload_Strings) Type() protoreflect.EnumType {
-	return &file_internal_transport_wire_log_proto_enumTypes[4]
+	return &file_internal_transport_wire_log_proto_enumTypes[5]
 }
 
 func (x Payload_Strings) Number() protoreflect.EnumNumber {
@@ -318,11 +368,11 @@ func (x Links_Followers) String() string {
 }
 
 func (Links_Followers) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_transport_wire_log_proto_enumTypes[5].Descriptor()
+	return file_internal_transport_wire_log_proto_enumTypes[6].Descriptor()
 }
 
 func (Links_Followers) Type() protoreflect.EnumType {
-	return &file_internal_transport_wire_log_proto_enumTypes[5]
+	return &file_internal_transport_wire_log_proto_enumTypes[6]
 }
 
 func (x Links_Followers) Number() protoreflect.EnumNumber {
@@ -370,11 +420,11 @@ func (x AskPermit_Need) String() string {
 }
 
 func (AskPermit_Need) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_transport_wire_log_proto_enumTypes[6].Descriptor()
+	return file_internal_transport_wire_log_proto_enumTypes[7].Descriptor()
 }
 
 func (AskPermit_Need) Type() protoreflect.EnumType {
-	return &file_internal_transport_wire_log_proto_enumTypes[6]
+	return &file_internal_transport_wire_log_proto_enumTypes[7]
 }
 
 func (x AskPermit_Need) Number() protoreflect.EnumNumber {
@@ -422,11 +472,11 @@ func (x Result_Kind) String() string {
 }
 
 func (Result_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_transport_wire_log_proto_enumTypes[7].Descriptor()
+	return file_internal_transport_wire_log_proto_enumTypes[8].Descriptor()
 }
 
 func (Result_Kind) Type() protoreflect.EnumType {
-	return &file_internal_transport_wire_log_proto_enumTypes[7]
+	return &file_internal_transport_wire_log_proto_enumTypes[8]
 }
 
 func (x Result_Kind) Number() protoreflect.EnumNumber {
@@ -1343,6 +1393,7 @@ type Query struct {
 	//	*Query_WrittenAfter
 	//	*Query_Quiet
 	//	*Query_Assigned
+	//	*Query_OwedTo
 	//	*Query_Outcome
 	//	*Query_Status
 	//	*Query_WaitedFor
@@ -1508,6 +1559,15 @@ func (x *Query) GetAssigned() *Assigned {
 	if x != nil {
 		if x, ok := x.Body.(*Query_Assigned); ok {
 			return x.Assigned
+		}
+	}
+	return nil
+}
+
+func (x *Query) GetOwedTo() *OwedTo {
+	if x != nil {
+		if x, ok := x.Body.(*Query_OwedTo); ok {
+			return x.OwedTo
 		}
 	}
 	return nil
@@ -1689,6 +1749,10 @@ type Query_Assigned struct {
 	Assigned *Assigned `protobuf:"bytes,5,opt,name=assigned,proto3,oneof"`
 }
 
+type Query_OwedTo struct {
+	OwedTo *OwedTo `protobuf:"bytes,1190,opt,name=owed_to,json=owedTo,proto3,oneof"`
+}
+
 type Query_Outcome struct {
 	Outcome *api.GetOutcomeRequest `protobuf:"bytes,6,opt,name=outcome,proto3,oneof"`
 }
@@ -1766,6 +1830,8 @@ func (*Query_WrittenAfter) isQuery_Body() {}
 func (*Query_Quiet) isQuery_Body() {}
 
 func (*Query_Assigned) isQuery_Body() {}
+
+func (*Query_OwedTo) isQuery_Body() {}
 
 func (*Query_Outcome) isQuery_Body() {}
 
@@ -1852,14 +1918,15 @@ type Reply struct {
 	SeenPosition         uint64                       `protobuf:"varint,25,opt,name=seen_position,json=seenPosition,proto3" json:"seen_position,omitempty"`
 	// To a peek or an outcome query. From a home, how far it has applied its feed. From the orderer, the least
 	// that the homes' answers must cover for a workflow that it does not know to be undecided.
-	Lookup        *Lookup    `protobuf:"bytes,26,opt,name=lookup,proto3" json:"lookup,omitempty"`
-	LookupExpired bool       `protobuf:"varint,300,opt,name=lookup_expired,json=lookupExpired,proto3" json:"lookup_expired,omitempty"` // nothing was done: ask the homes about the workflow again, and send that lookup
-	Placement     *Placement `protobuf:"bytes,301,opt,name=placement,proto3" json:"placement,omitempty"`                               // to a Join, a HeartbeatBatch, an add_home, a Pause or a status query, and with lookup_expired
-	Chunks        *Chunks    `protobuf:"bytes,302,opt,name=chunks,proto3" json:"chunks,omitempty"`                                     // to a Pull
-	Received      *Cursor    `protobuf:"bytes,303,opt,name=received,proto3" json:"received,omitempty"`                                 // to Chunks
-	Digest        *Digest    `protobuf:"bytes,701,opt,name=digest,proto3" json:"digest,omitempty"`                                     // to a HeartbeatBatch
-	MayCallAgain  bool       `protobuf:"varint,1020,opt,name=may_call_again,json=mayCallAgain,proto3" json:"may_call_again,omitempty"` // to a RETRY: the id was refused calls because one had been given up, and is no longer
-	Permit        *Permit    `protobuf:"bytes,1190,opt,name=permit,proto3" json:"permit,omitempty"`
+	Lookup        *Lookup     `protobuf:"bytes,26,opt,name=lookup,proto3" json:"lookup,omitempty"`
+	LookupExpired bool        `protobuf:"varint,300,opt,name=lookup_expired,json=lookupExpired,proto3" json:"lookup_expired,omitempty"` // nothing was done: ask the homes about the workflow again, and send that lookup
+	Placement     *Placement  `protobuf:"bytes,301,opt,name=placement,proto3" json:"placement,omitempty"`                               // to a Join, a HeartbeatBatch, an add_home, a Pause or a status query, and with lookup_expired
+	Chunks        *Chunks     `protobuf:"bytes,302,opt,name=chunks,proto3" json:"chunks,omitempty"`                                     // to a Pull
+	Received      *Cursor     `protobuf:"bytes,303,opt,name=received,proto3" json:"received,omitempty"`                                 // to Chunks
+	Digest        *Digest     `protobuf:"bytes,701,opt,name=digest,proto3" json:"digest,omitempty"`                                     // to a HeartbeatBatch
+	MayCallAgain  bool        `protobuf:"varint,1020,opt,name=may_call_again,json=mayCallAgain,proto3" json:"may_call_again,omitempty"` // to a RETRY: the id was refused calls because one had been given up, and is no longer
+	Permit        *Permit     `protobuf:"bytes,1190,opt,name=permit,proto3" json:"permit,omitempty"`
+	Owed          []*api.Owed `protobuf:"bytes,1191,rep,name=owed,proto3" json:"owed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2289,6 +2356,13 @@ func (x *Reply) GetMayCallAgain() bool {
 func (x *Reply) GetPermit() *Permit {
 	if x != nil {
 		return x.Permit
+	}
+	return nil
+}
+
+func (x *Reply) GetOwed() []*api.Owed {
+	if x != nil {
+		return x.Owed
 	}
 	return nil
 }
@@ -6204,6 +6278,7 @@ func (x *Verdicts) GetFinished() *ParticipantMark {
 type Steps struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Steps         []*Step                `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"`
+	KeyForm       KeyForm                `protobuf:"varint,1190,opt,name=key_form,json=keyForm,proto3,enum=sluice.wire.KeyForm" json:"key_form,omitempty"` // for a store that decides
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6243,6 +6318,13 @@ func (x *Steps) GetSteps() []*Step {
 		return x.Steps
 	}
 	return nil
+}
+
+func (x *Steps) GetKeyForm() KeyForm {
+	if x != nil {
+		return x.KeyForm
+	}
+	return KeyForm_NAME
 }
 
 // Step is an operation on a record, or else an opaque call.
@@ -7789,6 +7871,7 @@ type HeartbeatBatch struct {
 	OutdatedLeases []uint64               `protobuf:"varint,1040,rep,packed,name=outdated_leases,json=outdatedLeases,proto3" json:"outdated_leases,omitempty"` // at level 3: see Status.outdated_workers
 	Sick           bool                   `protobuf:"varint,1150,opt,name=sick,proto3" json:"sick,omitempty"`                                                  // from level 4: the gateway is much slower than the others
 	NoRelayLease   bool                   `protobuf:"varint,910,opt,name=no_relay_lease,json=noRelayLease,proto3" json:"no_relay_lease,omitempty"`             // for a home that is unaware_of_restore, and would give out what it must park
+	Errors         []*ServiceError        `protobuf:"bytes,1190,rep,name=errors,proto3" json:"errors,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -7884,6 +7967,13 @@ func (x *HeartbeatBatch) GetNoRelayLease() bool {
 		return x.NoRelayLease
 	}
 	return false
+}
+
+func (x *HeartbeatBatch) GetErrors() []*ServiceError {
+	if x != nil {
+		return x.Errors
+	}
+	return nil
 }
 
 // Offers is the hosted services that a gateway's workers will run.
@@ -8198,6 +8288,7 @@ type Payload struct {
 	Arguments     []byte                 `protobuf:"bytes,2,opt,name=arguments,proto3" json:"arguments,omitempty"`
 	Hold          []byte                 `protobuf:"bytes,3,opt,name=hold,proto3" json:"hold,omitempty"` // the result of the tool's hold
 	Strings       Payload_Strings        `protobuf:"varint,1070,opt,name=strings,proto3,enum=sluice.wire.Payload_Strings" json:"strings,omitempty"`
+	KeyForm       KeyForm                `protobuf:"varint,1190,opt,name=key_form,json=keyForm,proto3,enum=sluice.wire.KeyForm" json:"key_form,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8258,6 +8349,13 @@ func (x *Payload) GetStrings() Payload_Strings {
 		return x.Strings
 	}
 	return Payload_READ_AS_JSON
+}
+
+func (x *Payload) GetKeyForm() KeyForm {
+	if x != nil {
+		return x.KeyForm
+	}
+	return KeyForm_NAME
 }
 
 // Effect is one thing owed to a service.
@@ -9937,6 +10035,7 @@ type Failing struct {
 	Grants             uint32  `protobuf:"varint,871,opt,name=grants,proto3" json:"grants,omitempty"`
 	Doubt              *Result `protobuf:"bytes,872,opt,name=doubt,proto3" json:"doubt,omitempty"`           // its delivery has ended so, which the next relay only reports
 	Throttled          uint32  `protobuf:"varint,1190,opt,name=throttled,proto3" json:"throttled,omitempty"` // how many of its requests were turned away for a rate or a quota
+	Reason             string  `protobuf:"bytes,1191,opt,name=reason,proto3" json:"reason,omitempty"`        // of the last failure
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -10032,6 +10131,13 @@ func (x *Failing) GetThrottled() uint32 {
 		return x.Throttled
 	}
 	return 0
+}
+
+func (x *Failing) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
 }
 
 type Result struct {
@@ -10330,6 +10436,120 @@ func (x *Digest) GetDecisions() uint64 {
 	return 0
 }
 
+// ServiceError is the latest failure that a gateway has met at a service.
+type ServiceError struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServiceError) Reset() {
+	*x = ServiceError{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServiceError) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServiceError) ProtoMessage() {}
+
+func (x *ServiceError) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServiceError.ProtoReflect.Descriptor instead.
+func (*ServiceError) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{96}
+}
+
+func (x *ServiceError) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *ServiceError) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+// OwedTo asks one home for a workflow's undelivered effects.
+type OwedTo struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Workflow      string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"` // of its commit, or 0
+	Home          uint32                 `protobuf:"varint,3,opt,name=home,proto3" json:"home,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OwedTo) Reset() {
+	*x = OwedTo{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwedTo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwedTo) ProtoMessage() {}
+
+func (x *OwedTo) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwedTo.ProtoReflect.Descriptor instead.
+func (*OwedTo) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{97}
+}
+
+func (x *OwedTo) GetWorkflow() string {
+	if x != nil {
+		return x.Workflow
+	}
+	return ""
+}
+
+func (x *OwedTo) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *OwedTo) GetHome() uint32 {
+	if x != nil {
+		return x.Home
+	}
+	return 0
+}
+
 type Standing_Call struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Effect        uint64                 `protobuf:"varint,1,opt,name=effect,proto3" json:"effect,omitempty"`
@@ -10343,7 +10563,7 @@ type Standing_Call struct {
 
 func (x *Standing_Call) Reset() {
 	*x = Standing_Call{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10355,7 +10575,7 @@ func (x *Standing_Call) String() string {
 func (*Standing_Call) ProtoMessage() {}
 
 func (x *Standing_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10482,7 +10702,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x10LifetimesMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x06\n" +
-	"\x04body\"\xe6\v\n" +
+	"\x04body\"\x97\f\n" +
 	"\x05Query\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12;\n" +
 	"\x0eunless_decided\x18F \x01(\v2\x14.sluice.wire.AttemptR\runlessDecided\x12+\n" +
@@ -10497,7 +10717,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06search\x18\xd8\x04 \x01(\v2\x13.sluice.wire.SearchH\x00R\x06search\x12%\n" +
 	"\rwritten_after\x18) \x01(\x04H\x00R\fwrittenAfter\x12/\n" +
 	"\x05quiet\x18\x04 \x01(\v2\x17.sluice.wire.OpaqueReadH\x00R\x05quiet\x123\n" +
-	"\bassigned\x18\x05 \x01(\v2\x15.sluice.wire.AssignedH\x00R\bassigned\x128\n" +
+	"\bassigned\x18\x05 \x01(\v2\x15.sluice.wire.AssignedH\x00R\bassigned\x12/\n" +
+	"\aowed_to\x18\xa6\t \x01(\v2\x13.sluice.wire.OwedToH\x00R\x06owedTo\x128\n" +
 	"\aoutcome\x18\x06 \x01(\v2\x1c.sluice.v1.GetOutcomeRequestH\x00R\aoutcome\x125\n" +
 	"\x06status\x18\a \x01(\v2\x1b.sluice.v1.GetStatusRequestH\x00R\x06status\x12>\n" +
 	"\n" +
@@ -10519,7 +10740,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"offered_by\x18\x84\x02 \x01(\tH\x00R\tofferedBy\x125\n" +
 	"\vhas_reached\x18\xb6\x02 \x01(\v2\x11.sluice.wire.MarkH\x00R\n" +
 	"hasReachedB\x06\n" +
-	"\x04body\"\x96\x13\n" +
+	"\x04body\"\xbc\x13\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awall_ms\x18\xc8\x06 \x01(\x03R\x06wallMs\x12&\n" +
@@ -10584,7 +10805,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\breceived\x18\xaf\x02 \x01(\v2\x13.sluice.wire.CursorR\breceived\x12,\n" +
 	"\x06digest\x18\xbd\x05 \x01(\v2\x13.sluice.wire.DigestR\x06digest\x12%\n" +
 	"\x0emay_call_again\x18\xfc\a \x01(\bR\fmayCallAgain\x12,\n" +
-	"\x06permit\x18\xa6\t \x01(\v2\x13.sluice.wire.PermitR\x06permit\"B\n" +
+	"\x06permit\x18\xa6\t \x01(\v2\x13.sluice.wire.PermitR\x06permit\x12$\n" +
+	"\x04owed\x18\xa7\t \x03(\v2\x0f.sluice.v1.OwedR\x04owed\"B\n" +
 	"\x04Mark\x12\x1e\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\x06R\n" +
@@ -10957,9 +11179,10 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\bverdicts\x18\x04 \x03(\v2\x14.sluice.wire.VerdictR\bverdicts\x12\x18\n" +
 	"\atrouble\x18\x05 \x01(\tR\atrouble\x12\x1a\n" +
 	"\bdiverged\x18\x06 \x01(\bR\bdiverged\x129\n" +
-	"\bfinished\x18\xcc\b \x01(\v2\x1c.sluice.wire.ParticipantMarkR\bfinished\"0\n" +
+	"\bfinished\x18\xcc\b \x01(\v2\x1c.sluice.wire.ParticipantMarkR\bfinished\"b\n" +
 	"\x05Steps\x12'\n" +
-	"\x05steps\x18\x01 \x03(\v2\x11.sluice.wire.StepR\x05steps\"\xd4\x01\n" +
+	"\x05steps\x18\x01 \x03(\v2\x11.sluice.wire.StepR\x05steps\x120\n" +
+	"\bkey_form\x18\xa6\t \x01(\x0e2\x14.sluice.wire.KeyFormR\akeyForm\"\xd4\x01\n" +
 	"\x04Step\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x1f\n" +
 	"\x02op\x18\x02 \x01(\v2\x0f.sluice.wire.OpR\x02op\x12\x16\n" +
@@ -11095,7 +11318,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"drain_rate\x18\x04 \x01(\rR\tdrainRate\x12'\n" +
 	"\x0fkey_lifetime_ms\x18\xcd\x01 \x01(\x03R\rkeyLifetimeMs\x12\x15\n" +
-	"\x05mixed\x18\xac\x02 \x01(\bR\x05mixed\"\xb6\x02\n" +
+	"\x05mixed\x18\xac\x02 \x01(\bR\x05mixed\"\xea\x02\n" +
 	"\x0eHeartbeatBatch\x12\x16\n" +
 	"\x06leases\x18\x01 \x03(\x04R\x06leases\x12\x1b\n" +
 	"\tclocks_us\x18\x02 \x03(\x03R\bclocksUs\x12\x16\n" +
@@ -11105,7 +11328,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06digest\x18\xbd\x05 \x01(\v2\x13.sluice.wire.DigestR\x06digest\x12(\n" +
 	"\x0foutdated_leases\x18\x90\b \x03(\x04R\x0eoutdatedLeases\x12\x13\n" +
 	"\x04sick\x18\xfe\b \x01(\bR\x04sick\x12%\n" +
-	"\x0eno_relay_lease\x18\x8e\a \x01(\bR\fnoRelayLease\"L\n" +
+	"\x0eno_relay_lease\x18\x8e\a \x01(\bR\fnoRelayLease\x122\n" +
+	"\x06errors\x18\xa6\t \x03(\v2\x19.sluice.wire.ServiceErrorR\x06errors\"L\n" +
 	"\x06Offers\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12*\n" +
 	"\x06offers\x18\x02 \x03(\v2\x12.sluice.wire.OfferR\x06offers\"7\n" +
@@ -11127,12 +11351,13 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04send\x18\x02 \x01(\v2\x11.sluice.wire.SendR\x04send\"5\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x14\n" +
-	"\x05owner\x18\x02 \x01(\tR\x05owner\"\xc0\x01\n" +
+	"\x05owner\x18\x02 \x01(\tR\x05owner\"\xf2\x01\n" +
 	"\aPayload\x12\x12\n" +
 	"\x04tool\x18\x01 \x01(\tR\x04tool\x12\x1c\n" +
 	"\targuments\x18\x02 \x01(\fR\targuments\x12\x12\n" +
 	"\x04hold\x18\x03 \x01(\fR\x04hold\x127\n" +
-	"\astrings\x18\xae\b \x01(\x0e2\x1c.sluice.wire.Payload.StringsR\astrings\"6\n" +
+	"\astrings\x18\xae\b \x01(\x0e2\x1c.sluice.wire.Payload.StringsR\astrings\x120\n" +
+	"\bkey_form\x18\xa6\t \x01(\x0e2\x14.sluice.wire.KeyFormR\akeyForm\"6\n" +
 	"\aStrings\x12\x10\n" +
 	"\fREAD_AS_JSON\x10\x00\x12\b\n" +
 	"\x04KEPT\x10\x01\x12\x0f\n" +
@@ -11343,7 +11568,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"never_sent\x18\xd7\x01 \x01(\bR\tneverSent\x12 \n" +
 	"\vhold_unused\x18\xa4\a \x01(\bR\n" +
-	"holdUnused\"\xaf\x02\n" +
+	"holdUnused\"\xc8\x02\n" +
 	"\aFailing\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\"\n" +
 	"\rfirst_wall_ms\x18\x02 \x01(\x03R\vfirstWallMs\x12 \n" +
@@ -11354,7 +11579,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x15running_until_wall_ms\x18\xe6\x06 \x01(\x03R\x12runningUntilWallMs\x12\x17\n" +
 	"\x06grants\x18\xe7\x06 \x01(\rR\x06grants\x12*\n" +
 	"\x05doubt\x18\xe8\x06 \x01(\v2\x13.sluice.wire.ResultR\x05doubt\x12\x1d\n" +
-	"\tthrottled\x18\xa6\t \x01(\rR\tthrottled\"\xde\x04\n" +
+	"\tthrottled\x18\xa6\t \x01(\rR\tthrottled\x12\x17\n" +
+	"\x06reason\x18\xa7\t \x01(\tR\x06reason\"\xde\x04\n" +
 	"\x06Result\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.sluice.wire.Result.KindR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
@@ -11391,7 +11617,18 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"leadership\x18\x01 \x01(\x06R\n" +
 	"leadership\x12\x19\n" +
 	"\bclock_us\x18\x02 \x01(\x03R\aclockUs\x12\x1c\n" +
-	"\tdecisions\x18\x03 \x01(\x06R\tdecisionsB Z\x1esluice/internal/transport/wireb\x06proto3"
+	"\tdecisions\x18\x03 \x01(\x06R\tdecisions\"@\n" +
+	"\fServiceError\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"N\n" +
+	"\x06OwedTo\x12\x1a\n" +
+	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04home\x18\x03 \x01(\rR\x04home*(\n" +
+	"\aKeyForm\x12\b\n" +
+	"\x04NAME\x10\x00\x12\b\n" +
+	"\x04UUID\x10\x01\x12\t\n" +
+	"\x05SHORT\x10\x02B Z\x1esluice/internal/transport/wireb\x06proto3"
 
 var (
 	file_internal_transport_wire_log_proto_rawDescOnce sync.Once
@@ -11405,369 +11642,378 @@ func file_internal_transport_wire_log_proto_rawDescGZIP() []byte {
 	return file_internal_transport_wire_log_proto_rawDescData
 }
 
-var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 99)
+var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
+var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 101)
 var file_internal_transport_wire_log_proto_goTypes = []any{
-	(Base_State)(0),                     // 0: sluice.wire.Base.State
-	(Op_Kind)(0),                        // 1: sluice.wire.Op.Kind
-	(Decider_Kind)(0),                   // 2: sluice.wire.Decider.Kind
-	(Verdict_Kind)(0),                   // 3: sluice.wire.Verdict.Kind
-	(Payload_Strings)(0),                // 4: sluice.wire.Payload.Strings
-	(Links_Followers)(0),                // 5: sluice.wire.Links.Followers
-	(AskPermit_Need)(0),                 // 6: sluice.wire.AskPermit.Need
-	(Result_Kind)(0),                    // 7: sluice.wire.Result.Kind
-	(*Entry)(nil),                       // 8: sluice.wire.Entry
-	(*Batch)(nil),                       // 9: sluice.wire.Batch
-	(*Command)(nil),                     // 10: sluice.wire.Command
-	(*Query)(nil),                       // 11: sluice.wire.Query
-	(*Reply)(nil),                       // 12: sluice.wire.Reply
-	(*Mark)(nil),                        // 13: sluice.wire.Mark
-	(*Lookup)(nil),                      // 14: sluice.wire.Lookup
-	(*Home)(nil),                        // 15: sluice.wire.Home
-	(*Pause)(nil),                       // 16: sluice.wire.Pause
-	(*HomeReplica)(nil),                 // 17: sluice.wire.HomeReplica
-	(*Placement)(nil),                   // 18: sluice.wire.Placement
-	(*Cursor)(nil),                      // 19: sluice.wire.Cursor
-	(*Chunk)(nil),                       // 20: sluice.wire.Chunk
-	(*Pull)(nil),                        // 21: sluice.wire.Pull
-	(*Chunks)(nil),                      // 22: sluice.wire.Chunks
-	(*Attempt)(nil),                     // 23: sluice.wire.Attempt
-	(*Begin)(nil),                       // 24: sluice.wire.Begin
-	(*Base)(nil),                        // 25: sluice.wire.Base
-	(*Probe)(nil),                       // 26: sluice.wire.Probe
-	(*Read)(nil),                        // 27: sluice.wire.Read
-	(*Watch)(nil),                       // 28: sluice.wire.Watch
-	(*GatheredSteps)(nil),               // 29: sluice.wire.GatheredSteps
-	(*Watched)(nil),                     // 30: sluice.wire.Watched
-	(*OpaqueRead)(nil),                  // 31: sluice.wire.OpaqueRead
-	(*LogCall)(nil),                     // 32: sluice.wire.LogCall
-	(*ErasingTools)(nil),                // 33: sluice.wire.ErasingTools
-	(*PendingCall)(nil),                 // 34: sluice.wire.PendingCall
-	(*Undo)(nil),                        // 35: sluice.wire.Undo
-	(*Seal)(nil),                        // 36: sluice.wire.Seal
-	(*Told)(nil),                        // 37: sluice.wire.Told
-	(*Answers)(nil),                     // 38: sluice.wire.Answers
-	(*Standing)(nil),                    // 39: sluice.wire.Standing
-	(*Ask)(nil),                         // 40: sluice.wire.Ask
-	(*Access)(nil),                      // 41: sluice.wire.Access
-	(*Search)(nil),                      // 42: sluice.wire.Search
-	(*Op)(nil),                          // 43: sluice.wire.Op
-	(*Held)(nil),                        // 44: sluice.wire.Held
-	(*Stale)(nil),                       // 45: sluice.wire.Stale
-	(*Changing)(nil),                    // 46: sluice.wire.Changing
-	(*Refusal)(nil),                     // 47: sluice.wire.Refusal
-	(*KeepAlive)(nil),                   // 48: sluice.wire.KeepAlive
-	(*Abort)(nil),                       // 49: sluice.wire.Abort
-	(*Submit)(nil),                      // 50: sluice.wire.Submit
-	(*Excuse)(nil),                      // 51: sluice.wire.Excuse
-	(*PauseWithReads)(nil),              // 52: sluice.wire.PauseWithReads
-	(*BuriedRead)(nil),                  // 53: sluice.wire.BuriedRead
-	(*Take)(nil),                        // 54: sluice.wire.Take
-	(*Decider)(nil),                     // 55: sluice.wire.Decider
-	(*Intents)(nil),                     // 56: sluice.wire.Intents
-	(*ParticipantMark)(nil),             // 57: sluice.wire.ParticipantMark
-	(*Intent)(nil),                      // 58: sluice.wire.Intent
-	(*StoppedIntent)(nil),               // 59: sluice.wire.StoppedIntent
-	(*Verdicts)(nil),                    // 60: sluice.wire.Verdicts
-	(*Steps)(nil),                       // 61: sluice.wire.Steps
-	(*Step)(nil),                        // 62: sluice.wire.Step
-	(*Verdict)(nil),                     // 63: sluice.wire.Verdict
-	(*Row)(nil),                         // 64: sluice.wire.Row
-	(*Join)(nil),                        // 65: sluice.wire.Join
-	(*Configure)(nil),                   // 66: sluice.wire.Configure
-	(*EarlierSchema)(nil),               // 67: sluice.wire.EarlierSchema
-	(*EarlierRequests)(nil),             // 68: sluice.wire.EarlierRequests
-	(*EarlierOutcomeMemory)(nil),        // 69: sluice.wire.EarlierOutcomeMemory
-	(*Configuration)(nil),               // 70: sluice.wire.Configuration
-	(*Declare)(nil),                     // 71: sluice.wire.Declare
-	(*DroppedTool)(nil),                 // 72: sluice.wire.DroppedTool
-	(*EarlierLifetime)(nil),             // 73: sluice.wire.EarlierLifetime
-	(*LoweredLifetime)(nil),             // 74: sluice.wire.LoweredLifetime
-	(*Leave)(nil),                       // 75: sluice.wire.Leave
-	(*Identity)(nil),                    // 76: sluice.wire.Identity
-	(*Settings)(nil),                    // 77: sluice.wire.Settings
-	(*EmbeddedCollection)(nil),          // 78: sluice.wire.EmbeddedCollection
-	(*Route)(nil),                       // 79: sluice.wire.Route
-	(*ServiceLimits)(nil),               // 80: sluice.wire.ServiceLimits
-	(*HeartbeatBatch)(nil),              // 81: sluice.wire.HeartbeatBatch
-	(*Offers)(nil),                      // 82: sluice.wire.Offers
-	(*Offer)(nil),                       // 83: sluice.wire.Offer
-	(*Forward)(nil),                     // 84: sluice.wire.Forward
-	(*Ticket)(nil),                      // 85: sluice.wire.Ticket
-	(*Grant)(nil),                       // 86: sluice.wire.Grant
-	(*Payload)(nil),                     // 87: sluice.wire.Payload
-	(*Effect)(nil),                      // 88: sluice.wire.Effect
-	(*Links)(nil),                       // 89: sluice.wire.Links
-	(*Write)(nil),                       // 90: sluice.wire.Write
-	(*Reference)(nil),                   // 91: sluice.wire.Reference
-	(*Job)(nil),                         // 92: sluice.wire.Job
-	(*Assigned)(nil),                    // 93: sluice.wire.Assigned
-	(*Send)(nil),                        // 94: sluice.wire.Send
-	(*AskPermit)(nil),                   // 95: sluice.wire.AskPermit
-	(*Throttled)(nil),                   // 96: sluice.wire.Throttled
-	(*Permit)(nil),                      // 97: sluice.wire.Permit
-	(*Report)(nil),                      // 98: sluice.wire.Report
-	(*Postponement)(nil),                // 99: sluice.wire.Postponement
-	(*Failing)(nil),                     // 100: sluice.wire.Failing
-	(*Result)(nil),                      // 101: sluice.wire.Result
-	(*Receipt)(nil),                     // 102: sluice.wire.Receipt
-	(*Digest)(nil),                      // 103: sluice.wire.Digest
-	nil,                                 // 104: sluice.wire.Command.TimeoutsMsEntry
-	nil,                                 // 105: sluice.wire.Command.LifetimesMsEntry
-	(*Standing_Call)(nil),               // 106: sluice.wire.Standing.Call
-	(*api.GetSubmissionRequest)(nil),    // 107: sluice.v1.GetSubmissionRequest
-	(*api.SteerRequest)(nil),            // 108: sluice.v1.SteerRequest
-	(*api.RecordSteps)(nil),             // 109: sluice.v1.RecordSteps
-	(*api.Release)(nil),                 // 110: sluice.v1.Release
-	(*api.ResolveRequest)(nil),          // 111: sluice.v1.ResolveRequest
-	(*api.ApprovalDecision)(nil),        // 112: sluice.v1.ApprovalDecision
-	(*Confirmed)(nil),                   // 113: sluice.wire.Confirmed
-	(*Lacking)(nil),                     // 114: sluice.wire.Lacking
-	(*Replay)(nil),                      // 115: sluice.wire.Replay
-	(*api.GetOutcomeRequest)(nil),       // 116: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 117: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 118: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 119: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 120: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 121: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 122: sluice.v1.ListSubmissionsRequest
-	(*api.ListResolutionsRequest)(nil),  // 123: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 124: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 125: sluice.v1.ListApprovalsRequest
-	(*Audit)(nil),                       // 126: sluice.wire.Audit
-	(*api.Error)(nil),                   // 127: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 128: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 129: sluice.v1.Status
-	(*api.HotResource)(nil),             // 130: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 131: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 132: sluice.v1.ListWorkflowsResponse
-	(*AuditReply)(nil),                  // 133: sluice.wire.AuditReply
-	(*ReplayReply)(nil),                 // 134: sluice.wire.ReplayReply
-	(*api.Submission)(nil),              // 135: sluice.v1.Submission
-	(*api.Assignment)(nil),              // 136: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 137: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 138: sluice.v1.ListApprovalsResponse
-	(*api.Preview)(nil),                 // 139: sluice.v1.Preview
-	(*api.SubmitRequest)(nil),           // 140: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 141: sluice.v1.Take
-	(*api.ConfigureRequest)(nil),        // 142: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 143: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 144: sluice.v1.Declaration
-	(*api.Invocation)(nil),              // 145: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 146: sluice.v1.Return
+	(KeyForm)(0),                        // 0: sluice.wire.KeyForm
+	(Base_State)(0),                     // 1: sluice.wire.Base.State
+	(Op_Kind)(0),                        // 2: sluice.wire.Op.Kind
+	(Decider_Kind)(0),                   // 3: sluice.wire.Decider.Kind
+	(Verdict_Kind)(0),                   // 4: sluice.wire.Verdict.Kind
+	(Payload_Strings)(0),                // 5: sluice.wire.Payload.Strings
+	(Links_Followers)(0),                // 6: sluice.wire.Links.Followers
+	(AskPermit_Need)(0),                 // 7: sluice.wire.AskPermit.Need
+	(Result_Kind)(0),                    // 8: sluice.wire.Result.Kind
+	(*Entry)(nil),                       // 9: sluice.wire.Entry
+	(*Batch)(nil),                       // 10: sluice.wire.Batch
+	(*Command)(nil),                     // 11: sluice.wire.Command
+	(*Query)(nil),                       // 12: sluice.wire.Query
+	(*Reply)(nil),                       // 13: sluice.wire.Reply
+	(*Mark)(nil),                        // 14: sluice.wire.Mark
+	(*Lookup)(nil),                      // 15: sluice.wire.Lookup
+	(*Home)(nil),                        // 16: sluice.wire.Home
+	(*Pause)(nil),                       // 17: sluice.wire.Pause
+	(*HomeReplica)(nil),                 // 18: sluice.wire.HomeReplica
+	(*Placement)(nil),                   // 19: sluice.wire.Placement
+	(*Cursor)(nil),                      // 20: sluice.wire.Cursor
+	(*Chunk)(nil),                       // 21: sluice.wire.Chunk
+	(*Pull)(nil),                        // 22: sluice.wire.Pull
+	(*Chunks)(nil),                      // 23: sluice.wire.Chunks
+	(*Attempt)(nil),                     // 24: sluice.wire.Attempt
+	(*Begin)(nil),                       // 25: sluice.wire.Begin
+	(*Base)(nil),                        // 26: sluice.wire.Base
+	(*Probe)(nil),                       // 27: sluice.wire.Probe
+	(*Read)(nil),                        // 28: sluice.wire.Read
+	(*Watch)(nil),                       // 29: sluice.wire.Watch
+	(*GatheredSteps)(nil),               // 30: sluice.wire.GatheredSteps
+	(*Watched)(nil),                     // 31: sluice.wire.Watched
+	(*OpaqueRead)(nil),                  // 32: sluice.wire.OpaqueRead
+	(*LogCall)(nil),                     // 33: sluice.wire.LogCall
+	(*ErasingTools)(nil),                // 34: sluice.wire.ErasingTools
+	(*PendingCall)(nil),                 // 35: sluice.wire.PendingCall
+	(*Undo)(nil),                        // 36: sluice.wire.Undo
+	(*Seal)(nil),                        // 37: sluice.wire.Seal
+	(*Told)(nil),                        // 38: sluice.wire.Told
+	(*Answers)(nil),                     // 39: sluice.wire.Answers
+	(*Standing)(nil),                    // 40: sluice.wire.Standing
+	(*Ask)(nil),                         // 41: sluice.wire.Ask
+	(*Access)(nil),                      // 42: sluice.wire.Access
+	(*Search)(nil),                      // 43: sluice.wire.Search
+	(*Op)(nil),                          // 44: sluice.wire.Op
+	(*Held)(nil),                        // 45: sluice.wire.Held
+	(*Stale)(nil),                       // 46: sluice.wire.Stale
+	(*Changing)(nil),                    // 47: sluice.wire.Changing
+	(*Refusal)(nil),                     // 48: sluice.wire.Refusal
+	(*KeepAlive)(nil),                   // 49: sluice.wire.KeepAlive
+	(*Abort)(nil),                       // 50: sluice.wire.Abort
+	(*Submit)(nil),                      // 51: sluice.wire.Submit
+	(*Excuse)(nil),                      // 52: sluice.wire.Excuse
+	(*PauseWithReads)(nil),              // 53: sluice.wire.PauseWithReads
+	(*BuriedRead)(nil),                  // 54: sluice.wire.BuriedRead
+	(*Take)(nil),                        // 55: sluice.wire.Take
+	(*Decider)(nil),                     // 56: sluice.wire.Decider
+	(*Intents)(nil),                     // 57: sluice.wire.Intents
+	(*ParticipantMark)(nil),             // 58: sluice.wire.ParticipantMark
+	(*Intent)(nil),                      // 59: sluice.wire.Intent
+	(*StoppedIntent)(nil),               // 60: sluice.wire.StoppedIntent
+	(*Verdicts)(nil),                    // 61: sluice.wire.Verdicts
+	(*Steps)(nil),                       // 62: sluice.wire.Steps
+	(*Step)(nil),                        // 63: sluice.wire.Step
+	(*Verdict)(nil),                     // 64: sluice.wire.Verdict
+	(*Row)(nil),                         // 65: sluice.wire.Row
+	(*Join)(nil),                        // 66: sluice.wire.Join
+	(*Configure)(nil),                   // 67: sluice.wire.Configure
+	(*EarlierSchema)(nil),               // 68: sluice.wire.EarlierSchema
+	(*EarlierRequests)(nil),             // 69: sluice.wire.EarlierRequests
+	(*EarlierOutcomeMemory)(nil),        // 70: sluice.wire.EarlierOutcomeMemory
+	(*Configuration)(nil),               // 71: sluice.wire.Configuration
+	(*Declare)(nil),                     // 72: sluice.wire.Declare
+	(*DroppedTool)(nil),                 // 73: sluice.wire.DroppedTool
+	(*EarlierLifetime)(nil),             // 74: sluice.wire.EarlierLifetime
+	(*LoweredLifetime)(nil),             // 75: sluice.wire.LoweredLifetime
+	(*Leave)(nil),                       // 76: sluice.wire.Leave
+	(*Identity)(nil),                    // 77: sluice.wire.Identity
+	(*Settings)(nil),                    // 78: sluice.wire.Settings
+	(*EmbeddedCollection)(nil),          // 79: sluice.wire.EmbeddedCollection
+	(*Route)(nil),                       // 80: sluice.wire.Route
+	(*ServiceLimits)(nil),               // 81: sluice.wire.ServiceLimits
+	(*HeartbeatBatch)(nil),              // 82: sluice.wire.HeartbeatBatch
+	(*Offers)(nil),                      // 83: sluice.wire.Offers
+	(*Offer)(nil),                       // 84: sluice.wire.Offer
+	(*Forward)(nil),                     // 85: sluice.wire.Forward
+	(*Ticket)(nil),                      // 86: sluice.wire.Ticket
+	(*Grant)(nil),                       // 87: sluice.wire.Grant
+	(*Payload)(nil),                     // 88: sluice.wire.Payload
+	(*Effect)(nil),                      // 89: sluice.wire.Effect
+	(*Links)(nil),                       // 90: sluice.wire.Links
+	(*Write)(nil),                       // 91: sluice.wire.Write
+	(*Reference)(nil),                   // 92: sluice.wire.Reference
+	(*Job)(nil),                         // 93: sluice.wire.Job
+	(*Assigned)(nil),                    // 94: sluice.wire.Assigned
+	(*Send)(nil),                        // 95: sluice.wire.Send
+	(*AskPermit)(nil),                   // 96: sluice.wire.AskPermit
+	(*Throttled)(nil),                   // 97: sluice.wire.Throttled
+	(*Permit)(nil),                      // 98: sluice.wire.Permit
+	(*Report)(nil),                      // 99: sluice.wire.Report
+	(*Postponement)(nil),                // 100: sluice.wire.Postponement
+	(*Failing)(nil),                     // 101: sluice.wire.Failing
+	(*Result)(nil),                      // 102: sluice.wire.Result
+	(*Receipt)(nil),                     // 103: sluice.wire.Receipt
+	(*Digest)(nil),                      // 104: sluice.wire.Digest
+	(*ServiceError)(nil),                // 105: sluice.wire.ServiceError
+	(*OwedTo)(nil),                      // 106: sluice.wire.OwedTo
+	nil,                                 // 107: sluice.wire.Command.TimeoutsMsEntry
+	nil,                                 // 108: sluice.wire.Command.LifetimesMsEntry
+	(*Standing_Call)(nil),               // 109: sluice.wire.Standing.Call
+	(*api.GetSubmissionRequest)(nil),    // 110: sluice.v1.GetSubmissionRequest
+	(*api.SteerRequest)(nil),            // 111: sluice.v1.SteerRequest
+	(*api.RecordSteps)(nil),             // 112: sluice.v1.RecordSteps
+	(*api.Release)(nil),                 // 113: sluice.v1.Release
+	(*api.ResolveRequest)(nil),          // 114: sluice.v1.ResolveRequest
+	(*api.ApprovalDecision)(nil),        // 115: sluice.v1.ApprovalDecision
+	(*Confirmed)(nil),                   // 116: sluice.wire.Confirmed
+	(*Lacking)(nil),                     // 117: sluice.wire.Lacking
+	(*Replay)(nil),                      // 118: sluice.wire.Replay
+	(*api.GetOutcomeRequest)(nil),       // 119: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 120: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 121: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 122: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 123: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 124: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 125: sluice.v1.ListSubmissionsRequest
+	(*api.ListResolutionsRequest)(nil),  // 126: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 127: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 128: sluice.v1.ListApprovalsRequest
+	(*Audit)(nil),                       // 129: sluice.wire.Audit
+	(*api.Error)(nil),                   // 130: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 131: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 132: sluice.v1.Status
+	(*api.HotResource)(nil),             // 133: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 134: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 135: sluice.v1.ListWorkflowsResponse
+	(*AuditReply)(nil),                  // 136: sluice.wire.AuditReply
+	(*ReplayReply)(nil),                 // 137: sluice.wire.ReplayReply
+	(*api.Submission)(nil),              // 138: sluice.v1.Submission
+	(*api.Assignment)(nil),              // 139: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 140: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 141: sluice.v1.ListApprovalsResponse
+	(*api.Owed)(nil),                    // 142: sluice.v1.Owed
+	(*api.Preview)(nil),                 // 143: sluice.v1.Preview
+	(*api.SubmitRequest)(nil),           // 144: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 145: sluice.v1.Take
+	(*api.ConfigureRequest)(nil),        // 146: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 147: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 148: sluice.v1.Declaration
+	(*api.Invocation)(nil),              // 149: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 150: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
-	9,   // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
-	10,  // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
-	23,  // 2: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
-	14,  // 3: sluice.wire.Command.lookup:type_name -> sluice.wire.Lookup
-	104, // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
-	105, // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
-	33,  // 6: sluice.wire.Command.erasing_tools:type_name -> sluice.wire.ErasingTools
-	24,  // 7: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
-	27,  // 8: sluice.wire.Command.read:type_name -> sluice.wire.Read
-	31,  // 9: sluice.wire.Command.opaque_read:type_name -> sluice.wire.OpaqueRead
-	32,  // 10: sluice.wire.Command.log_call:type_name -> sluice.wire.LogCall
-	35,  // 11: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
-	36,  // 12: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
-	48,  // 13: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
-	49,  // 14: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
-	50,  // 15: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
-	107, // 16: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
-	108, // 17: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
-	54,  // 18: sluice.wire.Command.take:type_name -> sluice.wire.Take
-	109, // 19: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
-	29,  // 20: sluice.wire.Command.gathered_steps:type_name -> sluice.wire.GatheredSteps
-	110, // 21: sluice.wire.Command.release:type_name -> sluice.v1.Release
-	52,  // 22: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
-	51,  // 23: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
-	65,  // 24: sluice.wire.Command.join:type_name -> sluice.wire.Join
-	66,  // 25: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
-	71,  // 26: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
-	84,  // 27: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
-	81,  // 28: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
-	86,  // 29: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	94,  // 30: sluice.wire.Command.send:type_name -> sluice.wire.Send
-	95,  // 31: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
-	98,  // 32: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	111, // 33: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
-	11,  // 34: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	75,  // 35: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
-	47,  // 36: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
-	112, // 37: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
-	60,  // 38: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
-	113, // 39: sluice.wire.Command.confirmed:type_name -> sluice.wire.Confirmed
-	114, // 40: sluice.wire.Command.lacking:type_name -> sluice.wire.Lacking
-	115, // 41: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
-	22,  // 42: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
-	15,  // 43: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
-	16,  // 44: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
-	23,  // 45: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
-	14,  // 46: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
-	21,  // 47: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
-	23,  // 48: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
-	26,  // 49: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
-	42,  // 50: sluice.wire.Query.search:type_name -> sluice.wire.Search
-	31,  // 51: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	93,  // 52: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	116, // 53: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	117, // 54: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	118, // 55: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	119, // 56: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	120, // 57: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	121, // 58: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	122, // 59: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	123, // 60: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	124, // 61: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	125, // 62: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	126, // 63: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
-	38,  // 64: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
-	13,  // 65: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	127, // 66: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	128, // 67: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
-	25,  // 68: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
-	34,  // 69: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	92,  // 70: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
-	45,  // 71: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	87,  // 72: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
-	53,  // 73: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
-	39,  // 74: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
-	76,  // 75: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	70,  // 76: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	129, // 77: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	130, // 78: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	131, // 79: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	132, // 80: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	88,  // 81: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	133, // 82: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
-	134, // 83: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
-	59,  // 84: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	135, // 85: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	135, // 86: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	136, // 87: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	137, // 88: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	138, // 89: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
-	14,  // 90: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
-	18,  // 91: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
-	22,  // 92: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
-	19,  // 93: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	103, // 94: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
-	97,  // 95: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
-	17,  // 96: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
-	15,  // 97: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
-	20,  // 98: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
-	19,  // 99: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
-	19,  // 100: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
-	0,   // 101: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	25,  // 102: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	25,  // 103: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	25,  // 104: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	28,  // 105: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
-	30,  // 106: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
-	109, // 107: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
-	41,  // 108: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
-	42,  // 109: sluice.wire.Watched.search:type_name -> sluice.wire.Search
-	23,  // 110: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
-	34,  // 111: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	37,  // 112: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
-	101, // 113: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
-	41,  // 114: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	31,  // 115: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
-	42,  // 116: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
-	44,  // 117: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	50,  // 118: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	127, // 119: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	40,  // 120: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	55,  // 121: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	53,  // 122: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
-	39,  // 123: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
-	37,  // 124: sluice.wire.Seal.told:type_name -> sluice.wire.Told
-	37,  // 125: sluice.wire.Answers.told:type_name -> sluice.wire.Told
-	106, // 126: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	139, // 127: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	25,  // 128: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	43,  // 129: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	1,   // 130: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	63,  // 131: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	46,  // 132: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
-	127, // 133: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	87,  // 134: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
-	127, // 135: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
-	53,  // 136: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	140, // 137: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	110, // 138: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	53,  // 139: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	31,  // 140: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	101, // 141: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	141, // 142: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	2,   // 143: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	58,  // 144: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	57,  // 145: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
-	63,  // 146: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	57,  // 147: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
-	62,  // 148: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	43,  // 149: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	101, // 150: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	3,   // 151: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	64,  // 152: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	77,  // 153: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	76,  // 154: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	142, // 155: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	77,  // 156: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	67,  // 157: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	74,  // 158: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	72,  // 159: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	68,  // 160: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	79,  // 161: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	143, // 162: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	73,  // 163: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	74,  // 164: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	72,  // 165: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	67,  // 166: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	69,  // 167: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	144, // 168: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	144, // 169: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	77,  // 170: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	72,  // 171: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	80,  // 172: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	79,  // 173: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	78,  // 174: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	82,  // 175: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	103, // 176: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	83,  // 177: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	145, // 178: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	146, // 179: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	98,  // 180: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	94,  // 181: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	4,   // 182: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	90,  // 183: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	91,  // 184: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	101, // 185: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	100, // 186: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	89,  // 187: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	43,  // 188: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	113, // 189: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
-	34,  // 190: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	5,   // 191: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	88,  // 192: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	56,  // 193: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	84,  // 194: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	6,   // 195: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
-	96,  // 196: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
-	101, // 197: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	99,  // 198: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	100, // 199: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	101, // 200: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	7,   // 201: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	63,  // 202: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	25,  // 203: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	31,  // 204: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	101, // 205: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	206, // [206:206] is the sub-list for method output_type
-	206, // [206:206] is the sub-list for method input_type
-	206, // [206:206] is the sub-list for extension type_name
-	206, // [206:206] is the sub-list for extension extendee
-	0,   // [0:206] is the sub-list for field type_name
+	10,  // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
+	11,  // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
+	24,  // 2: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
+	15,  // 3: sluice.wire.Command.lookup:type_name -> sluice.wire.Lookup
+	107, // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
+	108, // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
+	34,  // 6: sluice.wire.Command.erasing_tools:type_name -> sluice.wire.ErasingTools
+	25,  // 7: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
+	28,  // 8: sluice.wire.Command.read:type_name -> sluice.wire.Read
+	32,  // 9: sluice.wire.Command.opaque_read:type_name -> sluice.wire.OpaqueRead
+	33,  // 10: sluice.wire.Command.log_call:type_name -> sluice.wire.LogCall
+	36,  // 11: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
+	37,  // 12: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
+	49,  // 13: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
+	50,  // 14: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
+	51,  // 15: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
+	110, // 16: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
+	111, // 17: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
+	55,  // 18: sluice.wire.Command.take:type_name -> sluice.wire.Take
+	112, // 19: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
+	30,  // 20: sluice.wire.Command.gathered_steps:type_name -> sluice.wire.GatheredSteps
+	113, // 21: sluice.wire.Command.release:type_name -> sluice.v1.Release
+	53,  // 22: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
+	52,  // 23: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
+	66,  // 24: sluice.wire.Command.join:type_name -> sluice.wire.Join
+	67,  // 25: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
+	72,  // 26: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
+	85,  // 27: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
+	82,  // 28: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
+	87,  // 29: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	95,  // 30: sluice.wire.Command.send:type_name -> sluice.wire.Send
+	96,  // 31: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
+	99,  // 32: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	114, // 33: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	12,  // 34: sluice.wire.Command.query:type_name -> sluice.wire.Query
+	76,  // 35: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	48,  // 36: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
+	115, // 37: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
+	61,  // 38: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
+	116, // 39: sluice.wire.Command.confirmed:type_name -> sluice.wire.Confirmed
+	117, // 40: sluice.wire.Command.lacking:type_name -> sluice.wire.Lacking
+	118, // 41: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
+	23,  // 42: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
+	16,  // 43: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
+	17,  // 44: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
+	24,  // 45: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
+	15,  // 46: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
+	22,  // 47: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
+	24,  // 48: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
+	27,  // 49: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
+	43,  // 50: sluice.wire.Query.search:type_name -> sluice.wire.Search
+	32,  // 51: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
+	94,  // 52: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	106, // 53: sluice.wire.Query.owed_to:type_name -> sluice.wire.OwedTo
+	119, // 54: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	120, // 55: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	121, // 56: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	122, // 57: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	123, // 58: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	124, // 59: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	125, // 60: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	126, // 61: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	127, // 62: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	128, // 63: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	129, // 64: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
+	39,  // 65: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
+	14,  // 66: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
+	130, // 67: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	131, // 68: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	26,  // 69: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
+	35,  // 70: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
+	93,  // 71: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	46,  // 72: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
+	88,  // 73: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
+	54,  // 74: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
+	40,  // 75: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
+	77,  // 76: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	71,  // 77: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	132, // 78: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	133, // 79: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	134, // 80: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	135, // 81: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	89,  // 82: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	136, // 83: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
+	137, // 84: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
+	60,  // 85: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
+	138, // 86: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	138, // 87: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	139, // 88: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	140, // 89: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	141, // 90: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	15,  // 91: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
+	19,  // 92: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
+	23,  // 93: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
+	20,  // 94: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
+	104, // 95: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	98,  // 96: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
+	142, // 97: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
+	18,  // 98: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
+	16,  // 99: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
+	21,  // 100: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
+	20,  // 101: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
+	20,  // 102: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
+	1,   // 103: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
+	26,  // 104: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	26,  // 105: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	26,  // 106: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	29,  // 107: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
+	31,  // 108: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
+	112, // 109: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
+	42,  // 110: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
+	43,  // 111: sluice.wire.Watched.search:type_name -> sluice.wire.Search
+	24,  // 112: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
+	35,  // 113: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
+	38,  // 114: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
+	102, // 115: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	42,  // 116: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	32,  // 117: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
+	43,  // 118: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
+	45,  // 119: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	51,  // 120: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	130, // 121: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	41,  // 122: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	56,  // 123: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	54,  // 124: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	40,  // 125: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
+	38,  // 126: sluice.wire.Seal.told:type_name -> sluice.wire.Told
+	38,  // 127: sluice.wire.Answers.told:type_name -> sluice.wire.Told
+	109, // 128: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	143, // 129: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	26,  // 130: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	44,  // 131: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	2,   // 132: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	64,  // 133: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	47,  // 134: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
+	130, // 135: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	88,  // 136: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
+	130, // 137: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	54,  // 138: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
+	144, // 139: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	113, // 140: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	54,  // 141: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	32,  // 142: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	102, // 143: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	145, // 144: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	3,   // 145: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	59,  // 146: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	58,  // 147: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
+	64,  // 148: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	58,  // 149: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
+	63,  // 150: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	0,   // 151: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
+	44,  // 152: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	102, // 153: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	4,   // 154: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	65,  // 155: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	78,  // 156: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	77,  // 157: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	146, // 158: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	78,  // 159: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	68,  // 160: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	75,  // 161: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	73,  // 162: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	69,  // 163: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	80,  // 164: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	147, // 165: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	74,  // 166: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	75,  // 167: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	73,  // 168: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	68,  // 169: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	70,  // 170: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	148, // 171: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	148, // 172: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	78,  // 173: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	73,  // 174: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	81,  // 175: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	80,  // 176: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	79,  // 177: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	83,  // 178: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	104, // 179: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	105, // 180: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
+	84,  // 181: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	149, // 182: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	150, // 183: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	99,  // 184: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	95,  // 185: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	5,   // 186: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	0,   // 187: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
+	91,  // 188: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	92,  // 189: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	102, // 190: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	101, // 191: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	90,  // 192: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	44,  // 193: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	116, // 194: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
+	35,  // 195: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	6,   // 196: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	89,  // 197: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	57,  // 198: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	85,  // 199: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	7,   // 200: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
+	97,  // 201: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
+	102, // 202: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	100, // 203: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	101, // 204: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	102, // 205: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	8,   // 206: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	64,  // 207: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	26,  // 208: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	32,  // 209: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	102, // 210: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	211, // [211:211] is the sub-list for method output_type
+	211, // [211:211] is the sub-list for method input_type
+	211, // [211:211] is the sub-list for extension type_name
+	211, // [211:211] is the sub-list for extension extendee
+	0,   // [0:211] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -11827,6 +12073,7 @@ func file_internal_transport_wire_log_proto_init() {
 		(*Query_WrittenAfter)(nil),
 		(*Query_Quiet)(nil),
 		(*Query_Assigned)(nil),
+		(*Query_OwedTo)(nil),
 		(*Query_Outcome)(nil),
 		(*Query_Status)(nil),
 		(*Query_WaitedFor)(nil),
@@ -11856,8 +12103,8 @@ func file_internal_transport_wire_log_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_log_proto_rawDesc), len(file_internal_transport_wire_log_proto_rawDesc)),
-			NumEnums:      8,
-			NumMessages:   99,
+			NumEnums:      9,
+			NumMessages:   101,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -233,6 +233,8 @@ func (m *Machine) answer(q *wire.Query) *wire.Reply {
 			job.Home = m.state.Number
 		}
 		return &wire.Reply{Jobs: jobs, Position: m.orderer.Position()}
+	case *wire.Query_OwedTo:
+		return &wire.Reply{Owed: m.outbox.ListOwed(body.OwedTo)}
 	case *wire.Query_Probe: // admission control is timing this home
 		return m.blank()
 	case *wire.Query_Status:

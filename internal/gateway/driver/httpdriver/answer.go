@@ -37,7 +37,14 @@ func (d *Driver) classify(evidence *catalog.Evidence, r response) driver.Answer 
 	success, refusal := evidence.Done.Match(r.status, r.body), evidence.Refused.Match(r.status, r.body)
 	done, absent := success != nil, evidence.Absent.Match(r.status, r.body) != nil
 	bodyShowsSign := done && success.ReadsBody() || refusal != nil && refusal.ReadsBody()
+	throttled := d.service.HTTP.Throttled.Shown(r.status, r.headers, r.body)
 	switch {
+	case throttled && done && success.ReadsBody(): // the signs contradict each other
+		answer.Particular = true
+	case throttled:
+		answer.Kind = driver.Retry
+	case d.service.HTTP.InDoubt.Shown(r.status, r.headers, r.body):
+		answer.Saved, answer.Particular = true, true
 	case !bodyShowsSign && mayHideSign(evidence, r): // a 200 may have said {"ok":false}
 		answer.Particular = isFromService(r)
 	case done && (refusal != nil || absent): // the signs contradict each other
@@ -56,7 +63,8 @@ func (d *Driver) classify(evidence *catalog.Evidence, r response) driver.Answer 
 	default:
 		answer.Particular = isFromService(r)
 	}
-	answer.RetryAfter, answer.Throttled = driver.RetryAfter(r.retryAfter, r.date), r.status == http.StatusTooManyRequests && answer.Kind != driver.Refused
+	answer.RetryAfter = driver.RetryAfter(r.retryAfter, r.date)
+	answer.Throttled = throttled || r.status == http.StatusTooManyRequests && answer.Kind != driver.Refused
 	answer.Reason = fmt.Sprintf("service %s answered %d", d.service.Name, r.status)
 	if len(r.body) > 0 {
 		answer.Reason += fmt.Sprintf(": %.200s", d.shown(r))

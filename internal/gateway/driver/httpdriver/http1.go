@@ -347,6 +347,12 @@ func readResponse(reader *bufio.Reader, maxBody int) (got response, reusable boo
 	got.age = string(bytes.Join(parsed.Header.PeekAll("Age"), []byte(",")))
 	got.maxIdle = maxIdle(parsed.Header.Peek("Keep-Alive"))
 	got.contentType = string(parsed.Header.ContentType())
+	if got.status >= 300 {
+		got.headers = http.Header{}
+		for name, value := range parsed.Header.All() {
+			got.headers.Add(string(name), string(value))
+		}
+	}
 	if got.tooLong {
 		got.head = readHead(parsed.Body(), reader, min(headBytes, maxBody+1))
 	} else {

@@ -66,6 +66,7 @@ func (t *http2) roundTrip(ctx context.Context, deadline time.Time, r *request) (
 	defer incoming.Body.Close()
 	got := response{
 		status:       incoming.StatusCode,
+		headers:      incoming.Header,
 		contentType:  incoming.Header.Get("Content-Type"),
 		serverTiming: incoming.Header.Get("Server-Timing"),
 		retryAfter:   incoming.Header.Get("Retry-After"),

@@ -170,6 +170,9 @@ func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call
 func (d *Driver) dedupeHeaders(call *driver.Call, deadline time.Time) []header {
 	switch call.Tool.Dedupe {
 	case catalog.DedupeKey:
+		if d.service.KeyFormat == catalog.KeyQuoted {
+			return []header{{d.service.HTTP.KeyHeader, strconv.Quote(call.Key)}}
+		}
 		return []header{{d.service.HTTP.KeyHeader, call.Key}}
 	case catalog.DedupeLookup:
 		if !call.Deadline.IsZero() {

@@ -3,6 +3,7 @@ package httpdriver
 import (
 	"context"
 	"errors"
+	"net/http"
 	"sync"
 	"time"
 )
@@ -55,6 +56,7 @@ type response struct {
 	unframed bool   // the body ended with its connection, so HTTP does not show whether all of it came
 
 	contentType, serverTiming, retryAfter, date, age string
+	headers                                          http.Header // may be left out if the status is 2xx
 
 	maxIdle time.Duration // of its connection
 }

@@ -1113,7 +1113,7 @@ class Gateway(_message.Message):
     def __init__(self, name: _Optional[str] = ..., connected_ms: _Optional[int] = ..., level: _Optional[int] = ..., ping_us: _Optional[int] = ..., sick: bool = ...) -> None: ...
 
 class ServiceStatus(_message.Message):
-    __slots__ = ("name", "owed", "in_flight", "postponed", "may_be_owed", "slowed_to", "paused")
+    __slots__ = ("name", "owed", "in_flight", "postponed", "may_be_owed", "slowed_to", "paused", "last_error", "last_error_ago_ms")
     NAME_FIELD_NUMBER: _ClassVar[int]
     OWED_FIELD_NUMBER: _ClassVar[int]
     IN_FLIGHT_FIELD_NUMBER: _ClassVar[int]
@@ -1121,6 +1121,8 @@ class ServiceStatus(_message.Message):
     MAY_BE_OWED_FIELD_NUMBER: _ClassVar[int]
     SLOWED_TO_FIELD_NUMBER: _ClassVar[int]
     PAUSED_FIELD_NUMBER: _ClassVar[int]
+    LAST_ERROR_FIELD_NUMBER: _ClassVar[int]
+    LAST_ERROR_AGO_MS_FIELD_NUMBER: _ClassVar[int]
     name: str
     owed: int
     in_flight: int
@@ -1128,7 +1130,9 @@ class ServiceStatus(_message.Message):
     may_be_owed: int
     slowed_to: float
     paused: bool
-    def __init__(self, name: _Optional[str] = ..., owed: _Optional[int] = ..., in_flight: _Optional[int] = ..., postponed: _Optional[int] = ..., may_be_owed: _Optional[int] = ..., slowed_to: _Optional[float] = ..., paused: bool = ...) -> None: ...
+    last_error: str
+    last_error_ago_ms: int
+    def __init__(self, name: _Optional[str] = ..., owed: _Optional[int] = ..., in_flight: _Optional[int] = ..., postponed: _Optional[int] = ..., may_be_owed: _Optional[int] = ..., slowed_to: _Optional[float] = ..., paused: bool = ..., last_error: _Optional[str] = ..., last_error_ago_ms: _Optional[int] = ...) -> None: ...
 
 class GetActivityRequest(_message.Message):
     __slots__ = ("window_ms", "limit")
@@ -1287,6 +1291,54 @@ class Wait(_message.Message):
     for_ms: int
     frontier: str
     def __init__(self, resource: _Optional[str] = ..., holder: _Optional[str] = ..., for_ms: _Optional[int] = ..., frontier: _Optional[str] = ...) -> None: ...
+
+class ListOwedRequest(_message.Message):
+    __slots__ = ("workflow",)
+    WORKFLOW_FIELD_NUMBER: _ClassVar[int]
+    workflow: str
+    def __init__(self, workflow: _Optional[str] = ...) -> None: ...
+
+class ListOwedResponse(_message.Message):
+    __slots__ = ("owed", "services", "missing")
+    OWED_FIELD_NUMBER: _ClassVar[int]
+    SERVICES_FIELD_NUMBER: _ClassVar[int]
+    MISSING_FIELD_NUMBER: _ClassVar[int]
+    owed: _containers.RepeatedCompositeFieldContainer[Owed]
+    services: _containers.RepeatedCompositeFieldContainer[ServiceStatus]
+    missing: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, owed: _Optional[_Iterable[_Union[Owed, _Mapping]]] = ..., services: _Optional[_Iterable[_Union[ServiceStatus, _Mapping]]] = ..., missing: _Optional[_Iterable[str]] = ...) -> None: ...
+
+class Owed(_message.Message):
+    __slots__ = ("effect", "round", "service", "tool", "compensation", "state", "failed_tries", "last_error")
+    class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        STATE_UNSPECIFIED: _ClassVar[Owed.State]
+        FOLLOWING: _ClassVar[Owed.State]
+        QUEUED: _ClassVar[Owed.State]
+        SENDING: _ClassVar[Owed.State]
+        POSTPONED: _ClassVar[Owed.State]
+    STATE_UNSPECIFIED: Owed.State
+    FOLLOWING: Owed.State
+    QUEUED: Owed.State
+    SENDING: Owed.State
+    POSTPONED: Owed.State
+    EFFECT_FIELD_NUMBER: _ClassVar[int]
+    ROUND_FIELD_NUMBER: _ClassVar[int]
+    SERVICE_FIELD_NUMBER: _ClassVar[int]
+    TOOL_FIELD_NUMBER: _ClassVar[int]
+    COMPENSATION_FIELD_NUMBER: _ClassVar[int]
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    FAILED_TRIES_FIELD_NUMBER: _ClassVar[int]
+    LAST_ERROR_FIELD_NUMBER: _ClassVar[int]
+    effect: int
+    round: int
+    service: str
+    tool: str
+    compensation: bool
+    state: Owed.State
+    failed_tries: int
+    last_error: str
+    def __init__(self, effect: _Optional[int] = ..., round: _Optional[int] = ..., service: _Optional[str] = ..., tool: _Optional[str] = ..., compensation: bool = ..., state: _Optional[_Union[Owed.State, str]] = ..., failed_tries: _Optional[int] = ..., last_error: _Optional[str] = ...) -> None: ...
 
 class ListParkedRequest(_message.Message):
     __slots__ = ("after", "limit", "holds_up_resource", "holds_up_workflow")
@@ -1611,20 +1663,22 @@ class GetHistoryRequest(_message.Message):
     def __init__(self, workflow: _Optional[str] = ...) -> None: ...
 
 class History(_message.Message):
-    __slots__ = ("outcome", "runs", "deliveries", "parked", "resolutions", "missing")
+    __slots__ = ("outcome", "runs", "deliveries", "parked", "resolutions", "missing", "late")
     OUTCOME_FIELD_NUMBER: _ClassVar[int]
     RUNS_FIELD_NUMBER: _ClassVar[int]
     DELIVERIES_FIELD_NUMBER: _ClassVar[int]
     PARKED_FIELD_NUMBER: _ClassVar[int]
     RESOLUTIONS_FIELD_NUMBER: _ClassVar[int]
     MISSING_FIELD_NUMBER: _ClassVar[int]
+    LATE_FIELD_NUMBER: _ClassVar[int]
     outcome: Outcome
     runs: _containers.RepeatedCompositeFieldContainer[HistoryRun]
     deliveries: _containers.RepeatedCompositeFieldContainer[HistoryDelivery]
     parked: _containers.RepeatedCompositeFieldContainer[Parked]
     resolutions: _containers.RepeatedCompositeFieldContainer[Resolution]
     missing: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, outcome: _Optional[_Union[Outcome, _Mapping]] = ..., runs: _Optional[_Iterable[_Union[HistoryRun, _Mapping]]] = ..., deliveries: _Optional[_Iterable[_Union[HistoryDelivery, _Mapping]]] = ..., parked: _Optional[_Iterable[_Union[Parked, _Mapping]]] = ..., resolutions: _Optional[_Iterable[_Union[Resolution, _Mapping]]] = ..., missing: _Optional[_Iterable[str]] = ...) -> None: ...
+    late: ListOwedResponse
+    def __init__(self, outcome: _Optional[_Union[Outcome, _Mapping]] = ..., runs: _Optional[_Iterable[_Union[HistoryRun, _Mapping]]] = ..., deliveries: _Optional[_Iterable[_Union[HistoryDelivery, _Mapping]]] = ..., parked: _Optional[_Iterable[_Union[Parked, _Mapping]]] = ..., resolutions: _Optional[_Iterable[_Union[Resolution, _Mapping]]] = ..., missing: _Optional[_Iterable[str]] = ..., late: _Optional[_Union[ListOwedResponse, _Mapping]] = ...) -> None: ...
 
 class HistoryRun(_message.Message):
     __slots__ = ("attempt", "run", "began_ms", "ended_ms", "name", "input_json", "calls", "steps", "changes", "outcome")
@@ -1685,7 +1739,7 @@ class HistoryStep(_message.Message):
     def __init__(self, name: _Optional[str] = ..., input_json: _Optional[str] = ..., result_json: _Optional[str] = ..., took_ms: _Optional[int] = ..., reused: bool = ..., after_calls: _Optional[int] = ...) -> None: ...
 
 class HistoryDelivery(_message.Message):
-    __slots__ = ("effect", "round", "ended_ms", "took_ms", "earlier_failures", "service", "tool", "arguments_json", "compensation", "result", "value_json", "reason")
+    __slots__ = ("effect", "round", "ended_ms", "took_ms", "earlier_failures", "service", "tool", "arguments_json", "compensation", "result", "value_json", "reason", "last_error")
     class Result(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         RESULT_UNSPECIFIED: _ClassVar[HistoryDelivery.Result]
@@ -1710,6 +1764,7 @@ class HistoryDelivery(_message.Message):
     RESULT_FIELD_NUMBER: _ClassVar[int]
     VALUE_JSON_FIELD_NUMBER: _ClassVar[int]
     REASON_FIELD_NUMBER: _ClassVar[int]
+    LAST_ERROR_FIELD_NUMBER: _ClassVar[int]
     effect: int
     round: int
     ended_ms: int
@@ -1722,4 +1777,5 @@ class HistoryDelivery(_message.Message):
     result: HistoryDelivery.Result
     value_json: str
     reason: str
-    def __init__(self, effect: _Optional[int] = ..., round: _Optional[int] = ..., ended_ms: _Optional[int] = ..., took_ms: _Optional[int] = ..., earlier_failures: _Optional[int] = ..., service: _Optional[str] = ..., tool: _Optional[str] = ..., arguments_json: _Optional[str] = ..., compensation: bool = ..., result: _Optional[_Union[HistoryDelivery.Result, str]] = ..., value_json: _Optional[str] = ..., reason: _Optional[str] = ...) -> None: ...
+    last_error: str
+    def __init__(self, effect: _Optional[int] = ..., round: _Optional[int] = ..., ended_ms: _Optional[int] = ..., took_ms: _Optional[int] = ..., earlier_failures: _Optional[int] = ..., service: _Optional[str] = ..., tool: _Optional[str] = ..., arguments_json: _Optional[str] = ..., compensation: bool = ..., result: _Optional[_Union[HistoryDelivery.Result, str]] = ..., value_json: _Optional[str] = ..., reason: _Optional[str] = ..., last_error: _Optional[str] = ...) -> None: ...

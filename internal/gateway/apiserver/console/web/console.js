@@ -3,6 +3,7 @@
 import "./approvals.js";
 import "./parked.js";
 import { call, keep } from "./api.js";
+import { describeTrouble } from "./history.js";
 import { $, chart, count, duration, html, link, span, table, word } from "./view.js";
 import { pageSize } from "./workflows.js";
 
@@ -35,7 +36,7 @@ keep(async () => {
   $("totals").textContent = ["committed", "aborted", "repairs", "workers"].map((name) => `${count(status[name])} ${name}`).join(" · ");
   $("open-count").textContent = `${count(status.open)} in the log, with ${count(status.waiting)} waiting${status.open > pageSize ? `. The oldest ${pageSize} are shown` : ""}`;
   for (const list of ["parked", "approvals", "submissions"]) $(`${list}-count`).textContent = count(status[list]);
-  table("outbox", ["Service", "Owed", "In flight"], status.services.map((s) => [s.name, count(s.owed), count(s.in_flight)]), "Nothing has been owed yet.");
+  table("outbox", ["Service", "Owed", "In flight", "Trouble"], status.services.map((s) => [s.name, count(s.owed), count(s.in_flight), describeTrouble(s)]), "Nothing has been owed yet.");
 });
 
 const plotWaits = chart("waits", ["p50", "p99"]);

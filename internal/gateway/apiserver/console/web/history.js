@@ -98,19 +98,29 @@ function describeRun(run) {
 
 function describeDelivery(d) {
   const said = d.reason ?? (d.value === undefined ? "" : JSON.stringify(d.value));
-  const failures = d.earlier_failures ? `, after at least ${d.earlier_failures} failures` : "";
+  const failures = d.earlier_failures ? `, after ${d.earlier_failures} failed tries${d.last_error ? `: ${d.last_error}` : ""}` : "";
   return [`${d.effect}.${d.round}`, `${d.compensation ? "undo " : ""}${d.tool ?? "writes"} to ${d.service}`, json(d.arguments),
     span("long", word(d.result), said && `: ${said}`, failures), duration(d.took_ms)];
 }
 
-export function drawDetails({ outcome, runs, deliveries, parked, resolutions, missing }) {
+const describeOwed = (e) =>
+  [`${e.effect}.${e.round}`, `${e.compensation ? "undo " : ""}${e.tool ?? "writes"} to ${e.service}`, word(e.state), String(e.failed_tries), span("long", visible(e.last_error ?? ""))];
+
+export function describeTrouble(service) {
+  const rate = service.paused ? "Paused by its quota. " : service.slowed_to ? `Slowed to ${service.slowed_to.toFixed(1)} a second. ` : "";
+  return span("long", span("amber", rate), service.last_error ? `${duration(service.last_error_ago_ms)} ago: ${visible(service.last_error)}` : "");
+}
+
+export function drawDetails({ outcome, runs, deliveries, parked, resolutions, missing, late = { owed: [], services: [], missing: [] } }) {
   const note = (...parts) => html("p", { class: "note" }, ...parts);
   const none = runs.length + deliveries.length === 0 && outcome?.state !== "OPEN";
   replace("details",
     ...runs.flatMap(describeRun),
     ...(deliveries.length > 0 ? section(["Deliveries"], ["Effect", "Call", "Arguments", "Result", "Took"], deliveries.map(describeDelivery)) : []),
+    ...(late.owed.length > 0 ? section(["Still owed"], ["Effect", "Call", "State", "Failed tries", "Last error"], late.owed.map(describeOwed)) : []),
+    ...late.services.map((s) => note(`Service ${s.name}: `, describeTrouble(s))),
     ...resolutions.map((r) => note(`At ${clock(r.wall_ms)}, ${person(r.by)} resolved effect ${r.effect}: `, word(r.action))),
     ...parked.map((e) => note(span("red", `Held up by effect ${e.effect} of `), link(e.workflow), span("red", `, which is parked: ${e.reason ?? ""}`))),
     ...(none ? [note("No details were found. They are recorded only for the workflows that the configuration names under [history].")] : []),
-    ...missing.map((why) => note(`Something may be missing: ${why}.`)));
+    ...[...missing, ...late.missing].map((why) => note(`Something may be missing: ${why}.`)));
 }

@@ -13,7 +13,7 @@ function describeWait(wait, waiter) {
 }
 
 function listAttempts(id, attempts, whenEmpty) {
-  const state = (w) => (w.sealed ? span("amber", "sealed") : w.repairs ? "repairing" : "running");
+  const state = (w) => (w.sealed ? span("amber", "sealed") : w.detached ? "paused" : w.repairs ? "repairing" : "running");
   const claims = (w) => w.claims.slice(0, 3).join(", ") + (w.claims.length > 3 ? ` and ${w.claims.length - 3} more` : "");
   table(id, ["Workflow", "Worker", "Age", "State", "Repairs", "Claims", "Waits for"], attempts.map((w) =>
     [link(w.workflow), w.worker, duration(w.age_ms), state(w), w.repairs, span("name", claims(w)), w.approval ? "a person's approval" : span("long", ...w.waits.slice(0, 3).map((wait) => describeWait(wait, w.workflow)))]), whenEmpty);
