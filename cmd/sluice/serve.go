@@ -17,6 +17,7 @@ import (
 
 	"sluice/internal/catalog"
 	"sluice/internal/gateway"
+	"sluice/internal/gotune/threads"
 	"sluice/internal/node"
 	"sluice/internal/replica"
 	"sluice/internal/transport/auth"
@@ -142,6 +143,7 @@ func (f *serveFlags) divideFiles() error {
 	}
 	shares, err := socket.DivideFiles()
 	f.gateway.MaxConnections, f.replica.Files = shares.Clients, shares.Replica
+	f.gateway.Busy = threads.Meter()
 	return err
 }
 

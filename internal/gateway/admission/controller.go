@@ -23,9 +23,14 @@ type Decide func(retryAfter time.Duration)
 // concurrent use. Times are since any one moment shortly before the first call.
 type Controller struct {
 	limit    limit
+	cost     cost
 	arrivals average // of new workflows
+	// carried is how many attempts were open, on average, when there was last no limit, queue or surge.
+	carried float64
 
-	arrived, admitted int // since the last tick
+	// Since the last tick.
+	arrived, admitted int
+	busy              time.Duration
 
 	limited bool
 	needed  time.Duration // when the limit was set, or last refused a Begin
@@ -36,12 +41,15 @@ type Controller struct {
 // Observe takes the delay of a probe. Probes go one at a time.
 func (c *Controller) Observe(now, delay time.Duration) { c.limit.observe(now, delay) }
 
+// Spend takes CPU time that the gateway has used, divided by the number of its cores.
+func (c *Controller) Spend(busy time.Duration) { c.busy += busy }
+
 // Limit is how many Begins a second are admitted, or 0 while all are.
 func (c *Controller) Limit() int {
 	if !c.limited {
 		return 0
 	}
-	return max(1, int(c.limit.rate()))
+	return max(1, int(c.rate()))
 }
 
 // Congested reports whether the delay is on its way to the target, so that work which can wait should.
@@ -71,22 +79,48 @@ func (c *Controller) Begin(now time.Duration, workflow string, decide Decide) {
 func (c *Controller) Tick(now time.Duration, open int) {
 	elapsed := now - c.limit.now
 	c.arrivals.add(float64(c.arrived), elapsed, arrivalMemory)
+	c.cost.advance(elapsed, c.busy, c.admitted, int(c.limit.open)+c.admitted-open)
 	c.limit.advance(now, c.admitted, open, c.limited)
-	c.arrived, c.admitted = 0, 0
+	c.arrived, c.admitted, c.busy = 0, 0, 0
 	if c.limited {
 		c.ration(now, elapsed, open)
 		return
 	}
 	surging := c.arrivals.value() > surgeFrom*c.limit.admitted.value()
-	if open >= leastOpen && c.limit.standing(now, surging) {
+	if c.limit.quick(now) && !surging {
+		c.carried = c.limit.opened.value()
+	}
+	ceiling, known := c.cost.ceiling()
+	switch {
+	case open < leastOpen:
+	case surging && known && c.arrivals.value() > gain*ceiling:
+		c.limit.expect(ceiling)
+		c.limited, c.needed = true, now
+	case c.limit.standing(now, surging):
 		c.limited, c.needed = true, now
 	}
 }
 
+func (c *Controller) rate() float64 {
+	if ceiling, known := c.cost.ceiling(); known {
+		return min(ceiling, c.limit.rate())
+	}
+	return c.limit.rate()
+}
+
+// mayBeOpen is how many attempts may be open whatever the rate is. While probes are quick, that is somewhat more than were
+// carried before the limit. The rate follows recent admissions, so alone it would keep a sick node's pace long after its recovery.
+func (c *Controller) mayBeOpen(now time.Duration) int {
+	if !c.limit.quick(now) {
+		return leastOpen
+	}
+	return max(leastOpen, int(gain*c.carried))
+}
+
 func (c *Controller) ration(now, elapsed time.Duration, open int) {
-	rate := c.limit.rate()
+	rate := c.rate()
 	c.permits = min(c.permits+rate*elapsed.Seconds(), 1+rate*maxWait.Seconds())
-	c.admitted = min(max(int(c.permits), leastOpen-open), c.Waiting())
+	c.admitted = min(max(int(c.permits), c.mayBeOpen(now)-open), c.Waiting())
 	c.permits = max(0, c.permits-float64(c.admitted))
 	c.queue.admit(c.admitted, elapsed)
 	if c.queue.refuseOverdue(now, c.limit.admitted.value()) {

@@ -277,3 +277,36 @@ func TestEveryBeginIsAnsweredSoonAndARefusedOneKeepsItsPlace(t *testing.T) {
 		t.Errorf("the workflow that came back was told %v, and the last newcomer %v", answers["a999"], answers["b999"])
 	}
 }
+
+func TestAGatewayThatKnowsItsCostLetsNoFirstWaveIn(t *testing.T) {
+	t.Parallel()
+	for _, times := range []float64{2, 5} {
+		m := newModel(func(now time.Duration) float64 { return max(0.6, surge(times, 15*second, 45*second)(now)) })
+		m.local, m.maxWait, m.length = true, 10*second, 60*second
+		m.run(1)
+		if share, delay := m.share(25, 45), m.over(0, 60).delay; share < 0.9 || delay > 100*ms {
+			t.Errorf("at %v times, it committed %.2f of its capacity, and a trip took %v", times, share, delay)
+		}
+	}
+}
+
+func TestItsCostRefusesNothingThatAGatewayCanDo(t *testing.T) {
+	t.Parallel()
+	m := newModel(func(now time.Duration) float64 { return max(0.55, surge(0.92, 15*second, 45*second)(now)) })
+	m.local, m.length = true, 50*second
+	m.run(1)
+	if all := m.over(0, 50); all.refusals > 0 {
+		t.Errorf("%d refusals", all.refusals)
+	}
+}
+
+func TestALimitEndsWithTheSicknessThatSetIt(t *testing.T) {
+	t.Parallel()
+	m := newModel(steady(0.3))
+	m.maxWait, m.length = 0, 70*second
+	m.stalled = func(now time.Duration) bool { return between(20*second, 50*second)(now) && now%(200*ms) >= 10*ms }
+	m.run(1)
+	if sick, well := m.over(20, 50), m.over(53, 70); sick.refusals == 0 || well.refusals > 0 {
+		t.Errorf("%d were refused while the server had a twentieth of its time, and %d from 3 s after that", sick.refusals, well.refusals)
+	}
+}

@@ -76,6 +76,9 @@ func (d *delays) load(delay time.Duration) float64 {
 	return float64(delay-d.base) / float64(max(target, d.base))
 }
 
+// quick reports whether the probes of the last window, and the present one, have met hardly any queue.
+func (d *delays) quick(now time.Duration) bool { return d.load(max(d.mean, d.silence(now))) <= lowLoad }
+
 // standing reports whether there is a queue that no probe of the last window has passed quickly, as in CoDel.
 // The queue must also be longer than the noise, and much longer unless a surge of new workflows explains it.
 // Silence after a quick probe is an election or a pause, and refusing would not shorten it.

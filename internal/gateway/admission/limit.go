@@ -68,6 +68,13 @@ func (l *limit) advance(now time.Duration, admitted, open int, limited bool) {
 	}
 }
 
+// expect raises the estimate of the capacity, and with it the number of attempts that are expected to be open.
+func (l *limit) expect(rate float64) {
+	factor := max(1, rate/max(l.admitted.value(), leastRate))
+	l.admitted.amount *= factor
+	l.opened.amount *= factor
+}
+
 // memory is the lifetime of an attempt, by Little's law, within its bounds.
 func (l *limit) memory() time.Duration {
 	return min(max(seconds(l.opened.value()/(1+l.admitted.value())), leastMemory), maxMemory)

@@ -21,6 +21,7 @@ type model struct {
 	pause    time.Duration // the mean
 	maxWait  time.Duration
 	length   time.Duration
+	local    bool // the server is the gateway's own core, whose time it can measure
 
 	offered func(now time.Duration) float64       // as a share of capacity
 	extra   func(now time.Duration) time.Duration // added to a trip, without queueing
@@ -87,6 +88,14 @@ func (m *model) run(seed uint64) {
 }
 
 func (m *model) serve(work float64) {
+	if m.local {
+		defer func() {
+			if len(m.queue) > 0 {
+				work = 0
+			}
+			m.controllers[0].Spend(ms - seconds(work/m.capacity))
+		}()
+	}
 	for ; len(m.queue) > 0 && m.queue[0].cost <= work; m.queue = m.queue[1:] {
 		work -= m.queue[0].cost
 		m.after(m.extra(m.now), m.queue[0].done)

@@ -67,6 +67,12 @@ func (d *admitter) observe(delay time.Duration, queued int64) {
 	d.rules.Observe(time.Since(d.started), delay)
 }
 
+func (d *admitter) spend(busy time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.rules.Spend(busy)
+}
+
 // tick takes the gateway's count of open attempts, which includes the Begins that wait here.
 func (d *admitter) tick(open int64) {
 	d.mu.Lock()
@@ -92,6 +98,9 @@ func (s *server) runAdmitter(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
+			if s.Busy != nil {
+				s.admitter.spend(s.Busy())
+			}
 			s.admitter.tick(s.open.Load())
 		}
 	}

@@ -48,6 +48,8 @@ type Config struct {
 	Identity string
 	// MemoryBytes is how much the process may have, of which no token may take more than a part. 0 means that it is not known.
 	MemoryBytes int64
+	// Busy, unless nil, returns the CPU time that the process has used since the last call, divided by its cores.
+	Busy func() time.Duration
 }
 
 type server struct {

@@ -158,3 +158,16 @@ func cpuTime() time.Duration {
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for a bad argument
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
+
+// cores is how many the process may use, which Fit hides.
+var cores = runtime.GOMAXPROCS(0)
+
+// Meter returns a function that gives the CPU time used since its last call, divided by the number of cores.
+func Meter() func() time.Duration {
+	last := cpuTime()
+	return func() time.Duration {
+		used := cpuTime() - last
+		last += used
+		return used / time.Duration(cores)
+	}
+}
