@@ -143,7 +143,6 @@ func (f *serveFlags) divideFiles() error {
 	}
 	shares, err := socket.DivideFiles()
 	f.gateway.MaxConnections, f.replica.Files = shares.Clients, shares.Replica
-	f.gateway.Busy = threads.Meter()
 	return err
 }
 
@@ -153,6 +152,7 @@ const rejoinEvery = 2 * time.Second
 // runGateway keeps the process alive for its replica's sake while the gateway cannot use the cluster's
 // configuration. Otherwise a variable that two machines lack would cost the cluster its majority.
 func (f *serveFlags) runGateway(ctx context.Context) error {
+	f.gateway.Busy = threads.Meter()
 	for {
 		err := node.RunGateway(ctx, f.gateway)
 		if f.replica.Dir == "" || !errors.Is(err, gateway.ErrConfiguration) {
