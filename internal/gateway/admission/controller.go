@@ -93,7 +93,7 @@ func (c *Controller) Tick(now time.Duration, open int) {
 	ceiling, known := c.cost.ceiling()
 	switch {
 	case open < leastOpen:
-	case surging && known && c.arrivals.value() > gain*ceiling:
+	case surging && known && c.arrivals.value() > ceiling:
 		c.limit.expect(ceiling)
 		c.limited, c.needed = true, now
 	case c.limit.standing(now, surging):

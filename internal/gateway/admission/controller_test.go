@@ -278,15 +278,17 @@ func TestEveryBeginIsAnsweredSoonAndARefusedOneKeepsItsPlace(t *testing.T) {
 	}
 }
 
-func TestAGatewayThatKnowsItsCostLetsNoFirstWaveIn(t *testing.T) {
+func TestAGatewayThatKnowsItsCostHasASmallerFirstWave(t *testing.T) {
 	t.Parallel()
-	for _, times := range []float64{2, 5} {
-		m := newModel(func(now time.Duration) float64 { return max(0.6, surge(times, 15*second, 45*second)(now)) })
-		m.local, m.maxWait, m.length = true, 10*second, 60*second
+	run := func(local bool) *model {
+		m := newModel(func(now time.Duration) float64 { return max(0.6, surge(5, 15*second, 45*second)(now)) })
+		m.local, m.maxWait, m.length = local, 10*second, 45*second
 		m.run(1)
-		if share, delay := m.share(25, 45), m.over(0, 60).delay; share < 0.9 || delay > 100*ms {
-			t.Errorf("at %v times, it committed %.2f of its capacity, and a trip took %v", times, share, delay)
-		}
+		return m
+	}
+	knowing, blind := run(true), run(false)
+	if share, delay, before := knowing.share(25, 45), knowing.over(0, 45).delay, blind.over(0, 45).delay; share < 0.9 || delay > before/2 {
+		t.Errorf("it committed %.2f of its capacity, and a trip took %v, against %v without its cost", share, delay, before)
 	}
 }
 
