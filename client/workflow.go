@@ -266,6 +266,7 @@ func (w *workflow) runBranch(ctx context.Context, branch int) ending {
 		if w.assignment != nil {
 			id, number = w.assignment.attemptOf(branch), int(w.assignment.Start)
 		}
+		awaitStart()
 		end := w.runAttempt(ctx, Attempt{ID: id, Branch: branch, Number: number})
 		repairs += end.repairs
 		end.repairs = repairs
