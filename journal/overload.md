@@ -7,7 +7,48 @@ A stall of a second draws no refusal, and patient callers get in roughly in the 
 It keeps callers in order, draws no refusal after a stall, and fails no workflow in `surge.toml`. **It misses three aims at twice the capacity.** It commits 82 to 92% of what the old controller did,
 the p99 is 1.5 to 7.2 s, and waits were normal within 8 s in only four runs of six.
 
-This entry has three rounds, the latest first. The [first two](#the-first-two-rounds) made a gateway survive an overload. Their admission rules are gone, and the rest of their work stands.
+This entry has four rounds, the latest first. The [first two](#the-first-two-rounds) made a gateway survive an overload. Their admission rules are gone, and the rest of their work stands.
+
+## The fourth round
+
+### A ceiling from the gateway's cost
+
+The delay shows a surge seconds after it was let in. A prototype admitted at a target share of the CPU over the measured cost of a workflow, with no queue and no probe. On one core it committed 882 and 912 a second with a p99 of 490 and 1,096 ms,
+against 928 and 851 with 990 and 1,324. At a target of 0.8 it committed 736 with 202 ms. We added such a ceiling to the third round's rate. It also sets a limit as soon as a surge exceeds it.
+
+One gateway had one core, and everything else shared three. The surge of `overload.toml --scale 0.58` was cut to 22 or 30 s. Waits are from the Begin that was admitted, for the whole run.
+
+| one figure a run | commits/s | p99, ms |
+| --- | --- | --- |
+| no ceiling | 1,014, 942, 1,071 | 1,817, 1,133, 1,468 |
+| work × 0.95 / busy, in the commit `admission: a ceiling in proportion to the idle time, for a race` | 711 | 680 |
+| work × 0.95 / busy² | 1,031 | 1,428 |
+| work × (0.92 / busy)², with a fifth of a workflow counted at its Begin, and not half | 835 | 801 |
+
+We kept the last, with 0.94. The first row includes the end of the first wave, and ramps had given a capacity of about 950.
+
+- **The cost of a workflow is no constant.** At 45% of its capacity the core was 55% busy, so a ceiling in proportion refused a third of what it could have done.
+- **The whole p99 is the collector.** With `GODEBUG=gctrace=1` beside the probes, their mean was 1 to 10 ms between collections, and 50 to 400 ms in each, for 0.6 to 1 s in every 4 or 5.
+  A gateway with one core has nowhere else to mark. So the two aims still pull against each other there.
+- **The leader has no such ceiling.** Its core is 80 to 90% busy at 40% of its capacity.
+
+### A limit that outlived its cause
+
+The rate is a multiple of recent admissions. After a starved gateway or leader had recovered, it stayed under 140 a second for 10 to 25 s. Now, while probes are quick, a quarter more attempts may be open than were before the limit.
+In the model, nothing is refused from 3 s after half a minute of starvation. We first also counted what was open during a surge, and callers then got in out of order in the troughs.
+
+### The leases that were lost at five times the capacity
+
+One run had lost 17,132 attempts with their leases, and another with the same seed none. Its workers had had two threads, on shared cores. We offered 4,640 a second for 25 s to two gateways on one core, with all 116 workers on half of another. One run each:
+
+| | leases lost | gateways left | commits/s from second 25 to 55 |
+| --- | --- | --- | --- |
+| before | 340 | 1,644 | from 322 to 0, and none until second 90 |
+| a worker that is behind does not blame its gateway | 296 | 22 | from 196 to 0 |
+| **at most 32 attempts start in each lap of the worker's scheduler** | **0** | **0** | **475 to 574** |
+
+**It was the worker that was overloaded.** It sent so little that the gateways had room, and let in whatever it began. Its own run queue grew until heartbeats were too late, and each lost lease started its attempts again.
+Our first guess, that it lost the lease by leaving a healthy gateway, was wrong. Only the Go SDK has this rule, and we did not try the other two in this way.
 
 ## The third round
 

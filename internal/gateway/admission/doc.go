@@ -1,8 +1,9 @@
 // Package admission decides which new workflows a gateway takes when it, or the leader, has more work than it can do.
 // It has no clock, goroutine or setting.
 //
-// There is one signal, the delay of a probe that passes through every queue that a commit does (delay.go).
+// The main signal is the delay of a probe that passes through every queue that a commit does (delay.go).
 // While a queue stands, Begins are admitted at a limited rate, which steers that delay to a target (limit.go).
+// The gateway's own CPU time gives that rate a ceiling, which a surge meets before any queue stands (cost.go).
 // A Begin that does not fit waits briefly, and is then refused. The workflow keeps its place, and its retry hint
 // says when its turn should come (queue.go).
 //
