@@ -376,6 +376,12 @@ var mutants = []mutant{
 	{name: "pg-script-not-replayed", file: "internal/gateway/driver/pgdriver/perform.go", edits: []edit{
 		{"if !slices.ContainsFunc(e.requests, request.isUnexpected) {", "if e != nil {"},
 	}},
+	{name: "pg-fold-logs-an-idle-put", file: "internal/gateway/driver/pgdriver/forecast.go", edits: []edit{
+		{"&& !mayBeIdle", "&& (!mayBeIdle || true)"},
+	}},
+	{name: "pg-fold-logs-a-failed-intent", file: "internal/gateway/driver/pgdriver/fold.go", edits: []edit{
+		{"f.logged = logged", "_ = logged"},
+	}},
 	{name: "pg-slow-kind-not-rationed", file: "internal/gateway/driver/pgdriver/transaction.go", edits: []edit{
 		{"slow && !due && !a.long {", "slow && !due && !a.long && false {"},
 	}},

@@ -38,6 +38,7 @@ type fold struct {
 	reported int
 	inserts  int
 	doubts   []doubt
+	logged   []loggedWrite
 	children map[*reference]map[string]bool // what the inserted rows refer to, by foldedRow.identity
 }
 
@@ -102,7 +103,7 @@ type doubt struct {
 
 // judge gives verdicts to as many of the intents as fold, from the rows as they were read.
 func (f *fold) judge() {
-	f.verdicts, f.reported, f.inserts, f.doubts, f.children = nil, 0, 0, nil, nil
+	f.verdicts, f.reported, f.inserts, f.doubts, f.logged, f.children = nil, 0, 0, nil, nil, nil
 	for _, r := range f.rows {
 		r.startAt(r.start)
 	}
@@ -127,7 +128,11 @@ func (f *fold) judgeIntent(in *foldedIntent, apply func(*driver.Step, *usage, *f
 	for i, u := range in.distinct {
 		before[i] = in.rows[u.firstStep].now
 	}
+	logged := f.logged
 	step, err := in.applyAll(apply)
+	if err != nil {
+		f.logged = logged
+	}
 	verdict := &wire.Verdict{Kind: wire.Verdict_ACCEPTED}
 	switch {
 	case in.foregone != nil:
@@ -212,7 +217,7 @@ func (f *fold) apply(step *driver.Step, u *usage, r *foldedRow) error {
 	case after == nil && r.now.value == nil:
 		return nil
 	case after == nil:
-		return r.delete()
+		return f.delete(r)
 	case r.now.value == nil:
 		return f.insert(r, after)
 	}
@@ -221,12 +226,13 @@ func (f *fold) apply(step *driver.Step, u *usage, r *foldedRow) error {
 }
 
 // delete does not cancel an insert, whose keys only the real statement can check.
-func (r *foldedRow) delete() error {
+func (f *fold) delete(r *foldedRow) error {
 	if !r.in.Deletes || r.start == nil {
 		return errUnfoldable
 	}
+	err := f.logWrite(r, version{})
 	r.now = version{}
-	return nil
+	return err
 }
 
 func (f *fold) update(r *foldedRow, after value, changed []int) error {
@@ -322,8 +328,9 @@ func (f *fold) assign(r *foldedRow, after value, columns []int) (err error) {
 	case !known || next.guessed:
 		f.doubts = append(f.doubts, doubt{r, next, len(f.verdicts)})
 	}
+	err = f.logWrite(r, next)
 	r.now = next
-	return nil
+	return err
 }
 
 func (r *foldedRow) flawOf(v version) (flaw int, known bool) {

@@ -137,11 +137,17 @@ func drawOp(random *rand.Rand, t drawnTable, row []byte) *wire.Op {
 
 // One database folds what it can. Another applies each intent stepwise, in a transaction of its own.
 func TestFoldsAgreeWithTheStepper(t *testing.T) {
+	compareFolds(t, 1, 12, func(*rand.Rand) string { return "" })
+}
+
+// compareFolds adds triggers to each schema, which may insert into the table log.
+func compareFolds(t *testing.T, firstSeed, count uint64, triggers func(*rand.Rand) string) {
 	t.Parallel()
 	server := pgtest.Start(t)
-	seeds.Run(t, 1, 12, func(t *testing.T, seed uint64) {
+	seeds.Run(t, firstSeed, count, func(t *testing.T, seed uint64) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		schema, config, tables := drawSchema(random)
+		schema += "CREATE TABLE log (id serial, line text);" + triggers(random)
 		folded, stepped := newLab(t, server.Another(t)), newLab(t, server.Another(t))
 		folded.unrationed, stepped.unrationed, stepped.stepwise = true, true, true
 		t.Log(schema)
@@ -181,6 +187,7 @@ func TestFoldsAgreeWithTheStepper(t *testing.T) {
 				folded.want(all, stepped.db.Text(t, all))
 			}
 		}
+		folded.want("SELECT line FROM log ORDER BY id", stepped.db.Text(t, "SELECT line FROM log ORDER BY id"))
 		if t.Logf("%d of %d intents were folded", inFolds, folded.after); inFolds < int(folded.after)/10 {
 			t.Fail()
 		}

@@ -20,6 +20,10 @@ import (
 // callsSQL finds the functions p that the parsed expression `tree` calls.
 const callsSQL = `FROM regexp_matches(tree, 'funcid ([0-9]+)', 'g') id JOIN pg_proc p ON p.oid = id[1]::oid`
 
+// harmfulDefaultSQL is true if the parsed expression `tree` may do more than compute a value, an id or the time.
+const harmfulDefaultSQL = `tree ~ 'COERCETODOMAIN' OR EXISTS (SELECT ` + callsSQL + ` WHERE p.oid >= 16384 OR provolatile <> 'i' AND proname <> ALL
+	('{now, transaction_timestamp, clock_timestamp, timestamp, timestamptz, date, nextval, gen_random_uuid, uuidv4, uuidv7}'))`
+
 // dependentsSQL finds all that depends on the column a. k is set for a constraint, and i for an index.
 const dependentsSQL = `FROM pg_depend d LEFT JOIN pg_constraint k ON (d.classid, d.objid) = (k.tableoid, k.oid)
 	LEFT JOIN pg_index i ON (d.classid, d.objid) = (c.tableoid, i.indexrelid)
@@ -37,7 +41,7 @@ const sameStampSQL = `SELECT sluice_unexpected() WHERE (SELECT ` + stampSQL + ` 
 // Unlike describeSQL, it may wait for a lock on the table.
 const foldingSQL = `SELECT json_build_object(
 	'OID', c.oid::int8, 'Stamp', ` + stampSQL + `,
-	'Writes', c.relkind = 'r' AND NOT c.relispartition AND NOT ` + triggersSQL + `
+	'Writes', c.relkind = 'r' AND NOT c.relispartition
 		AND NOT EXISTS (SELECT FROM pg_publication, pg_get_publication_tables(pubname::text) WHERE relid = c.oid)
 		AND NOT EXISTS (SELECT FROM (SELECT conbin::text FROM pg_constraint WHERE conrelid = c.oid
 				UNION ALL SELECT concat(indexprs, indpred) FROM pg_index WHERE indrelid = c.oid
@@ -46,8 +50,7 @@ const foldingSQL = `SELECT json_build_object(
 			WHERE tree ~ 'SQLVALUEFUNCTION|COERCEVIAIO|COERCETODOMAIN|:varattno (0|-)'
 				OR EXISTS (SELECT ` + callsSQL + ` WHERE p.oid >= 16384 OR provolatile <> 'i')),
 	'Inserts', NOT EXISTS (SELECT FROM (SELECT adbin::text FROM pg_attrdef WHERE adrelid = c.oid) defaults (tree)
-		WHERE tree ~ 'COERCETODOMAIN' OR EXISTS (SELECT ` + callsSQL + ` WHERE p.oid >= 16384 OR provolatile <> 'i' AND proname <> ALL
-			('{now, transaction_timestamp, clock_timestamp, timestamp, timestamptz, date, nextval, gen_random_uuid, uuidv4, uuidv7}'))),
+		WHERE ` + harmfulDefaultSQL + `),
 	'Dated', EXISTS (SELECT FROM (SELECT adbin::text FROM pg_attrdef WHERE adrelid = c.oid) defaults (tree)
 		WHERE tree ~ 'SQLVALUEFUNCTION|COERCEVIAIO' OR EXISTS (SELECT ` + callsSQL + ` WHERE provolatile = 's')),
 	'Deletes', NOT EXISTS (SELECT FROM pg_constraint WHERE confrelid = c.oid),
@@ -87,8 +90,9 @@ type folding struct {
 		Free             bool // no key, foreign key or generated column depends on it, so its updates fold
 	}
 
-	reads    bool   // may be folded
-	free     []bool // by configured column
+	reads    bool     // may be folded
+	free     []bool   // by configured column
+	loggers  *loggers // or nil
 	sql      foldStatements
 	upserted atomic.Bool // the last put of a record that its run had not read found a row there
 }
@@ -100,7 +104,7 @@ type reference struct {
 }
 
 // foldingOf asks once for each description of a table.
-func foldingOf(ctx context.Context, conn *pgconn.PgConn, t *table) (*folding, error) {
+func foldingOf(ctx context.Context, conn *pgconn.PgConn, t *table) (_ *folding, err error) {
 	if f := t.folding.Load(); f != nil {
 		return f, nil
 	}
@@ -113,6 +117,12 @@ func foldingOf(ctx context.Context, conn *pgconn.PgConn, t *table) (*folding, er
 	f := &folding{}
 	if err := json.Unmarshal([]byte(text), f); err != nil {
 		return nil, err
+	}
+	if t.Triggers && f.Writes {
+		if f.loggers, err = loggersOf(ctx, conn, t); err != nil {
+			return nil, err
+		}
+		f.Writes = f.loggers != nil
 	}
 	f.narrow(t)
 	f.sql = foldStatementsOf(t, f)

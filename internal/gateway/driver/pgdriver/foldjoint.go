@@ -58,9 +58,9 @@ func (r *foldRun) decideAcross(ctx context.Context) error {
 	decision := append(j.decisions(), r.record()...)
 	err := r.inEach(func(p *foldPart) error {
 		if p == coordinator {
-			return p.send(ctx, append(p.write(r.doubts), decision...))
+			return p.send(ctx, append(p.write(r.doubts, r.logged), decision...))
 		}
-		err := p.send(ctx, append(p.write(r.doubts), p.ending()...))
+		err := p.send(ctx, append(p.write(r.doubts, r.logged), p.ending()...))
 		p.prepared = p.hasWritten() && (err == nil || errors.Is(err, errUnreplicated))
 		return err
 	})

@@ -128,7 +128,7 @@ func (r *foldRun) decide(ctx context.Context) error {
 	var rest []query
 	if atOnce { // The savepoint keeps the locks if the forecast is wrong. It writes nothing, so it takes no transaction id.
 		guard := []query{{sql: "SAVEPOINT forecast"}, {sql: unsurprisedSQL, guards: errSurprised}, {sql: "RELEASE forecast"}}
-		rest = slices.Concat(guard, p.write(nil), r.record(), []query{{sql: "COMMIT"}})
+		rest = slices.Concat(guard, p.write(nil, r.logged), r.record(), []query{{sql: "COMMIT"}})
 	}
 	switch err := p.begin(ctx, r.fold, r.follow(), rest...); {
 	case errors.Is(err, errSurprised):
@@ -141,7 +141,7 @@ func (r *foldRun) decide(ctx context.Context) error {
 	if err := r.settle(ctx); err != nil {
 		return err
 	}
-	return p.send(ctx, slices.Concat(p.write(r.doubts), r.record(), []query{{sql: "COMMIT"}}))
+	return p.send(ctx, slices.Concat(p.write(r.doubts, r.logged), r.record(), []query{{sql: "COMMIT"}}))
 }
 
 // follow returns the queries that lock the lane's row.

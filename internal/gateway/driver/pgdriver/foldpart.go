@@ -187,11 +187,12 @@ func (d *doubt) learn(result [][]byte) {
 // justified, if a row that was taken for absent is there now, or if a table has been altered.
 //
 // Deletes come last. An insert then meets every row that it would have met in its own place, and perhaps more.
-func (p *foldPart) write(doubts []doubt) (queries []query) {
+func (p *foldPart) write(doubts []doubt, logged []loggedWrite) (queries []query) {
 	if probes := p.probe(doubts); len(probes) > 0 {
 		queries = slices.Concat([]query{{sql: forgetSurprisesSQL}}, probes, []query{{sql: unsurprisedSQL, guards: errSurprised}})
 	}
 	var inserts, deletes, guards []query
+	loggedAt := 0 // among the inserts, after those of their parents
 	for _, t := range p.parentsFirst() {
 		var updated, inserted, deleted, absent arrays
 		var fresh []*foldedRow
@@ -200,6 +201,7 @@ func (p *foldPart) write(doubts []doubt) (queries []query) {
 			case !r.relied:
 			case r.staysAbsent():
 				absent.key(r.row)
+			case t.loggers != nil:
 			case r.start == nil:
 				fresh = append(fresh, r)
 			case r.now.value == nil:
@@ -217,7 +219,11 @@ func (p *foldPart) write(doubts []doubt) (queries []query) {
 		deletes = deleted.appendQuery(deletes, query{sql: t.sql.delete})
 		unaltered := query{sql: sameStampSQL, params: texts(t.described.name, t.Stamp), guards: errAltered}
 		guards = append(absent.appendQuery(guards, query{sql: t.sql.absent}), unaltered)
+		if t.loggers != nil {
+			loggedAt, guards = len(inserts), append(guards, t.loggersUnaltered()...)
+		}
 	}
+	inserts = slices.Insert(inserts, loggedAt, p.writeLogged(logged)...)
 	if len(inserts) > 0 {
 		inserts = append(inserts, query{sql: checkConstraintsSQL})
 	}

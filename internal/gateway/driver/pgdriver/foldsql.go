@@ -33,6 +33,7 @@ const (
 type foldStatements struct {
 	probe                          map[string]string // by its lock
 	insert, update, delete, absent string
+	updateInOrder, deleteInOrder   string // of their arrays, which no plan can change
 }
 
 const skipLocked = " SKIP LOCKED"
@@ -60,6 +61,9 @@ func foldStatementsOf(t *table, f *folding) foldStatements {
 		delete: fmt.Sprintf("DELETE FROM %s t USING %s WHERE %s", t.Qualified, unnest(keys), hasKey),
 		absent: fmt.Sprintf("SELECT sluice_unexpected() FROM %s t, %s WHERE %s", t.Qualified, unnest(keys), hasKey),
 	}
+	inOrder := ", LATERAL (SELECT t.ctid FROM " + t.Qualified + " t WHERE " + hasKey + " OFFSET 0) r WHERE t.ctid = r.ctid"
+	s.updateInOrder = changesEveryRow(strings.TrimSuffix(s.update, " WHERE "+hasKey) + inOrder)
+	s.deleteInOrder = changesEveryRow(strings.TrimSuffix(s.delete, " WHERE "+hasKey) + inOrder)
 	s.update, s.delete = changesEveryRow(s.update), changesEveryRow(s.delete)
 	for _, lock := range []string{noLock, readLock, writeLock, readLock + skipLocked, writeLock + skipLocked} {
 		s.probe[lock] = probeSQL(t, f, rows, hasKey, lock)

@@ -131,7 +131,8 @@ func (f *fold) foresee(step *driver.Step, u *usage, r *foldedRow) error {
 	op := step.Op
 	// Only a scalar loses nothing if it is given the value that it has: see usage.changes.
 	overwrites := r.now.added != nil && op.Kind == wire.Op_PUT && slices.ContainsFunc(r.columns, func(c *column) bool { return !c.scalar() || c.Identity })
-	f.certain = f.certain && !r.now.guessed && !overwrites
+	mayBeIdle := r.now.added != nil && op.Kind == wire.Op_PUT && r.in.loggers != nil // a put of what is there must not be logged
+	f.certain = f.certain && !r.now.guessed && !overwrites && !mayBeIdle
 	if r.now.added == nil || step.Exact || op.Kind != wire.Op_ADD && op.Kind != wire.Op_CHECK {
 		return f.apply(step, u, r)
 	}
@@ -150,7 +151,9 @@ func (f *fold) foresee(step *driver.Step, u *usage, r *foldedRow) error {
 	r.now = version{value: r.now.value, given: make(value, len(r.columns)), added: slices.Clone(r.now.added)}
 	r.now.added[i] += op.Delta
 	f.doubts = append(f.doubts, doubt{r, r.now, len(f.verdicts)})
-	return nil
+	alone := version{value: r.now.value, added: make([]int64, len(r.columns))}
+	alone.added[i] = op.Delta
+	return f.logWrite(r, alone)
 }
 
 // A forecast assumes that a number is within maxAssumed. All the modest amounts of a batch then cannot make it overflow.

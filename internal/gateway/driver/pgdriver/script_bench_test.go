@@ -16,16 +16,18 @@ import (
 
 const auditedRows = 100_000
 
-// BenchmarkAudited decides intents like those of workloads/audited.toml, on a table with a foreign key and an audit trigger.
+// BenchmarkAudited decides intents like those of workloads/audited.toml, on a table with a foreign key and an audit trigger, 1 ms away.
 // They arrive at a steady rate, and each batch takes up to 256 that are waiting. The higher rate finds the ceiling.
 func BenchmarkAudited(b *testing.B) {
 	server := pgtest.Start(b)
 	server.Run(b, "ALTER SYSTEM SET fsync = on")
 	server.Run(b, "SELECT pg_reload_conf()")
-	for _, rtt := range []time.Duration{0, time.Millisecond} {
+	const rtt = time.Millisecond
+	for _, way := range []string{"scripted", "folded"} {
 		for _, rate := range []time.Duration{3000, 1_000_000} {
-			b.Run(fmt.Sprintf("rtt=%v/rate=%d", rtt, rate), func(b *testing.B) {
+			b.Run(fmt.Sprintf("%s/rate=%d", way, rate), func(b *testing.B) {
 				l := newLab(b, server.Another(b))
+				l.unfolded = way == "scripted"
 				l.startAudited(rtt)
 				intents := l.auditedIntents(b.N)
 				var waits []time.Duration
@@ -50,15 +52,13 @@ func BenchmarkAudited(b *testing.B) {
 }
 
 func (l *lab) startAudited(rtt time.Duration) {
-	if rtt > 0 {
-		network := cluster.NewNetwork(rtt)
-		l.Cleanup(network.Close)
-		address, err := url.Parse(l.url)
-		l.must(err)
-		address.Host, err = network.Route("gateway", "database", address.Host)
-		l.must(err)
-		l.url = address.String()
-	}
+	network := cluster.NewNetwork(rtt)
+	l.Cleanup(network.Close)
+	address, err := url.Parse(l.url)
+	l.must(err)
+	address.Host, err = network.Route("gateway", "database", address.Host)
+	l.must(err)
+	l.url = address.String()
 	l.start(fmt.Sprintf(`CREATE TABLE sites (id int PRIMARY KEY); INSERT INTO sites SELECT generate_series(0, 99);
 		CREATE TABLE t (k text PRIMARY KEY, n bigint NOT NULL CHECK (n < 1e9), site int NOT NULL);
 		INSERT INTO t SELECT kind || i, n, i %% 100 FROM generate_series(0, %d) i, (VALUES ('order', 0), ('stock', 1e8)) kinds (kind, n);

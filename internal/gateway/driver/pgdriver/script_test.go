@@ -59,11 +59,10 @@ func TestAScriptDoesWhatTheStepperDoes(t *testing.T) {
 		}
 		scripted, stepwise := newLab(t, server.Another(t)), newLab(t, server.Another(t))
 		for _, l := range []*lab{scripted, stepwise} {
-			l.unrationed = true
+			l.unrationed, l.unfolded = true, true
 			l.start(schema, collection("t", "n", "rev"), statement("bump", "bufferable", "UPDATE t SET n = n + 1 WHERE k = 2", ""))
 		}
 		stepwise.driver.Unscript()
-		stepwise.driver.NeverFold()
 		for _, size := range []int{3, 5, 5, 8, 8, 8, 12, 12, 30, 120} {
 			scripted.driver.ForgetTables() // or the first surprise would leave the table restless for the rest of the test
 			intents, keys := random.Uint64(), []int{4, 8, 200}[random.IntN(3)]

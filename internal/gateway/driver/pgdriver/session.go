@@ -115,6 +115,7 @@ type prepared struct {
 	unreplicated bool   // see durable.go
 	// catchesCancels is catchesCancelsSQL when the session was opened. A change to a function ages the session.
 	catchesCancels bool
+	loggers        map[uint32]string // see foldedTable.loggersUnaltered
 	// See settings.go.
 	definedAtFirst []string
 	ranUserCode    bool
@@ -126,7 +127,7 @@ type prepared struct {
 func preparedOn(conn *pgconn.PgConn) *prepared {
 	p, ok := conn.CustomData()["sluice"].(*prepared)
 	if !ok {
-		p = &prepared{statements: map[string]*pgconn.StatementDescription{}}
+		p = &prepared{statements: map[string]*pgconn.StatementDescription{}, loggers: map[uint32]string{}}
 		conn.CustomData()["sluice"] = p
 	}
 	return p

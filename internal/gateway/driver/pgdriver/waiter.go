@@ -164,10 +164,10 @@ func (w *waiters) take(r row, s *laneSession) *laneSession {
 	return nil
 }
 
-// mayStoreTheTime reports whether the intent may insert a row with a default that reads its transaction's clock.
+// mayStoreTheTime reports whether the intent may insert a row with a default that reads its transaction's clock, or fire a logger.
 func (in *foldedIntent) mayStoreTheTime() bool {
 	for i, r := range in.rows {
-		if r.in.Dated && r.start == nil && in.uses[i].writes {
+		if (r.in.Dated && r.start == nil || r.in.loggers != nil) && in.uses[i].writes {
 			return true
 		}
 	}
