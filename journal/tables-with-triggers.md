@@ -70,3 +70,4 @@ A lone load is slower, by a goroutine and an array. A key that the server refuse
 | --- | --- |
 | "a transaction stays within 64 subtransactions" | It required exactly 60 and 30 intents in a transaction. It now counts the subtransactions that have written rows, and allows 60 |
 | `TestASlowLaneNamesTheOldSnapshot` | A backlog of 100 now fits in one transaction, and uses few ids. It has 300, and uses up 2,000 ids first |
+| "a locked row stalls the lane once" | It allowed one session to wait for the lock, and failed when it caught a fold's waiter beside the probe. It now allows one of each |

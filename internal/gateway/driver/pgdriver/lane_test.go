@@ -312,7 +312,9 @@ func lockedRow(l *lab) {
 		l.Fatal("the wrong row is locked")
 	}
 	l.wantRecord("stock/a", `{"n":100}`) // the pool has four connections
-	l.want("SELECT count(*) <= 1 FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock'", "t")
+	// One probe may be waiting, and beside it a fold's waiter.
+	l.want(fmt.Sprintf(`SELECT count(*) FILTER (WHERE NOT waiter) <= 1 AND count(*) FILTER (WHERE waiter) <= 1 FROM pg_stat_activity,
+		LATERAL (SELECT %t AND application_name LIKE 'sluice lane%%') kind (waiter) WHERE datname = current_database() AND wait_event_type = 'Lock'`, l.driver.MayHaveFolded()), "t")
 	l.must(other.Commit(l.Context()))
 	waiters.Wait()
 	l.one("accepted", blocked...)
