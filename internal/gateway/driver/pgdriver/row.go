@@ -2,12 +2,10 @@ package pgdriver
 
 import (
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgtype"
 	"github.com/tidwall/gjson"
 
 	"sluice/internal/catalog/template"
@@ -163,21 +161,6 @@ func scalarText(member string) string {
 		return gjson.Parse(member).Str
 	}
 	return member
-}
-
-// holds returns conditions, each after an AND, that are true only if the row has v's members, apart from the
-// columns in except. They compare text, because SQL's = hides changes in citext, jsonb, numeric and interval.
-func (b *builder) holds(v value, except []int) (sql string) {
-	for i, c := range b.columns {
-		switch {
-		case v[i] == "" || slices.Contains(except, i):
-		case c.OID == pgtype.JSONBOID:
-			sql += " AND coalesce(t." + c.quoted + "::text, 'null') = " + b.param([]byte(v[i])) + "::jsonb::text"
-		default:
-			sql += " AND coalesce(pg_catalog.to_json(t." + c.quoted + ")::text, 'null') = " + b.param([]byte(v[i]))
-		}
-	}
-	return sql
 }
 
 func (b *builder) insertSQL(v value) string {
