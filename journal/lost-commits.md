@@ -46,6 +46,18 @@ later grant nor that the intent had been found busy, and accepted it. The workfl
 a relay now asks the log whether it still has the lane before it first uses a server. That is one round trip for each grant and each failover.
 The simulator's requests now also end with the server that they were sent to, as a connection does. That seed's request would not have arrived for that reason alone, so the rule has tests of its own.
 
+## Results
+
+The same failover, with everything on three cores, one run each. Each ended with every row, charge and mail right.
+
+| | lost and named | the replay took | refused attempts |
+| --- | --- | --- | --- |
+| `retry` of each in turn, before runs were held at a stopped lane | 293 | about 70 s, with 256 other resolutions | 187,000 |
+| `sluice replay` | 299 | 26 s | 534,000 |
+| the same, and a stopped lane asks its callers to wait 2 s | 290 | 3.5 s | 53,000 |
+
+I first blamed the 26 s on going one at a time, and began to design batches. But an idle cluster names 1,500 lost commits in 0.15 s and replays them in 4.7 s. The cores were full of refusals.
+
 ## What is left to a person
 
 If a coordinator loses a joint batch that a participant has committed, and the verdicts had not reached the log, nobody knows which of the batch's intents the participant has. Those stay parked in doubt.
@@ -58,3 +70,5 @@ Their first version also changed the configuration. About one seed in fifty then
 The serial order cannot express that, so those seeds change no configuration, and `TestLostCommitsAreNotReplayedIntoAnotherTable` has the case.
 
 `checkNothingIsLeft` in `internal/txn` now allows the tail's rows, as it does outcomes. It still refuses the row of an open loss. `TestTheTailIsBoundedAndKnowsWhatItHasForgotten` checks that the pages go in time.
+
+The scripts in which a stopped lane refuses a run now also show "retry after 2000 ms".

@@ -11,6 +11,7 @@ import (
 	"sluice/internal/txn/attempts"
 	"sluice/internal/txn/cluster"
 	"sluice/internal/txn/dispatch"
+	"sluice/internal/txn/intents"
 )
 
 // This file joins package losses to the lanes and the outbox.
@@ -25,6 +26,15 @@ func (m *Machine) confirmIntent(t *attempts.Attempt) {
 
 func lossTrouble(database string) string {
 	return fmt.Sprintf("service %s has lost committed writes; see `sluice replay --help`", database)
+}
+
+// patienceForMs is the least that a caller should wait before it tries a database again. A stopped lane waits
+// for an operator, whose replay would otherwise share the cluster with thousands of refusals a second.
+func (m *Machine) patienceForMs(database string) uint32 {
+	if m.intents.State(database) == intents.Stopped {
+		return 2000
+	}
+	return 0
 }
 
 // takeLoss parks what a database lacks. If that includes intents, no commit uses the database until they are replayed or resolved. Otherwise:

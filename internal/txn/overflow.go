@@ -117,6 +117,7 @@ func (m *Machine) turnAway(t *attempts.Attempt, queue string) {
 	reason := tooManyOverwrites(queue)
 	if service, isLane := strings.CutPrefix(queue, laneOverflow); isLane {
 		reason = m.intents.Refusal(service)
+		reason.RetryAfterMs = max(reason.RetryAfterMs, m.patienceForMs(service))
 	}
 	if t.Id.Grant == 0 { // a submission is started when it is called
 		afterUs := min(m.overflow.SoonestUs(t.Id.Workflow), maxOverflowWaitUs)
