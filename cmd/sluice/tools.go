@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -93,6 +94,9 @@ func checkToolsCommand() *cobra.Command {
 				fmt.Fprintf(cmd.OutOrStdout(), "%s: %s\n", args[0], line)
 			}
 			var mistakes []error
+			if strings.TrimSpace(c.Text) == "" {
+				mistakes = append(mistakes, fmt.Errorf("%s is empty", args[0]))
+			}
 			if err := c.CheckStated(args[0]); err != nil {
 				mistakes = append(mistakes, err)
 			}

@@ -48,6 +48,8 @@ func parse(t *testing.T, text string) *Catalog {
 
 var mistakes = map[string]string{
 	"[runtime":                         "test.toml:9:",
+	"[runtime]\nlease =\u00a0'1s'":     "the character U+00A0",
+	"[runtime]\nlease = “1s”":          "the character U+201C",
 	"[runtim]":                         "runtim: unknown key",
 	"[runtime]\nlease = '1ms'":         `runtime.lease: must be a duration from "500ms" to "1h0m0s", not "1ms"`,
 	"[runtime]\nlease = 3":             "runtime.lease: must be a duration",
