@@ -65,7 +65,19 @@ The next two changes were timed only on four busy cores, with `smoke.toml --scal
 
 The probe's figure includes four hops on loopback and two wake-ups. A link is never quicker than it was asked to be. Figures with `--rtt` from before this change are not comparable with later ones.
 
-The workers and the stubs were left alone. In a Go worker's profile, the lab's own code for the history, the arguments and the pauses is about 5%. The stubs cost 0.9 ms a commit, and `real-day.toml` has only two of the four.
+On 32 cores, one run of `real-day.toml --scale 0.6` then had a round trip of 1.41 ms, and 4.6 at p99. The bench cost 1.67 ms a commit, of about 11 for everything, and the full load did not fit the machine.
+In `BenchmarkNetwork` a segment costs its loop 16 µs, of which 11 are the kernel's write. Letting segments share a wake-up, 60 µs early or late, saved nothing: 92 to 99 µs an echo, against 90 to 95.
+
+Only leaving out the hop can save that write. So in a run without faults, a Go worker holds back its own writes (`cluster/uplink.go`). On four cores at 400 workflows a second, three runs of each in turn:
+
+| | the bench's CPU, s | the workers' | median added wait, ms |
+| --- | --- | --- | --- |
+| through the proxies | 4.7, 4.8, 4.8 | 4.0, 4.0, 4.2 | 46, 63, 72 |
+| held back by the worker | 3.7, 3.8, 3.5 | 5.2, 4.9, 5.1 | 39, 58, 50 |
+
+At that rate it moves the cost and does not remove it, probably since each write has a wake-up of its own. I kept it for the shorter wait, and because it unloads the loops. It has not been timed on 32 cores.
+
+Otherwise the workers and the stubs were left alone. In a Go worker's profile, the lab's own code for the history, the arguments and the pauses is about 5%. The stubs cost 0.9 ms a commit, and `real-day.toml` has only two of the four.
 
 ## Nobody played faults on separate machines
 

@@ -116,6 +116,7 @@ func workerCommand() *cobra.Command {
 	var p part
 	var share string
 	var start float64
+	var uplink time.Duration
 	cmd := &cobra.Command{
 		Use:   "worker",
 		Short: "Run some of a workload's workers against a cluster",
@@ -138,6 +139,9 @@ func workerCommand() *cobra.Command {
 			options.Seed, options.SDK, options.Start = setup.Seed, setup.SDK, unixTime(start)
 			options.Durable = options.Workload.Durable
 			options.Name = cmp.Or(options.Name, fmt.Sprint("workers-", i))
+			if uplink > 0 {
+				options.Dialer = cluster.NewUplink(cmd.Context(), uplink).Dial
+			}
 			p.Role, p.Name = cluster.Worker, options.Name
 			return p.run(cmd.Context(), options.Dir, func() (err error) {
 				if p.Collector != "" {
@@ -167,6 +171,8 @@ func workerCommand() *cobra.Command {
 	flags.StringVar(&options.LocalGateway, "local-gateway", "", "the `address` of a gateway on this machine, which the workers prefer to --gateways")
 	flags.StringVar(&options.CA, "ca", "", "reach the gateways over TLS, trusting the certificates in this PEM `file`")
 	flags.StringVar(&options.Dir, "out", "", "the run `directory`")
+	flags.DurationVar(&uplink, "uplink", 0, "add this round trip to the Go SDK's connections")
+	cobra.CheckErr(flags.MarkHidden("uplink"))
 	cobra.CheckErr(flags.MarkHidden("born"))
 	cmd.MarkFlagsMutuallyExclusive("part", "workers")
 	cmd.MarkFlagsOneRequired("start", "collector")

@@ -81,6 +81,9 @@ func timeToConnect(w *workload.Workload, sdk load.SDK, processes int) time.Durat
 // gatewayFlags tells the n-th process of workers where the gateways are. No delay is added on the way to
 // its own machine's, unless the process may be cut off, for which its traffic must go through the network.
 func (r *run) gatewayFlags(name string, n int, mayBeCut bool) ([]string, error) {
+	if inGo := !r.SDK.Interpreted() || name == Caller; inGo && len(r.workload.Faults) == 0 && r.LocalGateways == 0 {
+		return []string{"--gateways", strings.Join(r.cluster.GatewayAddrs(), ","), "--uplink", r.workload.RTT.String()}, nil
+	}
 	central, err := r.gatewaysFor(name, mayBeCut)
 	flags := []string{"--gateways", strings.Join(central, ",")}
 	if err != nil || r.LocalGateways == 0 {

@@ -14,7 +14,7 @@ import (
 	"time"
 )
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -130,6 +130,24 @@ func TestARouteCarriesMoreThanItsWindowWholeAndThenItsEnd(t *testing.T) {
 func TestARouteAddsTheRoundTrip(t *testing.T) {
 	const rtt = 4 * time.Millisecond
 	_, near, far := connected(t, rtt)
+	expectRoundTrip(t, near, far, rtt)
+}
+
+func TestAnUplinkAddsTheRoundTrip(t *testing.T) {
+	const rtt = 4 * time.Millisecond
+	server, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer server.Close()
+	near, err := NewUplink(t.Context(), rtt).Dial(t.Context(), server.Addr().String())
+	must(t, err)
+	defer near.Close()
+	far, err := server.Accept()
+	must(t, err)
+	defer far.Close()
+	expectRoundTrip(t, near, far, rtt)
+}
+
+func expectRoundTrip(t *testing.T, near, far net.Conn, rtt time.Duration) {
 	go io.Copy(far, far)
 	for range 20 {
 		sent := time.Now()

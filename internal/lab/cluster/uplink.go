@@ -1,0 +1,71 @@
+package cluster
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"time"
+
+	"sluice/internal/lab/cluster/delay"
+)
+
+// An Uplink adds a round trip to the connections that one process dials, by holding back all that the process sends.
+// That spares a proxy's read and write of every segment, both ways. It suits only a run without faults, since
+// a receiver that stops reading would hold up the process's other connections.
+type Uplink struct {
+	ctx  context.Context
+	rtt  time.Duration
+	sent chan heldWrite
+}
+
+type heldWrite struct {
+	conn net.Conn
+	segment
+}
+
+// NewUplink returns an uplink that delivers until ctx ends.
+func NewUplink(ctx context.Context, rtt time.Duration) *Uplink {
+	u := &Uplink{ctx, rtt, make(chan heldWrite, 1<<14)}
+	go u.deliver()
+	return u
+}
+
+// Dial opens a TCP connection through the uplink.
+func (u *Uplink) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	return heldConn{conn, u}, nil
+}
+
+func (u *Uplink) deliver() {
+	bePunctual()
+	for {
+		select {
+		case w := <-u.sent:
+			for left := time.Until(w.due); left > 0; left = time.Until(w.due) {
+				delay.Sleep(left)
+			}
+			if _, err := w.conn.Write(w.data); err != nil {
+				w.conn.Close() // which its reader notices
+			}
+		case <-u.ctx.Done():
+			return
+		}
+	}
+}
+
+type heldConn struct {
+	net.Conn
+	uplink *Uplink
+}
+
+func (c heldConn) Write(data []byte) (int, error) {
+	select {
+	case c.uplink.sent <- heldWrite{c.Conn, segment{bytes.Clone(data), time.Now().Add(c.uplink.rtt)}}:
+		return len(data), nil
+	case <-c.uplink.ctx.Done():
+		return 0, net.ErrClosed
+	}
+}
