@@ -103,13 +103,15 @@ func TestAWorkflowUsesThreeDatabases(t *testing.T) {
 func TestADatabaseGoesDownInTheMiddleOfACommit(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t)
-	for victim, lastWords := range map[string]string{"a": "PREPARE TRANSACTION", "b": "COMMIT PREPARED"} {
-		t.Run(victim, func(t *testing.T) {
+	// If a goes down while b prepares, a's own writes may fail, and b is then rolled back at once.
+	for lastWords, victim := range map[string]string{"PREPARE TRANSACTION": "a", "COMMIT": "a", "COMMIT PREPARED": "b"} {
+		t.Run(victim+" at "+lastWords, func(t *testing.T) {
 			t.Parallel()
-			var struck, healed atomic.Bool
+			var preparing, struck, healed atomic.Bool
 			a, b := server.Another(t), server.Another(t)
 			c := withDatabases(t, func(service, data string) bool {
-				struck.CompareAndSwap(false, strings.Contains(data, lastWords))
+				preparing.CompareAndSwap(false, strings.Contains(data, "PREPARE TRANSACTION"))
+				struck.CompareAndSwap(false, preparing.Load() && strings.Contains(data, lastWords))
 				return service != victim || !struck.Load() || healed.Load()
 			}, a, b)
 			c.launch(replica.Config{Found: true}, vfs.NewMem())
@@ -122,7 +124,7 @@ func TestADatabaseGoesDownInTheMiddleOfACommit(t *testing.T) {
 			c.await("the database goes down", struck.Load)
 
 			c.once("bystander", map[string]string{"a": "add_b", "b": "add_a"}[victim], "{'key':'y','n':1}")
-			if victim == "a" {
+			if lastWords == "COMMIT" {
 				c.await("the status shows the transaction", func() bool {
 					prepared := c.curl("GetStatus", "{'members':true}").Get("prepared.0")
 					return prepared.Get("service").Str == "b" && prepared.Get("coordinator").Str == "a" && prepared.Get("age_ms").Int() >= 2000
