@@ -44,6 +44,45 @@ A fold waits for 20 ms, as the lane always did, and skips only after that has fa
 A *waiter* then queues for the row in its own session, and lends its transaction to the lane. In the prototype the lane still had the intent. Here it has gone back to a gateway, whose probe would take the waiter for the other program.
 So the waiter announces itself with an advisory lock. The design also took every folded step to be blind to `now()`. An insert's default is not, so such an intent takes [a turn in the lane](bugs/busy-row-starves.md).
 
+## Several databases
+
+One judge sees the rows of all, so a batch takes four round trips: lock and read, write and prepare, commit, and commit the prepared. A version that no forecast had is tested beside the writes, and if it fails the fold is made again.
+Once a row has had a refusal, its versions get a round trip of their own instead.
+
+At first a joint rehearsal, which checks a decline, was left to the other path as a rare case. A trace showed that each one also took the intents before it that way, and then a transaction of its own.
+At the rates of `real-day.toml` that is several times a second. A fold holds all its locks at once, which is just what a rehearsal needs, so it now folds.
+
+## What each change gained
+
+Intents a second in `BenchmarkLane` and `BenchmarkJointLane`, with 3% stale, `fsync` on and no added round trip. Each is one run, on four cores of a busy machine.
+
+| batch | 1 | 10 | 25 | 60 | 256 | 1,000 |
+| --- | --- | --- | --- | --- | --- | --- |
+| one database, the old pipeline | 932 | 3,663 | | 6,834 | | |
+| one database, folded | 1,174 | 7,084 | | 12,780 | 16,044 | 14,443 |
+| two, with two inserts each, unfolded | 216 | | 1,645 | | | |
+| two, folded | 415 | | 5,421 | | 7,972 | |
+
+- A batch of 10 took 1.3 round trips instead of 3.6, and one of 60 took 2.1 instead of 7.
+- A fingerprint with only what a fold relies on cut about 0.5 ms to 0.15 ms, for each table and transaction. The second row is from before that.
+- Letting the planner flatten the probe's subqueries gained nothing: 6.5 ms for 512 rows either way.
+
+That is 61% of the roofline, and below the prototype, which wrote by `ctid` and knew only integers. A row costs the server about 12 µs to lock and read, 7 to update, and 15 to insert under a foreign key.
+Its profile is flat, and led by the index. The driver adds 35 µs for a joint intent.
+
+## What binds now
+
+Single runs of 45 to 60 s on 32 cores, from before loads were batched and rehearsals folded:
+
+| | median | p99 | |
+| --- | --- | --- | --- |
+| `real-day.toml`, twice | | | collapsed to about 1,200 a second, and was stopped |
+| the same, `--scale 0.6` | 121 ms | 4.3 s | none failed. `ship`'s p99 was 260 ms |
+| `postgres.toml --scale 1.5` | 4.4 s | 40 s | 3,600 a second, and 23 failed |
+| `postgres.toml --rtt 2ms` | 110 ms | 6.2 s | `ship`'s p99 was 158 ms, but 17 failed on the popular manifests |
+
+A workflow of `real-day.toml` cost about 11 ms of CPU, so its full rate needs more than the machine has. Gateways took 3.0 ms, workers 2.1, replicas 1.7, the lab's proxies 1.7, and both databases 1.6.
+
 ## Tests
 
 `TestFoldsAgreeWithTheStepper` draws three tables from twenty types, with checks, indexes and foreign keys. It compares each verdict whole, and all stored rows, with a database that applies one intent at a time.
@@ -51,3 +90,6 @@ Its first run compared the old pipeline too, and found that one reporting a row 
 
 Every older check that can fold now runs a second time with folding off. Three pin what only the other path does, and run only that way, with their assertions unchanged:
 `TestRefusalsDoNotCutABacklogIntoShortTransactions`, `TestALockAbortsNobodyWithoutTheCanceller` and `TestASlowLaneNamesTheOldSnapshot`.
+
+`TestADatabaseGoesDownInTheMiddleOfACommit` cut the coordinator off at the participant's `PREPARE`, and expected the status to show that transaction. A fold's coordinator is still writing then, so the participant may rightly be rolled back.
+That moment is still tested, without that one expectation. A new case cuts the coordinator off at its `COMMIT`, and has all of them.

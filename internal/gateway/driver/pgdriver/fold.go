@@ -168,6 +168,10 @@ func (f *fold) judgeIntent(in *foldedIntent, apply func(*driver.Step, *usage, *f
 }
 
 func (in *foldedIntent) applyAll(apply func(*driver.Step, *usage, *foldedRow) error) (step int, err error) {
+	// A rehearsal's rows are all locked at once, in every database. But it writes nothing, so nothing would confirm an absent one.
+	if isJointRehearsal(*in.Intent) && slices.ContainsFunc(in.rows, func(r *foldedRow) bool { return r.start == nil }) {
+		return 0, errUnfoldable
+	}
 	for i, r := range in.rows {
 		switch {
 		case r.state == rowUnfit, r.state == rowBusy && in.mayStoreTheTime():

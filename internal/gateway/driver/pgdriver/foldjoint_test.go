@@ -35,6 +35,15 @@ func TestFoldsAcrossDatabases(t *testing.T) {
 				t.Fatalf("got %+v", left)
 			}
 		},
+		"a rehearsal shares a fold, unless one of its rows is absent": func(t *testing.T, all databases) {
+			r := all.relay(t, 1, nil)
+			never := r.step("s/a", &wire.Op{Kind: wire.Op_CHECK, Field: "n", Min: new(int64(1)), Max: new(int64(0))})
+			both := steps{r.add("s/a", 1), r.add("p/a", 1)}
+			r.fold("accepted stale accepted", both, steps{r.saw("p/a", `{"n":101}`), r.add("s/a", 9), never}, both)
+			r.fold("", steps{r.saw("p/none", ""), never})
+			r.wantStock("s", "a,102;b,100")
+			r.wantStock("p", "a,102;b,100")
+		},
 		"a waiter gets the coordinator's busy row": func(t *testing.T, all databases) { awaitJointly(t, all, "s") },
 		"a waiter gets a participant's busy row":   func(t *testing.T, all databases) { awaitJointly(t, all, "p") },
 		"no other program's write is lost":         raceOutsiders,

@@ -61,7 +61,7 @@ func (f *fold) forecast(ctx context.Context, intents []driver.Intent, foregone [
 
 // admit finds an intent's rows.
 func (f *fold) admit(ctx context.Context, in *foldedIntent) error {
-	if slices.ContainsFunc(in.Steps, func(step driver.Step) bool { return step.Call != nil }) || isJointRehearsal(*in.Intent) {
+	if slices.ContainsFunc(in.Steps, func(step driver.Step) bool { return step.Call != nil }) {
 		return errUnfoldable
 	}
 	tables := make([]*foldedTable, 0, len(in.Steps))
