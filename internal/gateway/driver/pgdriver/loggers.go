@@ -3,6 +3,7 @@ package pgdriver
 import (
 	"context"
 	"encoding/json"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"sluice/internal/catalog"
+	"sluice/internal/transport/wire"
 )
 
 // A logger is a trigger that only inserts what it is given into other tables, as for an audit trail or an outbox. It reads no table,
@@ -111,11 +113,36 @@ func describeLoggers(ctx context.Context, conn *pgconn.PgConn, t *table, logs []
 	return l, json.Unmarshal([]byte(text), l)
 }
 
+func (l *loggers) unaltered() query {
+	sql := "SELECT sluice_unexpected() WHERE " + loggersStampSQL + " <> $4"
+	return query{sql: sql, params: append(slices.Clip(l.params), []byte(l.Stamp)), guards: errAltered}
+}
+
+// onlyLogs reports whether loggers are known to be all the code that an attempt runs. No step then changes another's record.
+func (a *attempt) onlyLogs(ctx context.Context, conn *pgconn.PgConn) bool {
+	checks := map[*table]query{}
+	for i, u := range a.uses {
+		if !runsUserCode(&a.Steps[i], u) {
+			continue
+		}
+		if u == nil || u.Rules || a.Steps[i].Op.Kind == wire.Op_DELETE {
+			return false
+		}
+		f, err := foldingOf(ctx, conn, u.table)
+		if err != nil || f.loggers == nil {
+			return false
+		}
+		checks[u.table] = f.loggers.unaltered()
+	}
+	_, err := exchange(ctx, conn, slices.Collect(maps.Values(checks))...)
+	return err == nil
+}
+
 // loggersUnaltered returns the queries that fail if the table's loggers have changed, or if the session has compiled
 // them with other types (types.go). The stamps cover those types, so a session is asked only once for each pair.
 func (t *foldedTable) loggersUnaltered() []query {
 	l, session := t.loggers, preparedOn(t.part.conn)
-	queries := []query{{sql: "SELECT sluice_unexpected() WHERE " + loggersStampSQL + " <> $4", params: append(slices.Clip(l.params), []byte(l.Stamp)), guards: errAltered}}
+	queries := []query{l.unaltered()}
 	if session.loggers[t.OID] == t.Stamp+l.Stamp {
 		return queries
 	}

@@ -5,6 +5,8 @@ package pgdriver_test
 import (
 	"math/rand/v2"
 	"testing"
+
+	"sluice/internal/transport/wire"
 )
 
 func TestLoggersSeeTheSameInAFold(t *testing.T) {
@@ -89,5 +91,16 @@ func TestOnlyLoggersFold(t *testing.T) {
 		l.start(logSchema+"UPDATE stock SET n = 7 WHERE k = 'b'; ALTER TABLE stock ADD UNIQUE (n) INITIALLY DEFERRED;"+logger, stockConfig)
 		l.decide("refused accepted", steps{l.put("stock/c", `{"n":7}`)}, steps{l.delete("stock/b")})
 	}
+	checks["a rehearsal leaves out other records' writes, until the trigger does more"] = folding(logger, func(l *lab, _ []steps) {
+		rehearse := func() string {
+			return string(l.driver.Rehearse(l.Context(), soon(), steps{l.add("stock/a", 1), l.step("stock/b", &wire.Op{Kind: wire.Op_GET})}).Value)
+		}
+		other := l.outsider("SELECT FROM stock FOR UPDATE")
+		l.wantIn(rehearse(), `{"n":100}`)
+		l.must(other.Rollback(l.Context()))
+		l.db.Run(l, `CREATE OR REPLACE FUNCTION log() RETURNS trigger LANGUAGE plpgsql AS
+			$$ BEGIN UPDATE stock SET n = 7 WHERE k = 'b' AND new.k = 'a'; RETURN NULL; END $$`)
+		l.wantIn(rehearse(), `{"n":7}`)
+	})
 	runFolded(t, checks)
 }

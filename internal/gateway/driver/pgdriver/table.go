@@ -106,6 +106,7 @@ type table struct {
 	name         string // as configured, and quoted
 	key, columns []*column
 	described    time.Time
+	text         string                  // of the description
 	folding      atomic.Pointer[folding] // once the lane has asked for it
 	manySQL      string                  // see readMany
 	restless     atomic.Int32            // see restlessIntents
@@ -174,6 +175,10 @@ func (d *Driver) describeTable(ctx context.Context, conn *pgconn.PgConn, records
 		d.tables.Delete(records)
 		return nil, err
 	}
+	if known := d.cachedTable(records); known != nil && known.text == text {
+		return known, nil // with what the lane has found out about it
+	}
+	t.text = text
 	d.tables.Store(records, t)
 	return t, nil
 }
