@@ -27,17 +27,19 @@ So a workflow that overwrites a crowded record is still undone once. We found no
 
 One row, 360 overwrites a second for 20 s and then 80, with a fifth as many bystanders, on four cores that also ran PostgreSQL and the load. One run: the row committed 197 a second from start to end,
 the bystanders' p99 was 63 ms, none failed, and there were 3,960 aborts for 10,972 workflows. The whole of `crowded-row.toml` does not fit those cores. On them the old rule committed 13 a second on the row, with 131,676 aborts.
+On 32 cores, in one run of its first 40 s, the row committed 202 a second and the bystanders' p99 was 25 ms. They had been 54 and 3.4 s.
 
-## The burst took three tries
+## The burst took four tries
 
-The same four cores, one run each. Commits are from 60 to 90 s after the burst, and were 58 or 59 a second before it.
+The same four cores, one run each. Commits are from 60 to 90 s after the burst, and were 58 to 63 a second before it. That load alone keeps the lane nearly always busy there, so little is left for a backlog.
 
 | | commits/s | open attempts at the end |
 | --- | --- | --- |
 | the old rule | 18 to 20 | |
 | places, and a lane that holds new runs | 40 | 4,975 |
 | and a window, from the age of the oldest intent over the number in the lane | 39 | 5,989 |
-| **a window from the lane's busy time over its verdicts, and seals at the gate count** | **70** | **463** |
+| a window from the lane's busy time over its verdicts, and seals at the gate count | 70, and 52 in a later run | 463, 451 |
+| **and a lane that has overflowed stays full until its queue is short** | **66** | **367** |
 
 **Our wrong guess was that the retries were the whole cause.** With them gone, we dumped the graph of waits. Four fifths of 5,000 open attempts were in chains that ended at an intent, and the lane always had its 256.
 
@@ -46,10 +48,13 @@ The same four cores, one run each. Commits are from 60 to 90 s after the burst, 
 2. **The lane did not look full.** Only 200 to 400 seals waited for it. Another 2,500 waited for each other's records, and would need it next. They now count while the lane has no room.
    They must not count otherwise, or one crowded row would close its database to everybody.
 
+3. **A queue just under its bound kept itself there.** That was the run with 52: reads were 3 s old at their verdicts, and there was a repair for each commit. A lane that has overflowed is now full at a sixth of `repair_queue`, which halved the repairs.
+   The price is that a lasting overload of workflows which think for seconds may leave the lane idle between waves. We did not measure that.
+
 **The first estimate of a lane's pace failed.** Little's law holds in a steady state, and we took one sample for each report. It swung from 0.7 to 143 ms, and the one low value called the whole overflow at once.
 The pace is now averaged over half a second in which the lane had work. It may only double in that time, since a script showed that an outage was taken for the pace.
 
-In the last run the direct workflows that wait longest sleep in their callers, and so are not open. Many of those used up their five attempts, and failed as `OVERLOADED` before they had begun. Submitted ones fell from 970 to 361.
+In the last run the direct workflows that wait longest sleep in their callers, and so are not open. Many of those used up their five attempts, and failed as `OVERLOADED` before they had begun. Submitted ones fell from 993 to 454.
 
 A window in time alone would shrink for ever behind a database whose every trip takes over 250 ms. So it is also at least four of the lane's quickest trips. It grows to 2,048, where the fixed bound was 256.
 

@@ -29,6 +29,8 @@ const (
 	roomAt     = "(room at) "
 	recoveryOf = "(recovery of) "
 
+	// shortQueueDivisor makes the wait at which a lane that has overflowed is full: see laneState.
+	shortQueueDivisor = 6
 	// maxOverflowWaitUs is how long one command waits before it is turned away, so that its caller hears why. It bounds a retry hint too.
 	maxOverflowWaitUs = 30_000_000
 )
@@ -42,7 +44,7 @@ func (m *Machine) awaitRoom(t *attempts.Attempt, w *wire.Wait) *claims.Blocker {
 		}
 	case *wire.Command_UseLane:
 		service := body.UseLane
-		if m.intents.State(service) == intents.Full && !m.overflow.IsCalled(t.Id.Workflow) {
+		if m.laneState(service) == intents.Full && !m.overflow.IsCalled(t.Id.Workflow) {
 			return m.awaitCall(t, w, laneOverflow+service)
 		}
 		return m.awaitRecovery(t, w, service)
@@ -131,10 +133,22 @@ func tooManyOverwrites(record string) *api.Error {
 	return api.Errorf(api.Error_OVERLOADED, "too many workflows are waiting to overwrite %s", record)
 }
 
+// laneState has a lane that has overflowed stay full until its queue is short. Otherwise:
+//
+//	the queue stays just under repair_queue     reads are that old at their verdicts, so half of the intents are sent again
+//	the lane commits less than before           the load that it used to carry keeps its queue as long
+func (m *Machine) laneState(service string) intents.State {
+	state := m.intents.State(service)
+	if pace := m.paceOf(laneOverflow + service); state == intents.Open && pace.WaitUs > pace.FullUs && m.overflow.Awaits(laneOverflow+service) {
+		return intents.Full
+	}
+	return state
+}
+
 // closedLanes lists the databases for which a gateway must log a run's use.
 func (m *Machine) closedLanes() (services []string) {
 	for _, service := range m.intents.Lanes() {
-		if m.intents.State(service) != intents.Open && !m.refusesWithoutCalling() {
+		if m.laneState(service) != intents.Open && !m.refusesWithoutCalling() {
 			services = append(services, service)
 		}
 	}
@@ -164,10 +178,12 @@ func (m *Machine) paceOf(queue string) (pace overflow.Pace) {
 	service, isLane := strings.CutPrefix(queue, laneOverflow)
 	if !isLane {
 		pace.WaitUs, pace.TurnUs = m.claims.Pace(queue)
+		pace.FullUs = m.log.Settings.QueueUs
 		return pace
 	}
 	pace.Halted = m.intents.State(service).Halted()
 	pace.WaitUs, pace.TurnUs = m.intents.Pace(service)
+	pace.FullUs = m.log.Settings.QueueUs / shortQueueDivisor
 	return pace
 }
 

@@ -8,26 +8,33 @@ import (
 	"sluice/internal/txn/intents"
 )
 
-func TestAFullLaneTakesEverySealAndHoldsNewRunsUntilItCallsThem(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
-	seal := func(from, to int) (story string) {
-		for i := from; i < to; i++ {
-			name := fmt.Sprint("s", i)
-			story += w.playSeam(name+": put db/"+name+" 1", name+": seal")
-		}
-		return story
+func sealMany(w *world, from, to int) (story string) {
+	for i := from; i < to; i++ {
+		name := fmt.Sprint("s", i)
+		story += w.playSeam(name+": put db/"+name+" 1", name+": seal")
 	}
-	for i := range 10 { // so that it is known to need half a second for each
-		seal(4*i, 4+4*i)
+	return story
+}
+
+// slowLane returns a world whose lane is known to need half a second for each intent.
+func slowLane(t *testing.T) *world {
+	w := newWorld(t)
+	for i := range 10 {
+		sealMany(w, 4*i, 4+4*i)
 		w.playSeam("tick 2s", "verdicts")
 	}
-	seal(100, 260)
+	return w
+}
+
+func TestAFullLaneTakesEverySealAndHoldsNewRunsUntilItCallsThem(t *testing.T) {
+	t.Parallel()
+	w := slowLane(t)
+	sealMany(w, 100, 260)
 	w.playSeam("tick 2s", "verdicts")
 	if state := w.machine.intents.State("db"); state != intents.Full {
 		t.Fatalf("with 10 s of seals waiting, the lane's state is %d", state)
 	}
-	if story := seal(80, 81); strings.Contains(story, "aborted") {
+	if story := sealMany(w, 80, 81); strings.Contains(story, "aborted") {
 		t.Errorf("work that was done is undone:\n%s", story)
 	}
 	if story := w.playSeam("new: uses db", "tick 500ms"); strings.Contains(story, "may use") || strings.Contains(story, "aborted") {
@@ -101,5 +108,23 @@ func TestAParticipantThatIsDownHoldsOnlyTheRunsThatNeedIt(t *testing.T) {
 		if !strings.Contains(story, want) {
 			t.Errorf("%q is missing from:\n%s", want, story)
 		}
+	}
+}
+
+func TestALaneThatHasOverflowedStaysFullUntilItsQueueIsShort(t *testing.T) {
+	t.Parallel()
+	w := slowLane(t)
+	sealMany(w, 100, 190)
+	w.playSeam("tick 2s", "verdicts")
+	if state := w.machine.laneState("db"); state != intents.Open {
+		t.Errorf("with about a second of seals waiting, its state is %d", state)
+	}
+	sealMany(w, 200, 220)
+	w.playSeam("new: uses db")
+	for i := 200; i < 220; i++ {
+		w.step(fmt.Sprint("s", i, ": abort"))
+	}
+	if state, pace := w.machine.laneState("db"), w.machine.paceOf(laneOverflow+"db"); state != intents.Full || pace.WaitUs > 3e6 {
+		t.Errorf("with the same queue and a workflow that waits for room, its state is %d at %+v", state, pace)
 	}
 }

@@ -78,6 +78,9 @@ func (o *Table) Has(workflow string) bool { return o.find(workflow) != nil }
 // Awaited returns the queue that has yet to call a workflow, or "".
 func (o *Table) Awaited(workflow string) string { return o.find(workflow).GetQueue() }
 
+// Awaits reports whether any workflow waits for a queue's call.
+func (o *Table) Awaits(queue string) bool { return o.waiting[queue] != nil }
+
 // IsCalled reports whether a workflow has a place that has been called.
 func (o *Table) IsCalled(workflow string) bool { return o.Has(workflow) && o.Awaited(workflow) == "" }
 

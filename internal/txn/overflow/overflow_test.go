@@ -27,6 +27,7 @@ func overflowing(workflows int, pace Pace) *queue {
 	set := table.NewSet(table.Memory{})
 	log := cluster.Load(set)
 	log.Settings = &wire.Settings{QueueUs: 3e6}
+	pace.FullUs = 3e6
 	q := &queue{pace: pace, gone: map[string]bool{}}
 	q.Table = Load(set, log, q)
 	for i := range workflows {

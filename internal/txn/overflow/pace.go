@@ -20,6 +20,7 @@ const expectedBackUs = 8_000_000
 type Pace struct {
 	Halted bool  // it takes nobody
 	WaitUs int64 // how long a newcomer can expect to wait in it
+	FullUs int64 // the wait at which it is full
 	TurnUs int64 // how long it takes for each, or 0 if that is not known
 }
 
@@ -75,12 +76,13 @@ func (o *Table) call(q *wire.OverflowRow, pace Pace) {
 	}
 }
 
-// callEveryUs is the time between two calls, for a queue in which nobody has waited for idleUs, and that is full at a wait of fullUs.
+// callEveryUs is the time between two calls, for a queue in which nobody has waited for idleUs.
 //
-// A turn is measured only while workflows take turns. So an idle queue calls ever faster, or it would keep the pace of its worst moment.
-func callEveryUs(pace Pace, idleUs, fullUs int64) int64 {
-	if pace.WaitUs > fullUs/2 {
+// A turn is measured only while workflows take turns. So an idle queue calls one more in each turn for every speedUpUs, or
+// it would keep the pace of its worst moment.
+func callEveryUs(pace Pace, idleUs, speedUpUs int64) int64 {
+	if pace.WaitUs > pace.FullUs/2 {
 		return pace.TurnUs * turnsPerCallWhenBusy
 	}
-	return pace.TurnUs / (1 + idleUs/max(1, fullUs))
+	return pace.TurnUs / (1 + idleUs/max(1, speedUpUs))
 }
