@@ -71,3 +71,4 @@ A window in time alone would shrink for ever behind a database whose every trip 
 | the script `lane_changes_its_relay` | a seal aborts at a stalled lane | it waits, is no intent, and commits afterwards. `TestAtLevel3AStalledLaneRefusesASeal` has the old rule |
 | `TestASlowPauseLastsOnlyAsLongAsTheBoundThatRefusedItIsFull`, "a lane" | the submission is refused at its seal | it is refused at its first call. The assertions are the same |
 | `TestASubmissionThatAHotRecordHasRefusedDoesNotSleepForMinutes` | a record refuses one submission 22 times | it is unchanged, but runs at level 3. At level 4, `TestACrowdOnOneRecordIsUndoneAtMostOnceEach` fails at a second refusal |
+| `TestACrowdOnOneRecordIsUndoneAtMostOnceEach` | four seeds of 60 workflows, which stopped filling a database's row as the code changed | twelve seeds of 200, of which eleven do. The assertions are the same |

@@ -31,7 +31,7 @@ func TestARunThatNeedsAStalledDatabaseIsHeldBeforeItCharges(t *testing.T) {
 		r.want("a workflow that needs no database", other.commit(), "COMMITTED")
 		r.want("the charges that were held", r.count("charge x 1"), 0)
 
-		verdicts := &wire.Verdicts{Service: "company", Incarnation: r.intents.Incarnation, Verdicts: []*wire.Verdict{{Number: 1, Kind: wire.Verdict_ACCEPTED}}}
+		verdicts := &wire.Verdicts{Service: "company", Incarnation: r.intents.Intents.Incarnation, Grant: r.intents.Grant, Verdicts: []*wire.Verdict{{Number: 1, Kind: wire.Verdict_ACCEPTED}}}
 		r.apply(&wire.Command{Body: &wire.Command_Verdicts{Verdicts: verdicts}}, 0)
 		hear(time.Second)
 		r.want("the first commit", commit.result(), "COMMITTED")

@@ -60,7 +60,7 @@ type rig struct {
 	commands uint64
 	waiting  map[uint64]chan *wire.Reply
 	seals    []*wire.Seal
-	intents  *wire.Intents       // the last that were pushed to a lane, whose verdicts are up to the story
+	intents  *wire.Job           // the last that were pushed to a lane, whose verdicts are up to the story
 	before   func(*wire.Command) // is called, if set, before each command whose reply is awaited
 }
 
@@ -113,7 +113,7 @@ func (r *rig) apply(c *wire.Command, elapsed time.Duration) chan *wire.Reply {
 	r.machine.Apply(entry, func(_ uint64, reply *wire.Reply) {
 		reply = proto.CloneOf(reply)
 		if reply.Id == 0 && reply.Jobs[0].Intents != nil {
-			r.intents = reply.Jobs[0].Intents
+			r.intents = reply.Jobs[0]
 		} else if reply.Id == 0 {
 			go func() { _, _, _ = r.gateway.Relay.Deliver(r.Context(), reply.Jobs[0]) }()
 		} else if waiter := r.waiting[reply.Id]; waiter != nil {

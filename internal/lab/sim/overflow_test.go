@@ -5,9 +5,9 @@ import "testing"
 func TestACrowdOnOneRecordIsUndoneAtMostOnceEach(t *testing.T) {
 	t.Parallel()
 	crowd := func(change func(*plan)) Summary {
-		return play(t, seedsFrom(0, 4), func(p *plan) {
+		return play(t, seedsFrom(0, 12), func(p *plan) {
 			*p = calmPlan(2 * ms)
-			p.Workflows, p.Steps, p.Queue, p.Think, p.Tools = 60, 5, 100*ms, 50*ms, []string{"get", "put", "credit"}
+			p.Workflows, p.Steps, p.Queue, p.Think, p.Tools = 200, 5, 100*ms, 50*ms, []string{"get", "put", "credit"}
 			p.Gateways, p.FaultGap, p.Faults = 2, 300*ms, []string{"service is down", "gateway is killed", "replica loses power"}
 			change(p)
 		})
