@@ -186,46 +186,43 @@ func (p *part) apply(ctx context.Context, chosen []int) error {
 	return nil
 }
 
-// wellFounded returns how many of the agreed verdicts can stand. One that turns an intent down at some
-// step says that the earlier steps hold. A part that has left the intent out may not have checked that in its present state:
+// wellFounded returns how many of the agreed verdicts can stand. A refusal is final, so none of the
+// intent's earlier steps may be stale. A part that has left the intent out may not have checked that in its present state:
 //
 //	the first accepts A's credit, and then B's debit     the second refuses A, and B for a reason of its own
 //	the first leaves both out                            B is refused for good, though its repair would have been told "too little"
 func (j *joint) wellFounded() int {
 	for i := 1; i < j.size; i++ {
-		if j.foregone[i] != nil || !j.turnedDown(i) {
-			continue
-		}
 		v := j.firstFailure(i)
-		unchecked := func(p *part) bool {
-			return p.verdicts[i] == nil && len(p.places[i]) > 0 && uint32(p.places[i][0]) < precedence(v) && !p.stillHolds(i, v)
-		}
-		if slices.ContainsFunc(j.parts, unchecked) {
+		unchecked := func(p *part) bool { return p.verdicts[i] == nil && p.mayBeStale(i, precedence(v)) }
+		if v.GetKind() == wire.Verdict_REFUSED && slices.ContainsFunc(j.parts, unchecked) {
 			return i
 		}
 	}
 	return j.size
 }
 
-// stillHolds reports whether an earlier pass has accepted an intent after the same intents as now, of all that bear on it.
-// The user's code may connect any two. That is left aside for a stale verdict, since the repair is judged afresh.
-func (p *part) stillHolds(i int, v *wire.Verdict) bool {
+// mayBeStale reports whether one of an intent's steps before a given one gave its run an answer, and the part has not checked
+// that after the same intents as it now accepts. Only those count that use the step's row, unless the user's code may connect the two.
+func (p *part) mayBeStale(i int, before uint32) bool {
 	own := p.attempts[i]
-	if own == nil {
-		return false
-	}
-	shared := func(u *usage) bool {
-		return slices.ContainsFunc(own.distinct, func(other *usage) bool { return other.resource() == u.resource() })
-	}
-	for n, earlier := range p.attempts[:i] {
-		if _, was := slices.BinarySearch(p.judgedAfter[i], n); was == p.accepted(n) {
+	for n, step := range p.intents[i].Steps {
+		answered := step.Exact || step.Result != nil || step.Op != nil && (step.Op.Min != nil || step.Op.Max != nil || step.Op.Refused)
+		if !answered || uint32(p.places[i][n]) >= before {
 			continue
 		}
-		if slices.ContainsFunc(earlier.distinct, shared) || v.Kind == wire.Verdict_REFUSED && earlier.userSteps+own.userSteps > 0 {
-			return false
+		if own == nil {
+			return true
+		}
+		sameRow := func(other driver.Step) bool { return other.Records == step.Records && other.Key == step.Key }
+		for place, earlier := range p.attempts[:i] {
+			_, was := slices.BinarySearch(p.judgedAfter[i], place)
+			if was != p.accepted(place) && (earlier.userSteps+own.userSteps > 0 || slices.ContainsFunc(earlier.Steps, sameRow)) {
+				return true
+			}
 		}
 	}
-	return true
+	return false
 }
 
 func isUnlockedRead(step driver.Step) bool { return step.Result != nil && step.Searched == nil }

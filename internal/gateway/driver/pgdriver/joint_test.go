@@ -296,6 +296,7 @@ func leavePrepared(t *testing.T, all databases) {
 }
 
 // compareWithSerialOrder has nearly every intent meet a bound of one of six rows, in any subset of the databases.
+// An intent that one database refuses and another finds stale at a later step may get either verdict. Both are true.
 func compareWithSerialOrder(t *testing.T, all databases, triggered string) {
 	for _, name := range triggered {
 		all[string(name)].Run(t, trigger("nothing", "AFTER UPDATE ON stock", "NULL"))
@@ -307,26 +308,32 @@ func compareWithSerialOrder(t *testing.T, all databases, triggered string) {
 	rows := slices.Sorted(maps.Keys(stock))
 	for range 12 {
 		var intents []steps
-		var want []string
+		var allowed [][]string
 		for range 1 + random.IntN(30) {
-			after, kind := maps.Clone(stock), "accepted"
+			after, failed := maps.Clone(stock), map[byte]bool{}
 			var intent steps
-			for range 1 + random.IntN(4) {
+			var verdicts []string
+			for step := range 1 + random.IntN(4) {
 				row, delta := rows[random.IntN(len(rows))], random.Int64N(121)-60
 				intent = append(intent, r.add(row, delta))
 				after[row] += delta
-				if kind == "accepted" && after[row] < 0 {
-					kind = "stale"
-				} else if kind == "accepted" && after[row] > 150 {
-					kind = "refused"
+				if after[row] < 0 && !failed[row[0]] {
+					verdicts = append(verdicts, fmt.Sprint("STALE at ", step+1))
+				} else if after[row] > 150 && verdicts == nil {
+					verdicts = append(verdicts, fmt.Sprint("REFUSED at ", step+1))
 				}
+				failed[row[0]] = failed[row[0]] || after[row] < 0 || after[row] > 150
 			}
-			if kind == "accepted" {
-				stock = after
+			if verdicts == nil {
+				stock, verdicts = after, []string{"ACCEPTED at 0"}
 			}
-			intents, want = append(intents, intent), append(want, kind)
+			intents, allowed = append(intents, intent), append(allowed, verdicts)
 		}
-		r.decide(strings.Join(want, " "), intents...)
+		for i, v := range r.finish(r.batch(intents...)) {
+			if !slices.Contains(allowed[i], fmt.Sprint(v.Kind, " at ", v.Step)) {
+				t.Fatalf("got %v, want one of %q", v, allowed[i])
+			}
+		}
 		for name := range all {
 			r.wantStock(name, fmt.Sprintf("a,%d;b,%d", stock[name+"/a"], stock[name+"/b"]))
 		}
