@@ -20,6 +20,7 @@ func init() {
 		one("resolver-always-rolls-back", postgres+"prepared.go", "[token == decision.intentID]", "[false]"),
 		one("lost-subordinate-is-finished", postgres+"prepared.go", "after.decided < decision.decided", "false"),
 		one("unlocked-read-is-not-confirmed", postgres+"agree.go", "!p.accepted(i) || len(a.Participants) == 0", "!p.accepted(i) || true"),
+		one("refusal-rests-on-a-withdrawn-intent", postgres+"agree.go", "j.size = j.wellFounded()", "_ = j.wellFounded()"),
 		one("lane-ignores-a-prepared-one", postgres+"beside.go", "!t.accompanied ||", "true ||"),
 	)
 }

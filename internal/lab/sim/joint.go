@@ -29,6 +29,11 @@ func (p *plan) drawTwoDatabases(seed uint64) {
 	for range 1 + len(p.Tools)/4 {
 		p.Tools = append(p.Tools, "fold", pick(d, "restock", "reserve", "put", "get"))
 	}
+	if d.chance(0.6) { // writes that follow each other in a lane, and whose order shows
+		p.Tools = append(slices.Repeat([]string{"fold", "fold", "put", "restock"}, len(p.Tools)), p.Tools...)
+		p.Workflows, p.Steps, p.Think, p.Claims = 48, pick(d, 2, 4), 5*ms, "lazy"
+		p.Flakes = pick(d, 0.05, 0.15, 0.3)
+	}
 	if d.chance(0.6) {
 		p.Faults = append(p.Faults, "service is down")
 	}

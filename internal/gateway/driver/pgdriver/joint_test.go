@@ -138,6 +138,10 @@ func TestJointBatches(t *testing.T) {
 			r.wantStock("s", "a,101;b,100")
 			r.wantStock("p", "a,0;b,100")
 		},
+		"nor is an intent refused if only such a one has kept it from being stale": func(t *testing.T, all databases) {
+			r := all.relay(t, 1, nil)
+			r.decide("refused stale", steps{r.add("p/a", 50), r.add("s/a", 51)}, steps{r.add("p/a", -150), r.add("s/a", 51)})
+		},
 		"a database that is only read prepares nothing": func(t *testing.T, all databases) {
 			var prepared atomic.Bool
 			r := all.relay(t, 1, func(_ string, data []byte, _ bool) bool {
