@@ -22,13 +22,20 @@ import (
 //
 // In the end each verdict has been reached after exactly the accepted intents before it.
 
-// patientPasses is how often a whole batch is applied. After that each pass halves it, and on one intent they agree at once.
-const patientPasses = 4
+const (
+	// patientPasses is how often a whole batch is applied. It then ends with the first intent on which they disagree.
+	patientPasses = 3
+	// fewestTried bounds how small a lane's batches get, after one of which much was applied in vain.
+	fewestTried = 8
+)
 
 func (j *joint) agree(ctx context.Context) error {
+	lane := j.parts[0].session
+	j.size = min(j.size, cmp.Or(lane.agreeable, j.size))
 	if err := j.fit(ctx); err != nil {
 		return err
 	}
+	defer j.adaptSize(lane, j.size)
 	if err := j.applyUntilAgreed(ctx); err != nil || !isJointRehearsal(j.batch.Intents[0]) || j.foregone[0] != nil {
 		return err
 	}
@@ -37,6 +44,16 @@ func (j *joint) agree(ctx context.Context) error {
 		j.foregone[0] = &wire.Verdict{Kind: wire.Verdict_STALE, Step: uint32(len(j.batch.Intents[0].Steps))}
 	}
 	return j.applyUntilAgreed(ctx)
+}
+
+// adaptSize keeps a lane from applying far more intents than its databases come to agree on. Under a backlog
+// every pass would otherwise take the longer, and decide no more, so that the backlog would feed itself.
+func (j *joint) adaptSize(lane *laneSession, tried int) {
+	if j.size < tried {
+		lane.agreeable = max(fewestTried, j.size)
+	} else if tried == lane.agreeable {
+		lane.agreeable += tried / 4
+	}
 }
 
 // isJointRehearsal reports whether a joint intent ends with a check that no value passes, and so asks only if its other steps hold
@@ -51,8 +68,8 @@ func isJointRehearsal(intent driver.Intent) bool {
 
 func (j *joint) applyUntilAgreed(ctx context.Context) error {
 	for pass := 1; ; pass++ {
-		if pass > patientPasses && slices.ContainsFunc(j.parts, (*part).disagrees) {
-			j.size = (j.size + 1) / 2
+		if pass > patientPasses {
+			j.size = min(j.size, j.firstDisagreement()+1)
 		}
 		if !slices.ContainsFunc(j.parts, (*part).disagrees) {
 			j.size = j.wellFounded()
@@ -115,13 +132,23 @@ func (j *joint) turnedDown(i int) bool {
 func (p *part) turnsDown(i int) bool { return p.verdicts[i] != nil && !p.accepted(i) }
 
 // disagrees reports whether the part has applied an intent that cannot be accepted, or has left out one that can.
-func (p *part) disagrees() bool {
+func (p *part) disagrees() bool { return !p.applied || p.firstDisagreement() < len(p.intents) }
+
+func (p *part) firstDisagreement() int {
 	for i, intent := range p.intents {
 		if len(intent.Steps) > 0 && p.accepted(i) == p.joint.turnedDown(i) {
-			return true
+			return i
 		}
 	}
-	return !p.applied
+	return len(p.intents)
+}
+
+func (j *joint) firstDisagreement() int {
+	first := j.size
+	for _, p := range j.parts {
+		first = min(first, p.firstDisagreement())
+	}
+	return first
 }
 
 // choose returns the intents that the part must apply next. It judges again those that it has turned down itself.

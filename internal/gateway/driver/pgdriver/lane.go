@@ -73,6 +73,7 @@ type laneSession struct {
 	lastUsed     time.Time
 	notifiers    notifiers
 	subordinates map[*Driver]*laneSession // its sessions in its participants
+	agreeable    int                      // how many joint intents it applies at once, or 0 for all (agree.go)
 	replaced     int                      // of a subordinate's session: how many before it have aged, with no transaction between them
 }
 
