@@ -108,6 +108,8 @@ The last two rows overlap, so the last gain is not established. In those runs a 
 
 Replaced tests: `compareWithSerialOrder` first demanded the verdict of the first step to fail. It now also allows a stale verdict at a later step in another
 database, if that is stale in the serial order too, and it checks the step. A refusal must still be the first failure, which has a case of its own too.
+`TestADatabaseGoesDownInTheMiddleOfACommit` first cut the coordinator off when the `PREPARE` was sent. A fold writes in the coordinator at that same time, so in half the runs
+the relay saw that write fail, rightly rolled the participant back, and left nothing for the status to show. That case remains, and the status is checked in a further one, whose cut comes with the `COMMIT`.
 
 ## What is left
 

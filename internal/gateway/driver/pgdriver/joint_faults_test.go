@@ -25,7 +25,9 @@ type jointTrial struct {
 	breaks, dead atomic.Bool // that message's connection, or all the relay's
 }
 
-func TestAJointBatchSurvivesAFaultAtEveryMessage(t *testing.T) {
+func TestAJointBatchSurvivesAFaultAtEveryMessage(t *testing.T) { foldedAndNot(t, testJointFaults) }
+
+func testJointFaults(t *testing.T) {
 	t.Parallel()
 	crash := func(service string) func(*jointTrial) {
 		return func(trial *jointTrial) {

@@ -63,7 +63,17 @@ func (all databases) relay(t testing.TB, grant uint64, pass tap, config ...strin
 		t.Cleanup(r.drivers[name].Close)
 	}
 	r.grant, r.driver = grant, r.drivers["s"]
+	if slices.Contains(strings.Split(t.Name(), "/"), "unfolded") {
+		r.driver.NeverFold()
+	}
 	return r
+}
+
+// foldedAndNot runs a test twice. In the subtest that is called unfolded, no relay folds.
+func foldedAndNot(t *testing.T, test func(*testing.T)) {
+	t.Parallel()
+	t.Run("folded", test)
+	t.Run("unfolded", test)
 }
 
 func statementIn(service, name, tier, sql string) string {
@@ -109,7 +119,9 @@ func (r *jointRelay) wantStock(service, want string) {
 	}
 }
 
-func TestJointBatches(t *testing.T) {
+func TestJointBatches(t *testing.T) { foldedAndNot(t, testJointBatches) }
+
+func testJointBatches(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t)
 	for name, check := range map[string]func(*testing.T, databases){
