@@ -80,7 +80,20 @@ Changed tests: `TestAnIsolatedRouteHoldsBytesUntilItHeals` is now `TestACutRoute
 | fault, at 300/s | now |
 | --- | --- |
 | no gateway reaches the leader | 1.3 s without a commit, and no lease lost |
-| the leader has 3% of a core | 291 commits a second of 295. But admission control kept the limit that it had set meanwhile for up to 25 s, so the p99 was 8.6 s |
-| the leader's link takes 200 ms | the lead moves, and the median is 139 ms on crowded cores |
+| the leader has 3% of a core | the full rate, and a p99 of 68 ms. It was 8.6 s while admission control still kept, for up to 25 s, the limit that it had set before the handover |
+| the leader's link takes 200 ms | the lead moves, and the median is 31 ms (139 on crowded cores) |
 | the leader's syncs take 50 to 500 ms | the lead moves |
 | one gateway of three has 5% of a core | a p99 of 0.9 s, and 0.5 s with the growing probation |
+
+`gray.toml` at its full scale, at e7af25f8, on 14 to 16 cores of a machine of 32 whose other cores had another run. Each run had three handovers and two sick gateways, one for each fault, and no violation or failed workflow.
+
+| seed | slowest recovery ms | worst settled p99 ms | p99 ms | longest wait ms |
+| --- | --- | --- | --- | --- |
+| 2956589163 | 2,590 | 144 | 2,483 | 15,177 |
+| 3765141398 | 3,025 | 38 | 2,665 | 26,187 |
+| 3293962110 | 2,586 | 39 | 2,362 | 23,328 |
+| the aim | 5,000 | 250 | 3,000 | |
+
+We have not traced the few longest waits. With no fault, nothing moved in `tidewater.toml` or `surge.toml` (one run each, at full scale).
+
+**The loss of a zone cannot show a quick recovery unless workflows are submitted.** A third of the open workflows die with their workers, and their commits are missing for as long as a workflow lasts. One small run took 7.6 s.
