@@ -43,6 +43,9 @@ Three replicas, two gateways, two servers and the load shared three cores. The t
 | frozen primary | none in 46 s | 0.8 s. It was 1.9 s in a run that shared those cores with a second cluster and a test suite |
 | its packets are dropped | not run again; none in 46 s in 0.2.0 | 0.9 s |
 
+One run of `real-faults.toml` at `--scale 0.02` recovered 0.24 s after the ledger's promotion and 0.28 s after the inventory's restart, with no violation. It was not run at full scale for this entry.
+A joint batch is tested with either primary frozen at two moments between its phases, in `joint_failover_test.go`. That needed no change to the two-phase commit.
+
 ## Reads kept an old address
 
 After `config apply` of the standby's address, the workflows of the 4 s outage had a median wait of 19 s, and a p99 of 30 s. The first guess was that a read keeps its first configuration.
