@@ -35,7 +35,9 @@ A script has none. It is what the stepper asks for when it is given forecast ans
 - **The text of the database's code says what can be left out:** resets, the check of deferred constraints, and the allowance for exception blocks. The same lets an audit trigger read `current_setting` without going stepwise.
 - **A row that has refused a write is proven before the next,** since an error skips the proofs that follow it. Without that, 50 refusals in a row took 618 statements.
 
-We guessed that this would be enough, and it was not. The server spent about 130 µs on an intent and the driver 57, one after the other. On 32 cores `audited.toml` collapsed in three runs of three, at 1,100 to 2,100 commits a second.
+That last rule had a bug, which the 24 fixed seeds missed and a fresh one found. An intent that was taken back out of a script took the proofs of its predecessors with it, so a trigger's change to their rows went unseen.
+
+We guessed that a script would be enough, and it was not. The server spent about 130 µs on an intent and the driver 57, one after the other. On 32 cores `audited.toml` collapsed in three runs of three, at 1,100 to 2,100 commits a second.
 We also began to prove rows by their addresses alone, which spares the index. But a script cannot know the addresses that its own writes will make.
 
 ### A trigger that only logs can fold

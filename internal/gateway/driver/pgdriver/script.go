@@ -117,6 +117,10 @@ func (s *script) add(ctx context.Context, a *attempt) bool {
 	if !s.t.mayScript(a) || len(s.entries) > 0 && !s.t.hasRoomFor(a, s.subtransactions) {
 		return false
 	}
+	e := &entry{attempt: a, mayFail: a.surprises > 0 || s.t.driver.refusers.mayRefuse(a), requests: make([]request, 0, 3*len(a.Steps))}
+	if e.mayFail {
+		s.prove() // which changes other intents' rows, and so must stand even if this one is taken back
+	}
 	before, rows := *s, make([]scriptedRow, len(a.distinct))
 	for i, u := range a.distinct {
 		if s.rows[u.rowName()] == nil {
@@ -128,7 +132,7 @@ func (s *script) add(ctx context.Context, a *attempt) bool {
 		}
 		rows[i] = *s.rows[u.rowName()]
 	}
-	if s.addEntry(ctx, a) {
+	if s.addEntry(ctx, e) {
 		return true
 	}
 	*s = before
@@ -138,11 +142,8 @@ func (s *script) add(ctx context.Context, a *attempt) bool {
 	return false
 }
 
-func (s *script) addEntry(ctx context.Context, a *attempt) bool {
-	e := &entry{attempt: a, mayFail: a.surprises > 0 || s.t.driver.refusers.mayRefuse(a), requests: make([]request, 0, 3*len(a.Steps))}
-	if e.mayFail {
-		s.prove()
-	}
+func (s *script) addEntry(ctx context.Context, e *entry) bool {
+	a := e.attempt
 	e.savepoint = s.startGroup(e)
 	e.start, s.entries, s.stepper = len(s.queries), append(s.entries, e), s.t.newStepper(a, s)
 	var err error

@@ -171,6 +171,17 @@ func TestAScriptMeetsAnotherProgram(t *testing.T) {
 	})
 }
 
+// The second intent may fail, so the script proves the first one's reads before it. Then it turns out that no script can hold the second.
+func TestAnIntentThatLeavesAScriptTakesNoProofWithIt(t *testing.T) {
+	t.Parallel()
+	l := newLab(t, pgtest.Start(t))
+	l.unrationed = true
+	l.start(stockSchema+trigger("tax", "AFTER UPDATE ON stock", "UPDATE stock SET n = 7 WHERE n = 101"), stockConfig)
+	l.one("refused", l.add("stock/b", 100))
+	verdicts := l.decide("accepted accepted", steps{l.add("stock/a", 1)}, steps{l.add("stock/b", 2), l.call("nothing", "{}")})
+	l.wantRows(verdicts[0], `stock/a={"n":7}`)
+}
+
 func TestAnAuditedBatchCostsAStatementForEachWrite(t *testing.T) {
 	t.Parallel()
 	l := newLab(t, pgtest.Start(t))
