@@ -49,6 +49,7 @@ So each report tells the outbox how many jobs the rate can keep busy. Homes need
 | 0.2 | learned | 0.47% | 0.50% | 2.7 s |
 | 0.3 | learned | 0.37% | 0.52% | 3.0 s |
 
+At its full size it ran only on the fake clock of `faulttest`, with one replica. It drew no 429 with the rates configured, and 0.24% and 0.27% without, and drained in 1.4 s and 0.7 s.
 The mail service of the first paragraph now gets 152 requests a second.
 
 ## What failed
@@ -57,6 +58,9 @@ The mail service of the first paragraph now gets 152 requests a second.
   A pause now restores half of the rate from before those cuts, and the same backlog took 30 s.
 - **A pause could last for ever.** It ended only when a request was taken. In 3 of 500 seeds, each job's key expired while it waited to be the probe, so no probe was ever sent.
   A pause now lasts only while probes meet 429s, and no job waits on one answer for over an eighth of its key's lifetime.
+- **Every purchase whose hold expires was urgent.** With holds of an hour at a busy carrier, quotes and holds queued behind bookings, and the median added wait of `ship` was 11.0 s.
+  A purchase is now urgent only after an eighth of its hold, and that wait is 0.22 s. With learned rates it fell from 11.5 s to 1.1 s.
+  Those four runs had a rate on every service, lookups, a killed leader, and a gateway that was killed or paused, at a scale of 0.07. None broke a promise or left a doubt.
 
 ## What is left
 

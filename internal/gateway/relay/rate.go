@@ -66,7 +66,7 @@ func (e *retryLoop) permitRequest(returning bool) *wire.AskPermit {
 	need, maxWait := wire.AskPermit_DELIVERY, maxPermitWait
 	switch {
 	// The probe of a paused service should be a request that it has not turned away yet.
-	case e.urgent || e.failing.Throttled == 0 && e.health.throttle.latest(e.rateKey()).GetPaused():
+	case e.urgent, e.isHoldRunningOut(), e.failing.Throttled == 0 && e.health.throttle.latest(e.rateKey()).GetPaused():
 		need = wire.AskPermit_URGENT
 	case returning:
 		need = wire.AskPermit_RETURNING
@@ -80,6 +80,17 @@ func (e *retryLoop) permitRequest(returning bool) *wire.AskPermit {
 		maxWait = min(maxWait, e.keyLifetime()/8) // see spendsUnsentKey
 	}
 	return &wire.AskPermit{Need: need, MaxWaitUs: maxWait.Microseconds()}
+}
+
+// isHoldRunningOut reports whether another wait could take a purchase past the first eighth of its hold. It then queues with the
+// calls, which slows new holds. Otherwise those could take nine tenths of the rate, and the backlog of purchases outlast any hold.
+func (e *retryLoop) isHoldRunningOut() bool {
+	if e.job == nil || e.job.Effects[0].HoldExpiresWallMs == 0 {
+		return false
+	}
+	purchase := e.job.Effects[0]
+	leftMs := purchase.HoldExpiresWallMs - e.agingTime(e.now()).Add(maxPermitWait).UnixMilli()
+	return purchase.RenewableLifetimeMs == 0 || leftMs < purchase.RenewableLifetimeMs*7/8
 }
 
 func (e *retryLoop) waitsInOutbox() bool { return e.waiter == pooled && e.service.Rate.HasKeys() }

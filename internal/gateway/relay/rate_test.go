@@ -4,6 +4,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"sluice/internal/catalog"
+	"sluice/internal/transport/wire"
 )
 
 func TestAllGatewaysTogetherKeepToARateAndCallsGoFirst(t *testing.T) {
@@ -164,4 +167,23 @@ func TestAServiceThatBadEffectsHavePausedStillGetsASoundOne(t *testing.T) {
 			t.Error("it has not been sent")
 		}
 	})
+}
+
+func TestAPurchaseQueuesWithTheCallsOnlyOnceItsHoldIsRunningOut(t *testing.T) {
+	for _, c := range []struct {
+		lifetime, left time.Duration
+		want           wire.AskPermit_Need
+	}{
+		{time.Hour, 55 * time.Minute, wire.AskPermit_DELIVERY},
+		{time.Hour, 50 * time.Minute, wire.AskPermit_URGENT},
+		{time.Minute, time.Minute, wire.AskPermit_URGENT},
+	} {
+		w := newWorld(t, catalog.DedupeKey, false)
+		w.job.Effects[0].RenewableLifetimeMs, w.job.Effects[0].HoldExpiresWallMs = c.lifetime.Milliseconds(), w.now.Add(c.left).UnixMilli()
+		e := &retryLoop{Relay: w.relay(), job: w.job, given: w.now, givenAt: w.now}
+		e.aim(w.service)
+		if got := e.permitRequest(false).Need; got != c.want {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
 }

@@ -103,7 +103,7 @@ func (c *Relay) deliver(ctx context.Context, job *wire.Job, by waiter) (*wire.Re
 	if len(first.Writes) > 0 {
 		e.kind.name, _, _ = strings.Cut(first.Writes[0].Resource, "/")
 	}
-	e.urgent = by == caller || first.PendingCall || first.Undo || len(first.Steps) > 0 || first.Record != "" || first.HoldExpiresWallMs != 0 || isRescue(first)
+	e.urgent = by == caller || first.PendingCall || first.Undo || len(first.Steps) > 0 || first.Record != "" || isRescue(first)
 	if by == caller {
 		e.began = e.now()
 	}

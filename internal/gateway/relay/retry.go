@@ -47,7 +47,7 @@ type retryLoop struct {
 	giveUp         time.Time // zero for never
 
 	arguments []byte       // of its call, from which a rate takes its key
-	urgent    bool         // a workflow may be waiting for it, or a hold running out
+	urgent    bool         // a workflow may be waiting for it
 	permit    *wire.Permit // of its present request, or nil if that needs none
 
 	waits      []*api.ServiceWait
