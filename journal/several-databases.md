@@ -96,6 +96,7 @@ Median waits in three runs each, with a trigger on the inventory, three bins tha
 
 The last two rows overlap, so the last gain is not established. In those runs a batch tried 16 intents and kept 14, in 1.9 passes, against the prototype's 1.8.
 **That load still overloads this path.** What binds is about 1 ms for each intent applied, when half of them fail.
+Its trigger only logs, and such tables have since been [folded](tables-with-triggers.md), which gave a median of 26 ms in one run. A table with any other trigger still takes this path.
 
 ## What checks it
 
