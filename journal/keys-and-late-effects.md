@@ -17,6 +17,9 @@ A key must never change while its effect is owed, so the question was where to k
 The first plan was to use the new form from `upgrade finish`. But a gateway of level 3 that was cut off serves for a moment afterwards, and would resend such a call under its old name.
 So an upgraded cluster changes at its next `config apply`, whose version no old gateway loads. An operator's retry takes the present `key_format`, or an effect that was parked for its key could never go out.
 
+**A replaced test.** `TestACopyOfADiskSharesNoKeyWithItsOriginal` cut the position off each key, and compared the rest. With hashes it still passed, and no longer tested anything.
+It now reads each copy's effect from the log, checks that this gives the key that was sent, and compares the two keys at one position.
+
 ## A failure that the service has saved
 
 Stripe replays a 500 under its key. One charge was resent 22 times in 55 s, its workflow got no answer, and nothing was parked. It is now parked at the first answer.

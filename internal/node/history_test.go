@@ -12,9 +12,11 @@ import (
 
 	"sluice/api"
 	"sluice/internal/gateway/leaderclient"
+	"sluice/internal/gateway/relay"
 	"sluice/internal/node"
 	"sluice/internal/replica"
 	"sluice/internal/replica/core"
+	"sluice/internal/transport/wire"
 )
 
 // alone starts a cluster of one replica on a disk, and two gateways.
@@ -43,20 +45,38 @@ func TestACopyOfADiskSharesNoKeyWithItsOriginal(t *testing.T) {
 	stop()
 	_, err := vfs.Clone(original, clone, "data", "data")
 	must(t, err)
+	var keys []string
 	for _, disk := range []vfs.FS{original, clone} {
 		stop := c.alone(disk)
-		c.once("new", "mail", "{'key':'1'}")
-		c.drain()
+		name, mail := c.sendMailAndShowIt()
+		if _, sent := c.shop.answers[relay.SentKey(name, c.config.Catalog, mail)]; !sent {
+			t.Fatal("the mail went out under another key")
+		}
+		mail.Id = 1 // as if both copies had made it at one position
+		keys = append(keys, relay.SentKey(name, c.config.Catalog, mail))
 		stop()
 	}
-	var starts []string
-	for key := range c.shop.answers {
-		parts := strings.Split(key, "-")
-		starts = append(starts, strings.Join(parts[:len(parts)-2], "-")) // without the position and the generation
+	if keys[0] == keys[1] {
+		t.Errorf("both have the key %s", keys[0])
 	}
-	if len(starts) != 2 || starts[0] == starts[1] {
-		t.Errorf("the keys start with %q", starts)
-	}
+}
+
+// sendMailAndShowIt returns the cluster's name, and the effect as it was delivered. The log shows only effects that are parked.
+func (c *cluster) sendMailAndShowIt() (string, *wire.Effect) {
+	c.shop.fail("/mail", http.StatusUnprocessableEntity)
+	c.once("new", "mail", "{'key':'1'}")
+	c.await("it is parked", func() bool { return c.status().Get("parked").Int() == 1 })
+	link := leaderclient.Dial(leaderclient.Config{Gateway: 99 | wire.LocalGateway, Replicas: c.config.Replicas})
+	defer link.Close()
+	joined, err := link.Do(c.t.Context(), &wire.Command{Body: &wire.Command_Join{Join: &wire.Join{Level: wire.Level}}})
+	must(c.t, err)
+	listed, err := link.Ask(c.t.Context(), &wire.Query{Body: &wire.Query_Parked{Parked: &api.ListParkedRequest{}}})
+	must(c.t, err)
+	c.shop.fail("/mail", 0)
+	c.resolveAfterTimeout("RETRY", c.curl("ListParked", "{}").Get("parked.0"))
+	c.drain()
+	listed.Parked[0].Generation++
+	return joined.Identity.Cluster, listed.Parked[0]
 }
 
 func TestAReplicaIsRefusedUnderAnotherNameOrWithOtherMembers(t *testing.T) {
