@@ -101,3 +101,8 @@ On [the fake clock](ci.md#the-fake-clock), one symptom of a starved machine can 
 These causes are still not established: `TestASnapshotIsPacedAndTheLogWaitsForIt`, `TestAPurchaseBehindAMailGetsANewHoldAndTheOldIsCancelled`, `TestTypeScriptVercelAI/kills`,
 `TestPythonAsyncioHost/short-lease/under-load` and `TestAPeerThatNeverReadsIsHungUpOn`. They stay on real time, with cores of their own.
 The SDKs' tests need real processes, and the last needs a write that blocks, which the network in memory does not have.
+
+## A Take that the script did not expect
+
+`TestAWorkerSaysWhatKindOfErrorEndedAWorkflow` failed once in CI. A worker sends its next Take and its release from different goroutines, and the test's scripted gateway expected them in one order. The test was wrong.
+Under load it failed in 127 of 2,547 runs. It now lets both arrive and sets the Take aside, and failed in none of 2,416. It checks the same releases.
