@@ -224,7 +224,7 @@ func copyResult[T any](step string, fresh T) (value T, text []byte, err error) {
 // recall returns what an earlier run or worker left under a key, or nil. It is called with t.mu held.
 func (t *attempt) recall(key stepKey) []byte {
 	a := t.workflow.assignment
-	if result := t.steps[key]; result != nil || a == nil {
+	if result := t.steps[key]; result != nil || a == nil || len(a.recorded) == 0 {
 		return result
 	}
 	return a.recorded[string(key.digest())]
