@@ -43,8 +43,11 @@ A record must have been unwanted for a third of `idle`, so that requests on a bu
 
 The script `approval_is_attended_after_a_spoiled_yes` has one more sale, which keeps its record wanted, so that it still pins the rest of 18 s.
 
-In the bug's test the request is now shown after at most 10 s, in place of 260. The simulator's limit for settling is a flat two minutes again.
-Seed 4200000000514, for which it had been loosened, settles within it, and so did 495 fresh seeds that were chosen for a person who ignores some requests. So "no system that keeps the tenth can meet that limit", below, was wrong.
+In the bug's test the request is now shown after at most 10 s, in place of 260. The simulator's limit for settling was made a flat two minutes again.
+Seed 4200000000514, for which it had been loosened, settles within it, and so did 495 fresh seeds that were chosen for a person who ignores some requests.
+
+That was too hopeful. Seed 2971000000277, at 0d1ed71a, was late. Its workflow makes other calls in each run, so four yeses were spoiled, and a rival used its accounts without end.
+The accounts rested for 40 and 25 s, and any shorter rest would have broken the tenth. So a run with such rivals is again excused the time that the tenth demands. A run without them has the flat limit, which the wait on an idle record would fail.
 
 ## What the prototype lacked
 

@@ -15,6 +15,7 @@ const leaseSlack = 2 * time.Second
 
 // audit follows the orderer's log, and tells the promises of each decision.
 type audit struct {
+	turns turnTimes
 	*logAudit
 	placement *wire.Placement // as of the last reply that had one
 

@@ -197,7 +197,7 @@ func (w *world) progress() {
 	switch {
 	case !w.stormStarted && w.workers[0].confirmed && w.homesInUse() >= w.homesDue():
 		w.startStorm()
-	case w.now > max(w.stormEnd, w.settleFrom)+settleWithin:
+	case w.now > max(w.stormEnd, w.settleFrom)+w.audit.turns.owed()+settleWithin:
 		w.fail("%v after the storm, it has not settled:\n%s", settleWithin, w.describe())
 	case w.restoring == buying && w.awaited == 0 && w.audit.status().Open == 0:
 		w.backUp()
