@@ -52,6 +52,8 @@ An intent that would fail twice, first in its log and then at a later step, gets
 A rehearsal, too, leaves out the writes that only a logger sees, and no longer costs the lane its description of the table. With three bins that refuse most of 500 workflows a second, on three cores,
 the median wait went from 14 and 32 s to 3.6 s. The same table with no trigger had 3.8 s.
 
+With loggers, `audited.toml --scale 0.06 --for 35s` had a p99 of 103 ms on three cores, and no violation.
+
 ## Loads
 
 Two loads of a table are in flight, and the keys that come meanwhile leave as one. A third leaves after 20 ms all the same, or two dead connections would hold up the whole table.
@@ -76,3 +78,4 @@ A lone load is slower, by a goroutine and an array. A key that the server refuse
 | "a transaction stays within 64 subtransactions" | It required exactly 60 and 30 intents in a transaction. It now counts the subtransactions that have written rows, and allows 60 |
 | `TestASlowLaneNamesTheOldSnapshot` | A backlog of 100 now fits in one transaction, and uses few ids. It has 300, and uses up 2,000 ids first |
 | "a locked row stalls the lane once" | It allowed one session to wait for the lock, and failed when it caught a fold's waiter beside the probe. It now allows one of each |
+| `TestLoggersSeeTheSameInAFold` | A fresh seed differed only in the order of one cascade's deletes, which PostgreSQL does not define and no fold makes. Those alone are now sorted, and the seed is pinned |

@@ -187,11 +187,26 @@ func compareFolds(t *testing.T, firstSeed, count uint64, triggers func(*rand.Ran
 				folded.want(all, stepped.db.Text(t, all))
 			}
 		}
-		folded.want("SELECT line FROM log ORDER BY id", stepped.db.Text(t, "SELECT line FROM log ORDER BY id"))
+		if got, want := folded.logged(), stepped.logged(); !slices.Equal(got, want) {
+			t.Fatalf("got the log %q, want %q", got, want)
+		}
 		if t.Logf("%d of %d intents were folded", inFolds, folded.after); inFolds < int(folded.after)/10 {
 			t.Fail()
 		}
 	})
+}
+
+// logged returns the log in order, but sorts the deletes of each cascade. Those follow the rows' places on the disk.
+func (l *lab) logged() []string {
+	lines := strings.Split(l.db.Text(l, "SELECT line FROM log ORDER BY id"), ";")
+	for i, line := range lines {
+		end := i + 1
+		for strings.HasPrefix(line, "parentDELETE") && end < len(lines) && strings.HasPrefix(lines[end], "childDELETE") {
+			end++
+		}
+		slices.Sort(lines[i+1 : end])
+	}
+	return lines
 }
 
 // fold returns the verdicts of one fold, if the intents start with one.
