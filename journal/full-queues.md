@@ -39,7 +39,7 @@ The same four cores, one run each. Commits are from 60 to 90 s after the burst, 
 | places, and a lane that holds new runs | 40 | 4,975 |
 | and a window, from the age of the oldest intent over the number in the lane | 39 | 5,989 |
 | a window from the lane's busy time over its verdicts, and seals at the gate count | 70, and 52 in a later run | 463, 451 |
-| **and a lane that has overflowed stays full until its queue is short** | **66** | **367** |
+| **and a lane that has overflowed stays full until its queue is short** | **66, and 75 in a second run** | **367, 219** |
 
 **Our wrong guess was that the retries were the whole cause.** With them gone, we dumped the graph of waits. Four fifths of 5,000 open attempts were in chains that ended at an intent, and the lane always had its 256.
 
@@ -54,7 +54,7 @@ The same four cores, one run each. Commits are from 60 to 90 s after the burst, 
 **The first estimate of a lane's pace failed.** Little's law holds in a steady state, and we took one sample for each report. It swung from 0.7 to 143 ms, and the one low value called the whole overflow at once.
 The pace is now averaged over half a second in which the lane had work. It may only double in that time, since a script showed that an outage was taken for the pace.
 
-In the last run the direct workflows that wait longest sleep in their callers, and so are not open. Many of those used up their five attempts, and failed as `OVERLOADED` before they had begun. Submitted ones fell from 993 to 454.
+With the last rule the direct workflows that wait longest sleep in their callers, and so are not open. Many of those used up their five attempts, and failed as `OVERLOADED` before they had begun. Submitted ones fell from 993 to 454.
 
 A window in time alone would shrink for ever behind a database whose every trip takes over 250 ms. So it is also at least four of the lane's quickest trips. It grows to 2,048, where the fixed bound was 256.
 
