@@ -53,6 +53,8 @@ A rehearsal, too, leaves out the writes that only a logger sees, and no longer c
 the median wait went from 14 and 32 s to 3.6 s. The same table with no trigger had 3.8 s.
 
 With loggers, `audited.toml --scale 0.06 --for 35s` had a p99 of 103 ms on three cores, and no violation.
+**At its full rate it misses its p99 of 200 ms.** One short run on 32 cores kept 2,890 commits a second with none failed, and had a median of 113 ms and a p99 of 17 s. That of `ship` was 182 ms.
+The queues of the two most popular rows grow, as they do without triggers whenever there is a round trip. Why their turns are so long under load is not known.
 
 ## Loads
 
