@@ -83,6 +83,17 @@ Single runs of 45 to 60 s on 32 cores, from before loads were batched and rehear
 
 A workflow of `real-day.toml` cost about 11 ms of CPU, so its full rate needs more than the machine has. Gateways took 3.0 ms, workers 2.1, replicas 1.7, the lab's proxies 1.7, and both databases 1.6.
 
+CPU was taken for the only limit, and rehearsals for the cause of the popular rows' queues. Single runs of 38 to 45 s after both changes bore out neither. None failed, but the host was busy in those with a star.
+
+| | median | p99 | `ship`'s p99 | `ship-hot`'s median |
+| --- | --- | --- | --- | --- |
+| `real-day.toml --scale 0.8` | 132 ms | 13.6 s | 260 ms | 4.7 s |
+| the same, `--scale 0.6` * | 119 ms | 7.0 s | 223 ms | 3.1 s |
+| `postgres.toml --rtt 2ms` *, with fewer threads in the lab's workers | 148 ms | 19 s | 256 ms | 3.2 s |
+
+Most workflows keep up, but the queues of the top manifest and of the hot row grow throughout. At 0.6 that manifest needs a turn of under 49 ms, and a lightly loaded cluster gives it about 16.
+Where a loaded turn spends its time has not been measured, and is the next thing to find out.
+
 ## Tests
 
 `TestFoldsAgreeWithTheStepper` draws three tables from twenty types, with checks, indexes and foreign keys. It compares each verdict whole, and all stored rows, with a database that applies one intent at a time.
