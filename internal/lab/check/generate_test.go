@@ -196,7 +196,7 @@ func (g *generator) rowsOf(e history.Effect) []history.Effect {
 		if _, outside := history.ParseChangeID(e.Memo); outside {
 			other.Memo = e.Memo
 		}
-	case e.Kind == history.Write && g.file.Schema == workload.Audited:
+	case e.Kind == history.Write && g.file.Schema == workload.Audited && (e.Memo != "" || e.Value != g.value(e.Key)):
 		other.Kind, other.Amount = history.Audit, e.Value-g.value(e.Key)
 	default:
 		return []history.Effect{e}

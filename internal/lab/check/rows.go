@@ -177,7 +177,7 @@ func (c *checker) dateEntries(this *commit) {
 func (c *checker) buffersEntries() bool { return c.workload.InPostgres(workload.Ledger) }
 
 // checkAudit sees that the audit table has each of the replay's writes to a record, in order, with the value before it.
-// A step that stores what the row already holds need not update it, and so may have no row there.
+// A workflow's step that stores what the row already holds updates nothing, and so has no row there. An outsider's does.
 func (c *checker) checkAudit() {
 	if c.workload.Schema != workload.Audited {
 		return
@@ -199,9 +199,10 @@ func (c *checker) checkAudit() {
 func (c *checker) checkChain(name string, k *key, audit []history.Effect) {
 	for n, w := range k.writes {
 		switch old := k.after(n); {
+		case old == w.value && w.place != byOutsider:
 		case len(audit) > 0 && audit[0].Value == w.value && audit[0].Amount == w.value-old:
 			audit = audit[1:]
-		case old != w.value:
+		default:
 			c.report(WrongAudit, "%s took %s from %d to %d, which is not the next of its rows in the audit table", c.author(w), name, old, w.value)
 			return
 		}

@@ -174,6 +174,10 @@ func TestTwoDatabases(t *testing.T) {
 		"a step that the trigger did not see": {[]Kind{WrongAudit}, func(s *outsideStory, w *flow, _, _ string) {
 			remove(s.committed("stack", earlier(w)), audit)
 		}},
+		"an outsider's put of what is there, which the trigger did not see": {[]Kind{WrongAudit}, func(s *outsideStory, _ *flow, _, bin string) {
+			change := s.outsider(history.Put, bin, s.g.value(bin))
+			change.effects = slices.DeleteFunc(change.effects, on(bin, audit))
+		}},
 		"a step that the trigger saw twice":  {[]Kind{WrongAudit}, func(_ *outsideStory, w *flow, _, _ string) { repeat(w, audit) }},
 		"an audit row that breaks the chain": {[]Kind{WrongAudit}, func(_ *outsideStory, w *flow, _, _ string) { effect(w, audit).Amount++ }},
 	} {
