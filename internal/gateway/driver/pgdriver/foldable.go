@@ -53,6 +53,10 @@ const foldingSQL = `SELECT json_build_object(
 		WHERE ` + harmfulDefaultSQL + `),
 	'Dated', EXISTS (SELECT FROM (SELECT adbin::text FROM pg_attrdef WHERE adrelid = c.oid) defaults (tree)
 		WHERE tree ~ 'SQLVALUEFUNCTION|COERCEVIAIO' OR EXISTS (SELECT ` + callsSQL + ` WHERE provolatile = 's')),
+	'InOrder', EXISTS (SELECT FROM (SELECT oid, adbin::text FROM pg_attrdef WHERE adrelid = c.oid) defaults (own, tree)
+		WHERE EXISTS (SELECT ` + callsSQL + ` WHERE proname IN ('clock_timestamp', 'uuidv7'))
+			OR EXISTS (SELECT FROM pg_depend d JOIN pg_depend other USING (classid, refclassid, refobjid) JOIN pg_sequence ON seqrelid = refobjid
+				WHERE classid = 'pg_attrdef'::regclass AND refclassid = c.tableoid AND d.objid = own AND other.objid <> own)),
 	'Deletes', NOT EXISTS (SELECT FROM pg_constraint WHERE confrelid = c.oid),
 	'Overloaded', ` + overloadsSQL + ` OR EXISTS (SELECT FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
 		JOIN pg_cast ON t.oid IN (castsource, casttarget) WHERE attrelid = c.oid AND typtype = 'e'),
@@ -81,6 +85,7 @@ type folding struct {
 	OID                      uint32
 	Writes, Inserts, Deletes bool                         // may be folded
 	Dated                    bool                         // a default may read the time at which its transaction began
+	InOrder                  bool                         // a logger, the clock or a sequence that other tables share could show the order of its writes (foldlog.go)
 	Overloaded               bool                         // one of the driver's statements might resolve to the user's code
 	Checks                   []struct{ Name, SQL string } // in the order in which PostgreSQL evaluates them
 	IndexEntries             []string                     // the size of a row's entry in each index that has a configured column
@@ -122,7 +127,8 @@ func foldingOf(ctx context.Context, conn *pgconn.PgConn, t *table) (_ *folding, 
 		if f.loggers, err = loggersOf(ctx, conn, t); err != nil {
 			return nil, err
 		}
-		f.Writes = f.loggers != nil
+		f.Inserts = f.Inserts && !f.InOrder // one statement would number all its rows before any of the log's
+		f.Writes, f.InOrder = f.loggers != nil, true
 	}
 	f.narrow(t)
 	f.sql = foldStatementsOf(t, f)

@@ -1,7 +1,8 @@
 package pgdriver
 
-// A fold writes a table that has loggers (loggers.go) once for each step, in the order of the steps. It still
-// judges in the driver, so no statement fails. One statement takes consecutive writes of one kind to different rows.
+// A fold writes some tables once for each step, in the order of the steps: those that have loggers (loggers.go), and those whose
+// new rows are numbered together with other tables', by a sequence or the clock. It still judges in the driver, so no statement fails.
+// One statement takes consecutive writes of one kind to different rows.
 
 // loggedWrite is one step's.
 type loggedWrite struct {
@@ -14,7 +15,7 @@ type loggedWrite struct {
 func (f *fold) logWrite(r *foldedRow, to version) error {
 	sql := r.in.sql.updateInOrder
 	switch {
-	case r.in.loggers == nil:
+	case !r.in.InOrder:
 		return nil
 	case r.in.part.waiter != nil: // whose time is in the past
 		return errUnfoldable

@@ -201,7 +201,7 @@ func (p *foldPart) write(doubts []doubt, logged []loggedWrite) (queries []query)
 			case !r.relied:
 			case r.staysAbsent():
 				absent.key(r.row)
-			case t.loggers != nil:
+			case t.InOrder:
 			case r.start == nil:
 				fresh = append(fresh, r)
 			case r.now.value == nil:
@@ -219,8 +219,11 @@ func (p *foldPart) write(doubts []doubt, logged []loggedWrite) (queries []query)
 		deletes = deleted.appendQuery(deletes, query{sql: t.sql.delete})
 		unaltered := query{sql: sameStampSQL, params: texts(t.described.name, t.Stamp), guards: errAltered}
 		guards = append(absent.appendQuery(guards, query{sql: t.sql.absent}), unaltered)
+		if t.InOrder {
+			loggedAt = len(inserts)
+		}
 		if t.loggers != nil {
-			loggedAt, guards = len(inserts), append(guards, t.loggersUnaltered()...)
+			guards = append(guards, t.loggersUnaltered()...)
 		}
 	}
 	inserts = slices.Insert(inserts, loggedAt, p.writeLogged(logged)...)

@@ -57,8 +57,10 @@ const (
 	logsSQL          = `FROM pg_class c WHERE relname = ANY (string_to_array($2, ' ')::name[])`
 
 	// loggerOverloadsSQL is true if a logger's expressions might resolve to code of the user's that is not compiled.
-	loggerOverloadsSQL = `EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 AND prolang NOT IN (12, 13) AND (proname = ANY (string_to_array($3, ' ')::name[])
-		OR oid IN (SELECT oprcode FROM pg_operator WHERE oid >= 16384 UNION ALL SELECT castfunc FROM pg_cast WHERE oid >= 16384)))`
+	// A schema called old or new would make a call look like a field.
+	loggerOverloadsSQL = `(EXISTS (SELECT FROM pg_namespace WHERE nspname IN ('old', 'new'))
+		OR EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 AND prolang NOT IN (12, 13) AND (proname = ANY (string_to_array($3, ' ')::name[])
+			OR oid IN (SELECT oprcode FROM pg_operator WHERE oid >= 16384 UNION ALL SELECT castfunc FROM pg_cast WHERE oid >= 16384))))`
 
 	loggersStampSQL = `concat(` + loggerOverloadsSQL + `, ARRAY(SELECT concat(g.xmin, ' ', p.xmin) ` + writeTriggersSQL + ` ORDER BY tgname),
 		ARRAY(SELECT ` + stampSQL + ` ` + logsSQL + ` ORDER BY c.oid))`
@@ -125,7 +127,7 @@ func (a *attempt) onlyLogs(ctx context.Context, conn *pgconn.PgConn) bool {
 		if !runsUserCode(&a.Steps[i], u) {
 			continue
 		}
-		if u == nil || u.Rules || a.Steps[i].Op.Kind == wire.Op_DELETE {
+		if u == nil || u.Rules || u.Cascades || a.Steps[i].Op.Kind == wire.Op_DELETE {
 			return false
 		}
 		f, err := foldingOf(ctx, conn, u.table)

@@ -35,6 +35,7 @@ func TestOnlyLoggersFold(t *testing.T) {
 		"a function":              logging("INSERT INTO log (n) VALUES (total())"),
 		"an overload":             logging("INSERT INTO log (n) VALUES (now(1))") + "CREATE FUNCTION now(int) RETURNS int RETURN total()",
 		"an update":               logging("UPDATE log SET n = new.n"),
+		"a schema called old":     logging("INSERT INTO log (n) VALUES (old.total())") + "CREATE SCHEMA old; ALTER FUNCTION total SET SCHEMA old",
 		"a handler":               logging("BEGIN INSERT INTO log (n) VALUES (1); EXCEPTION WHEN others THEN END"),
 		"a collection":            logging("INSERT INTO public.\"stock\" VALUES (new.n, 1)"),
 		"a trigger before":        trigger("log", "BEFORE UPDATE ON stock", "new.n = 1"),

@@ -130,7 +130,8 @@ func (d *Driver) prepareRehearsal(ctx context.Context, conn *pgconn.PgConn, a *a
 		return err
 	}
 	a.classify()
-	if a.userSteps == 0 || a.onlyLogs(ctx, conn) {
+	// A policy may read any of the tables that the run has written.
+	if !a.uses[len(steps)-1].RowSecurity && (a.userSteps == 0 || a.onlyLogs(ctx, conn)) {
 		asked := nameOf(&steps[len(steps)-1])
 		use(slices.DeleteFunc(slices.Clone(steps), func(step driver.Step) bool { return nameOf(&step) != asked }))
 	}

@@ -201,7 +201,7 @@ func (s *script) readRows(_ context.Context, reads ...rowRead) (int, error) {
 		r, query := s.rows[read.u.rowName()], -1
 		expected, isChanged := s.changedByOwnCode(read.u, r)
 		switch {
-		case r.locked && r.last.forecast.value != nil && r.effects == s.effects: // nothing can have changed it
+		case r.locked && r.last.forecast.value != nil && r.effects == s.effects && !r.RowSecurity: // nothing can have changed it
 		case isChanged || !s.mayRelyOn(r, read.u):
 			query = s.observe(r, read.u.lock())
 			if isChanged {
@@ -219,6 +219,8 @@ func (s *script) readRows(_ context.Context, reads ...rowRead) (int, error) {
 // mayRelyOn reports whether a row may be taken to be as it was last read, until a later statement proves that.
 func (s *script) mayRelyOn(r *scriptedRow, u *usage) bool {
 	switch {
+	case u.RowSecurity: // a write to another table may hide it, or show it again, while it keeps its version
+		return false
 	case u.restless.Load() > 0, s.last().mayFail && s.last().firstWrite == 0:
 		return false
 	case r.last.forecast.value == nil: // it has no version, and only an insert proves that it was absent

@@ -27,6 +27,10 @@ const unloggedSQL = `CASE WHEN c.relpersistence <> 'p' THEN c.oid::regclass::tex
 const triggersSQL = `(EXISTS (SELECT FROM pg_trigger WHERE NOT tgisinternal AND tgrelid = c.oid) OR c.relkind = 'p' AND
 	EXISTS (SELECT FROM pg_trigger WHERE NOT tgisinternal AND tgrelid = ANY (ARRAY` + partitionsSQL + `)))`
 
+// cascadesSQL is true if a foreign key passes on an update of the table c, in a column that is not among those of its key, $2.
+const cascadesSQL = `EXISTS (SELECT FROM pg_constraint JOIN pg_attribute ON attrelid = confrelid AND attnum = ANY (confkey)
+	WHERE confrelid = c.oid AND confupdtype NOT IN ('a', 'r') AND attname NOT IN (SELECT json_array_elements_text($2::json)))`
+
 // typeSchemaSQL is the schema that format_type leaves out of the name of the type b, although a search path could change it.
 const typeSchemaSQL = `CASE WHEN b.typnamespace <> 'pg_catalog'::regnamespace AND pg_type_is_visible(b.oid)
 	THEN b.typnamespace::regnamespace::text || '.' ELSE '' END`
@@ -58,6 +62,7 @@ const describeSQL = `SELECT json_build_object(
 	'TypeParts', ` + typePartsSQL + `,
 	'RowSecurity', c.relrowsecurity,
 	'Triggers', ` + triggersSQL + `,
+	'Cascades', ` + cascadesSQL + `,
 	'Plain', ` + plainSQL + `,
 	'Clocked', ` + clockedSQL + `,
 	'SteadyChecks', ` + steadyChecksSQL + `,
@@ -94,6 +99,7 @@ type table struct {
 	Ordinary, Unique                     bool
 	Unlogged                             string // the table itself or one of its partitions, if a crash would empty it
 	Rules, RowSecurity, Triggers         bool
+	Cascades                             bool // see cascadesSQL
 	Plain, Clocked, SteadyChecks         bool // see plain.go
 	MayLockRows, MayLockTable, MayDelete bool
 	Alias                                string // another collection that has some of the same rows

@@ -154,9 +154,9 @@ func given(v value, columns []int) (given []int) {
 }
 
 // runsUserCode reports whether a step may do more than read or write its own row. u is nil for a call.
-// A delete may cascade to other tables, and to their triggers.
+// A delete or an update may cascade to other tables, and to their triggers.
 func runsUserCode(step *driver.Step, u *usage) bool {
-	return u == nil || record.Writes(step.Op) && (u.Triggers || u.Rules || step.Op.Kind == wire.Op_DELETE)
+	return u == nil || record.Writes(step.Op) && (u.Triggers || u.Rules || u.Cascades || step.Op.Kind == wire.Op_DELETE)
 }
 
 // writes reports whether a step may change something.

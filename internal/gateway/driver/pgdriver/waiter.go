@@ -164,10 +164,10 @@ func (w *waiters) take(r row, s *laneSession) *laneSession {
 	return nil
 }
 
-// mayStoreTheTime reports whether the intent may insert a row with a default that reads its transaction's clock, or fire a logger.
+// mayStoreTheTime reports whether the intent may insert a row with a default that reads its transaction's clock, or write a table in order, as for a logger.
 func (in *foldedIntent) mayStoreTheTime() bool {
 	for i, r := range in.rows {
-		if (r.in.Dated && r.start == nil || r.in.loggers != nil) && in.uses[i].writes {
+		if (r.in.Dated && r.start == nil || r.in.InOrder) && in.uses[i].writes {
 			return true
 		}
 	}
