@@ -66,13 +66,18 @@ type lossy struct {
 }
 
 func startLossy(t *testing.T, names ...string) (*cluster, map[string]*lossy) {
+	return startLossyAt(t, func(_ string, server *pgtest.Database) string { return server.Address }, names...)
+}
+
+// startLossyAt is told where the gateways reach each server, such as "east" or "east's standby".
+func startLossyAt(t *testing.T, address func(name string, server *pgtest.Database) string, names ...string) (*cluster, map[string]*lossy) {
 	t.Parallel()
 	c, databases := prepare(t), map[string]*lossy{}
 	for _, name := range names {
 		db := &lossy{cluster: c, primary: pgtest.Start(t)}
 		db.primary.Run(t, "CREATE TABLE counts (k text PRIMARY KEY, n int NOT NULL); INSERT INTO counts VALUES ('a', 0), ('b', 0); CREATE TABLE notes (note text)")
 		db.standby = db.primary.Standby(t)
-		db.url = strings.Replace(db.primary.URL, db.primary.Address, db.primary.Address+","+db.standby.Address, 1)
+		db.url = strings.Replace(db.primary.URL, db.primary.Address, address(name, db.primary)+","+address(name+"'s standby", db.standby), 1)
 		databases[name], c.text = db, c.text+strings.NewReplacer("DB", name, "URL", db.url).Replace(lossyConfig)
 	}
 	c.configure()

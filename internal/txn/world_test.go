@@ -374,7 +374,7 @@ func (w *world) finish() {
 	w.tick(24 * time.Hour)
 	w.tick(time.Minute) // for the leases that dead gateways got as their attempts ended
 	w.giveUpAll()
-	w.tick(24 * time.Hour)
+	w.tick(24*time.Hour + time.Second) // the tail lasts for a day
 	for resource := range w.serial {
 		if s := w.stored(resource); w.machine.embedded.Has(resource) {
 			s.value = w.machine.embedded.Get(resource)
@@ -413,10 +413,7 @@ func (w *world) checkNothingIsLeft() {
 		if strings.Contains("RXIF", key[:1]) {
 			continue // embedded records, their indexes and the names of workflows are permanent
 		}
-		if strings.Contains("[]{", key[:1]) {
-			continue // the tail lasts for a day
-		}
-		if !strings.Contains("acdqwyfnoSC<", key[:1]) { // the single rows, the configuration, lanes, outcomes, services and relays
+		if !strings.Contains("acdqwyfnoSC<[", key[:1]) { // the single rows, the configuration, lanes, outcomes, services and relays
 			w.t.Errorf("row %q is left: %q", key, value)
 		}
 	}

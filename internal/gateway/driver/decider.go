@@ -82,12 +82,14 @@ type Hindrance struct {
 type Batch struct {
 	Lane  string // "cluster/service/incarnation". The incarnation rises when the lane starts afresh
 	Grant uint64 // rises each time that the lane is given to another relay
-	// Permit, if set, is asked before a Replicated driver sends the batch to a server. Any answer but Done becomes the request's.
-	Permit func(ctx context.Context, server string) Answer
+	// Permit, if set, is asked before a Replicated driver sends the batch to a server of one of its databases. Any answer but Done becomes the request's.
+	Permit func(ctx context.Context, database, server string) Answer
 	// Logged is the last number whose verdict the log has applied. Stored verdicts up to it may be deleted.
 	Logged uint64
 	// After is the number before the first intent's, and AfterID that intent's ID. Both are 0 in a new lane.
 	After, AfterID uint64
+	// AfterServer gave the verdict on After. A batch that has no Permit does not know it.
+	AfterServer string
 	// Intents are consecutive, and reach at least as far as any earlier grant's did.
 	Intents []Intent
 	// Participants has the other databases that the intents use, by name.

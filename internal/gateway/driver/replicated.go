@@ -23,9 +23,12 @@ type Replicated interface {
 type Progress struct{ Number, ID uint64 }
 
 // Permits asks the batch's Permit, if it has one.
-func (b *Batch) Permits(ctx context.Context, server string) Answer {
+func (b *Batch) Permits(ctx context.Context, database, server string) Answer {
 	if b.Permit == nil {
 		return Answer{Kind: Done}
 	}
-	return b.Permit(ctx, server)
+	return b.Permit(ctx, database, server)
 }
+
+// IsFirstOn reports whether the lane's last verdict is another server's, which may have decided this batch too.
+func (b *Batch) IsFirstOn(server string) bool { return b.Permit != nil && b.AfterServer != server }

@@ -35,8 +35,13 @@ func (d *delivery) confirm(answer driver.Answer) {
 		Workflow: effect.Workflow, Databases: []string{d.service.Name}, Server: answer.Server, Payload: payload, Undo: effect.Undo,
 		Key: d.call.Key, KeyEndsWallMs: d.firstGiven.Add(d.keyLifetime() - d.service.ClockError).UnixMilli(),
 	}}})
-	if d.placeOf(d.service.Name).server != answer.Server { // its successor may have been audited already
-		d.audited.Delete(d.service.Name)
+	d.auditIfMoved(d.service.Name, answer.Server)
+}
+
+// auditIfMoved follows a command that tells of a server's commits. Its successor may have been audited before the tail had those.
+func (c *Relay) auditIfMoved(database, server string) {
+	if c.placeOf(database).server != server {
+		c.audited.Delete(database)
 	}
 }
 
@@ -119,6 +124,9 @@ type auditor struct {
 	doubted []*wire.Reach
 	// whole has those of which the last page had statements, and none that is lost.
 	whole []*wire.Reach
+	// unsure has the intents that may only have read this participant, since the configuration no longer says whose their writes were.
+	// They count only if it has lost something else.
+	unsure []uint64
 }
 
 // audit returns how many entries it has found to be lost, of which earlier audits may have named some.
@@ -179,6 +187,8 @@ func (a *auditor) checkPage(ctx context.Context, page *wire.TailPage) error {
 		found, asked := answered[c.Key]
 		switch {
 		case !a.mayLack(c):
+		case c.IsIntent() && c.Lane != a.service.Name && a.wrote(c) && a.isOutdated(c):
+			a.unsure = append(a.unsure, page.First+uint64(i))
 		case c.IsIntent() && a.wrote(c):
 			a.loss.Ids = append(a.loss.Ids, page.First+uint64(i))
 			a.noteBehind(r)
@@ -238,6 +248,11 @@ func (a *auditor) wrote(c *wire.Confirmed) bool {
 	})
 }
 
+func (a *auditor) isOutdated(c *wire.Confirmed) bool {
+	_, err := a.bindLost(c)
+	return err != nil
+}
+
 // partOf returns an intent's steps, but for those that are known to be another database's.
 func (db databaseClient) partOf(c *wire.Confirmed) ([]*wire.Step, error) {
 	var decoded wire.Steps
@@ -264,7 +279,10 @@ func (a *auditor) checkForgotten(forgotten []*wire.Reach) {
 }
 
 func (a *auditor) report(ctx context.Context) error {
-	slices.Reverse(a.loss.Ids)
+	if len(a.loss.Behind) > 0 {
+		a.loss.Ids = append(a.loss.Ids, a.unsure...)
+	}
+	slices.Sort(a.loss.Ids)
 	for ids, behind := a.loss.Ids, a.loss.Behind; len(ids)+len(behind) > 0; behind = nil {
 		loss := &wire.Lacking{Database: a.loss.Database, Server: a.asked.Server, Ids: ids[:min(len(ids), lostAtOnce)], Behind: behind}
 		if _, err := a.do(ctx, &wire.Command{Body: &wire.Command_Lacking{Lacking: loss}}); err != nil {

@@ -57,6 +57,7 @@ func (p *Pool) finish(l *lane, participant string) {
 		answer := e.askParticipant(l, mark)
 		if answer.Kind == driver.Done || answer.Kind == driver.Mismatch {
 			p.reportFinished(l, mark, answer)
+			p.relay.audited.Clear() // the verdicts that were held reach the tail only now
 			break
 		}
 		if answer.Particular { // nothing is finished, but the log must not hold back the participant's own workflows
@@ -91,7 +92,23 @@ func (e *retryLoop) askParticipant(l *lane, mark *wire.ParticipantMark) driver.A
 		return noSuchDatabase(mark.Service)
 	}
 	e.aim(e.config.Catalog.Services[l.service])
-	return coordinator.Finish(l.life, e.deadline(), e.laneName(l.service, l.incarnation), participant)
+	answer := coordinator.Finish(l.life, e.deadline(), e.laneName(l.service, l.incarnation), participant)
+	if replicated, ok := coordinator.(driver.Replicated); ok && answer.Kind == driver.Done {
+		return e.checkDecided(l, replicated, mark.Number)
+	}
+	return answer
+}
+
+// checkDecided answers Done if a coordinator still has its lane's verdicts up to a number. Otherwise:
+//
+//	A is accepted, and its subordinate stays prepared     the coordinator loses that commit, so Finish rolls the subordinate back
+//	the log hears that the participant has finished       A commits, with no row in either database
+func (e *retryLoop) checkDecided(l *lane, coordinator driver.Replicated, number uint64) driver.Answer {
+	lanes, answer := coordinator.Progress(l.life, e.deadline())
+	if answer.Kind == driver.Done && lanes[e.laneName(l.service, l.incarnation)].Number < number {
+		return driver.Answer{Kind: driver.Mismatch, Reason: "service " + l.service + " has lost committed writes; see `sluice replay --help`"}
+	}
+	return answer
 }
 
 // Hindrance says why a write could not be part of a subordinate. It asks nothing if the configuration has only one database.

@@ -24,12 +24,13 @@ type lane struct {
 
 	issued      uint64 // the last number that the log has given out
 	logged      uint64 // the last number whose verdict the log has applied
-	last        uint64 // the last number that has a verdict, here or in the log, and
-	lastID      uint64 // that intent's id
+	last        uint64 // the last number that has a verdict, here or in the log,
+	lastID      uint64 // that intent's id, and
+	lastServer  string // the server that gave it
 	intents     map[uint64]*wire.Intent
 	dispatching bool
 	successors  successors
-	server      string                           // the last that it has been permitted to use. Only the goroutine that is dispatching uses this
+	servers     map[string]string                // the last that it has been permitted to use, by their databases
 	finishing   map[string]*wire.ParticipantMark // by the participants that are being asked (joint.go)
 }
 
@@ -43,12 +44,12 @@ func (p *Pool) takeIntents(grant uint64, news *wire.Intents) {
 		if l != nil {
 			l.cancel()
 		}
-		l = &lane{service: news.Service, incarnation: news.Incarnation, grant: grant, intents: map[uint64]*wire.Intent{}}
+		l = &lane{service: news.Service, incarnation: news.Incarnation, grant: grant, intents: map[uint64]*wire.Intent{}, servers: map[string]string{}}
 		l.life, l.cancel = context.WithCancel(p.life)
 		p.lanes[news.Service] = l
 	}
 	l.issued, l.logged = max(l.issued, news.Issued), max(l.logged, news.Decided)
-	l.advance(news.Decided, news.DecidedId)
+	l.advance(news.Decided, news.DecidedId, news.Server)
 	for _, intent := range news.Intents {
 		if intent.Number > l.last && !l.intents[intent.Number].GetRevoked() {
 			l.successors.note(intent)
@@ -62,9 +63,9 @@ func (p *Pool) takeIntents(grant uint64, news *wire.Intents) {
 	}
 }
 
-func (l *lane) advance(number, id uint64) {
+func (l *lane) advance(number, id uint64, server string) {
 	if number > l.last {
-		l.last, l.lastID = number, id
+		l.last, l.lastID, l.lastServer = number, id, server
 		maps.DeleteFunc(l.intents, func(n uint64, _ *wire.Intent) bool { return n <= number })
 	}
 }
@@ -84,8 +85,10 @@ func (p *Pool) next(l *lane) (writeSet *driver.Batch, intents []*wire.Intent) {
 	}
 	l.dispatching = len(intents) > 0
 	name := p.relay.laneName(l.service, l.incarnation)
-	permit := func(ctx context.Context, server string) driver.Answer { return p.permit(ctx, l, server) }
-	return &driver.Batch{Lane: name, Grant: l.grant, Permit: permit, Logged: l.logged, After: l.last, AfterID: l.lastID}, intents
+	permit := func(ctx context.Context, database, server string) driver.Answer {
+		return p.permit(ctx, l, database, server)
+	}
+	return &driver.Batch{Lane: name, Grant: l.grant, Permit: permit, Logged: l.logged, After: l.last, AfterID: l.lastID, AfterServer: l.lastServer}, intents
 }
 
 // laneName is what a database calls a lane.
@@ -109,7 +112,7 @@ func (p *Pool) dispatch(l *lane) {
 		case len(verdicts) > 0:
 			failures = 0
 			p.mu.Lock()
-			l.advance(intents[len(verdicts)-1].Number, intents[len(verdicts)-1].Id)
+			l.advance(intents[len(verdicts)-1].Number, intents[len(verdicts)-1].Id, l.servers[l.service])
 			p.mu.Unlock()
 			if len(verdicts) == len(intents) { // a lane that is behind does not pause
 				p.awaitSuccessors(l, intents, e.config.Clock.Now().Sub(began))
@@ -134,11 +137,14 @@ const maxReport = 1 << 20
 func (p *Pool) report(l *lane, verdicts []*wire.Verdict, answer driver.Answer) {
 	for more := true; more; more = len(verdicts) > 0 {
 		report := &wire.Verdicts{
-			Service: l.service, Incarnation: l.incarnation, Grant: l.grant,
+			Service: l.service, Incarnation: l.incarnation, Grant: l.grant, Server: l.servers[l.service],
 			Verdicts: wire.Cut(verdicts, maxReport), Trouble: answer.Reason, Diverged: answer.Kind == driver.Mismatch,
 		}
 		verdicts = verdicts[len(report.Verdicts):]
 		p.relay.config.Log.Send(&wire.Command{Body: &wire.Command_Verdicts{Verdicts: report}})
+	}
+	for database, server := range l.servers {
+		p.relay.auditIfMoved(database, server)
 	}
 }
 

@@ -12,18 +12,35 @@ import (
 //
 //	relay A is paused with an intent             relay B is told "busy", and the workflow commits as a later intent
 //	a standby that lacks both is promoted        A wakes, and has the first accepted. The replay applies the second too
-func (p *Pool) permit(ctx context.Context, l *lane, server string) driver.Answer {
-	if l.server == server || !p.relay.logKeepsTail() {
+//
+// It audits the server first, which stops the lane if commits are missing. The lane's own count does not show another lane's:
+//
+//	A takes the last pallet in a participant, which loses that     the participant's own lane has lost nothing, and gives B the pallet
+//
+// A batch's participants ask at the same time, but only while the goroutine that is dispatching waits for them.
+func (p *Pool) permit(ctx context.Context, l *lane, database, server string) driver.Answer {
+	p.mu.Lock()
+	permitted := l.servers[database]
+	p.mu.Unlock()
+	if permitted == server || !p.relay.logKeepsTail() {
 		return driver.Answer{Kind: driver.Done}
 	}
+	if _, err := p.relay.audit(l.life, database); err != nil { // it may take longer than any one request may
+		return driver.Answer{Kind: driver.Retry, Reason: "it is not yet known whether commits are lost: " + err.Error()}
+	}
 	query := &wire.Query{Body: &wire.Query_LaneGrant{LaneGrant: l.service}}
-	reply, err := p.relay.do(ctx, &wire.Command{Body: &wire.Command_Query{Query: query}})
+	reply, err := p.relay.do(l.life, &wire.Command{Body: &wire.Command_Query{Query: query}})
 	switch {
 	case err != nil:
 		return driver.Answer{Kind: driver.Retry, Reason: "the log has not confirmed the lane's relay: " + err.Error()}
 	case reply.Position != l.grant:
 		return driver.Answer{Kind: driver.Refused, Reason: "the lane has another relay, or has stopped"}
 	}
-	l.server = server
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	l.servers[database] = server
+	if ctx.Err() != nil {
+		return driver.Answer{Kind: driver.Retry, Reason: "the search for lost commits has used up the request's time"}
+	}
 	return driver.Answer{Kind: driver.Done}
 }

@@ -14,22 +14,29 @@ type grantLog struct {
 	grant, asked uint64
 }
 
-func (l *grantLog) Do(context.Context, *wire.Command) (*wire.Reply, error) {
+func (l *grantLog) Do(_ context.Context, command *wire.Command) (*wire.Reply, error) {
+	if command.GetQuery().GetAudit() != nil {
+		return &wire.Reply{Audit: &wire.AuditReply{}}, nil
+	}
 	l.asked++
 	return &wire.Reply{Position: l.grant}, nil
 }
 
+type unaskedDatabase struct{ driver.Replicated }
+
 func TestARelayThatHasLostItsLaneUsesNoNewServer(t *testing.T) {
 	log := &grantLog{grant: 5}
-	pool := NewPool(New(Config{Catalog: &catalog.Catalog{}, Log: log, AtLevel: func(uint32) bool { return true }}))
-	batch, _ := pool.next(&lane{grant: 5})
+	tools := &catalog.Catalog{Services: map[string]*catalog.Service{"db": {Name: "db"}}}
+	drivers := map[string]driver.Driver{"db": unaskedDatabase{}}
+	pool := NewPool(New(Config{Catalog: tools, Drivers: drivers, Log: log, AtLevel: func(uint32) bool { return true }}))
+	batch, _ := pool.next(&lane{grant: 5, life: t.Context(), servers: map[string]string{}})
 	for range 2 {
-		if answer := batch.Permit(t.Context(), "the primary"); answer.Kind != driver.Done || log.asked != 1 {
+		if answer := batch.Permit(t.Context(), "db", "the primary"); answer.Kind != driver.Done || log.asked != 1 {
 			t.Fatalf("got %+v after %d questions", answer, log.asked)
 		}
 	}
 	log.grant = 6
-	if answer := batch.Permit(t.Context(), "its standby"); answer.Kind != driver.Refused {
+	if answer := batch.Permit(t.Context(), "db", "its standby"); answer.Kind != driver.Refused {
 		t.Fatalf("got %+v", answer)
 	}
 }

@@ -201,7 +201,7 @@ func (c replicatedCaller) Decide(ctx context.Context, deadline time.Time, batch 
 	w := c.world
 	w.lag(ctx, writeLag)
 	server := c.Server()
-	if answer := batch.Permits(ctx, server); answer.Kind != driver.Done {
+	if answer := batch.Permits(ctx, "store", server); answer.Kind != driver.Done {
 		w.count("database: a relay was kept from a new server")
 		return nil, answer
 	}

@@ -5859,6 +5859,7 @@ type Intents struct {
 	Intents       []*Intent              `protobuf:"bytes,5,rep,name=intents,proto3" json:"intents,omitempty"`
 	Issued        uint64                 `protobuf:"varint,6,opt,name=issued,proto3" json:"issued,omitempty"`     // the last number that has been given out
 	Awaited       []*ParticipantMark     `protobuf:"bytes,1100,rep,name=awaited,proto3" json:"awaited,omitempty"` // the participants that the relay must ask until they answer
+	Server        string                 `protobuf:"bytes,1250,opt,name=server,proto3" json:"server,omitempty"`   // the one that gave the verdict on `decided`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5940,6 +5941,13 @@ func (x *Intents) GetAwaited() []*ParticipantMark {
 		return x.Awaited
 	}
 	return nil
+}
+
+func (x *Intents) GetServer() string {
+	if x != nil {
+		return x.Server
+	}
+	return ""
 }
 
 // ParticipantMark stands for a lane's subordinates in one participant, up to an intent's.
@@ -6191,6 +6199,7 @@ type Verdicts struct {
 	Trouble       string                 `protobuf:"bytes,5,opt,name=trouble,proto3" json:"trouble,omitempty"`      // why it failed, or why the service is slow
 	Diverged      bool                   `protobuf:"varint,6,opt,name=diverged,proto3" json:"diverged,omitempty"`   // the service's history of the lane is not the log's
 	Finished      *ParticipantMark       `protobuf:"bytes,1100,opt,name=finished,proto3" json:"finished,omitempty"` // in place of verdicts: these have committed, or with `diverged` never will
+	Server        string                 `protobuf:"bytes,1250,opt,name=server,proto3" json:"server,omitempty"`     // the one that gave the verdicts
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6272,6 +6281,13 @@ func (x *Verdicts) GetFinished() *ParticipantMark {
 		return x.Finished
 	}
 	return nil
+}
+
+func (x *Verdicts) GetServer() string {
+	if x != nil {
+		return x.Server
+	}
+	return ""
 }
 
 // Steps is what a run did on the service that decides its commit, in the order in which that service must redo it.
@@ -11142,7 +11158,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04Kind\x12\b\n" +
 	"\x04LANE\x10\x00\x12\t\n" +
 	"\x05STORE\x10\x01\x12\b\n" +
-	"\x04CALL\x10\x02\"\xfe\x01\n" +
+	"\x04CALL\x10\x02\"\x97\x02\n" +
 	"\aIntents\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -11151,7 +11167,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"decided_id\x18\x04 \x01(\x06R\tdecidedId\x12-\n" +
 	"\aintents\x18\x05 \x03(\v2\x13.sluice.wire.IntentR\aintents\x12\x16\n" +
 	"\x06issued\x18\x06 \x01(\x04R\x06issued\x127\n" +
-	"\aawaited\x18\xcc\b \x03(\v2\x1c.sluice.wire.ParticipantMarkR\aawaited\"x\n" +
+	"\aawaited\x18\xcc\b \x03(\v2\x1c.sluice.wire.ParticipantMarkR\aawaited\x12\x17\n" +
+	"\x06server\x18\xe2\t \x01(\tR\x06server\"x\n" +
 	"\x0fParticipantMark\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x123\n" +
@@ -11171,7 +11188,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\adecided\x18\x03 \x01(\x04R\adecided\x12\x10\n" +
 	"\x03ids\x18\x04 \x03(\x06R\x03ids\x12\x16\n" +
-	"\x06number\x18\x05 \x01(\x04R\x06number\"\xff\x01\n" +
+	"\x06number\x18\x05 \x01(\x04R\x06number\"\x98\x02\n" +
 	"\bVerdicts\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
@@ -11179,7 +11196,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\bverdicts\x18\x04 \x03(\v2\x14.sluice.wire.VerdictR\bverdicts\x12\x18\n" +
 	"\atrouble\x18\x05 \x01(\tR\atrouble\x12\x1a\n" +
 	"\bdiverged\x18\x06 \x01(\bR\bdiverged\x129\n" +
-	"\bfinished\x18\xcc\b \x01(\v2\x1c.sluice.wire.ParticipantMarkR\bfinished\"b\n" +
+	"\bfinished\x18\xcc\b \x01(\v2\x1c.sluice.wire.ParticipantMarkR\bfinished\x12\x17\n" +
+	"\x06server\x18\xe2\t \x01(\tR\x06server\"b\n" +
 	"\x05Steps\x12'\n" +
 	"\x05steps\x18\x01 \x03(\v2\x11.sluice.wire.StepR\x05steps\x120\n" +
 	"\bkey_form\x18\xa6\t \x01(\x0e2\x14.sluice.wire.KeyFormR\akeyForm\"\xd4\x01\n" +

@@ -2589,6 +2589,7 @@ type LaneRow struct {
 	TurnAsked     uint64                `protobuf:"varint,1101,opt,name=turn_asked,json=turnAsked,proto3" json:"turn_asked,omitempty"`
 	TurnDatabases []string              `protobuf:"bytes,1102,rep,name=turn_databases,json=turnDatabases,proto3" json:"turn_databases,omitempty"`
 	Awaited       []*AwaitedParticipant `protobuf:"bytes,1103,rep,name=awaited,proto3" json:"awaited,omitempty"`
+	Server        string                `protobuf:"bytes,1250,opt,name=server,proto3" json:"server,omitempty"` // the one that gave the verdict on `decided`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2796,6 +2797,13 @@ func (x *LaneRow) GetAwaited() []*AwaitedParticipant {
 		return x.Awaited
 	}
 	return nil
+}
+
+func (x *LaneRow) GetServer() string {
+	if x != nil {
+		return x.Server
+	}
+	return ""
 }
 
 // AwaitedParticipant is a database that a lane's relay has failed to reach.
@@ -5259,7 +5267,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x04owed\x18\x05 \x03(\tR\x04owed\x12-\n" +
 	"\bdeferred\x18\x06 \x03(\v2\x11.sluice.wire.WaitR\bdeferred\x12\x1c\n" +
 	"\tset_aside\x18\xcc\b \x01(\bR\bsetAside\x12)\n" +
-	"\x04held\x18\xcd\b \x01(\v2\x14.sluice.wire.VerdictR\x04held\"\xa6\x06\n" +
+	"\x04held\x18\xcd\b \x01(\v2\x14.sluice.wire.VerdictR\x04held\"\xbf\x06\n" +
 	"\aLaneRow\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -5294,7 +5302,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"turn_asked\x18\xcd\b \x01(\x04R\tturnAsked\x12&\n" +
 	"\x0eturn_databases\x18\xce\b \x03(\tR\rturnDatabases\x12:\n" +
-	"\aawaited\x18\xcf\b \x03(\v2\x1f.sluice.wire.AwaitedParticipantR\aawaited\"\xb2\x01\n" +
+	"\aawaited\x18\xcf\b \x03(\v2\x1f.sluice.wire.AwaitedParticipantR\aawaited\x12\x17\n" +
+	"\x06server\x18\xe2\t \x01(\tR\x06server\"\xb2\x01\n" +
 	"\x12AwaitedParticipant\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x19\n" +
 	"\bsince_us\x18\x02 \x01(\x03R\asinceUs\x12\x1a\n" +

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/attempts"
@@ -95,7 +96,7 @@ func (in *Table) pushIntents(l *lane, attempts ...*attempts.Attempt) {
 	if l.Gateway == 0 || l.Stopped {
 		return
 	}
-	intents := &wire.Intents{Service: l.Service, Incarnation: l.Incarnation, Decided: l.Decided, DecidedId: l.DecidedId}
+	intents := &wire.Intents{Service: l.Service, Incarnation: l.Incarnation, Decided: l.Decided, DecidedId: l.DecidedId, Server: l.Server}
 	intents.Issued = l.Decided + uint64(len(l.intents))
 	for _, p := range l.Awaited {
 		intents.Awaited = append(intents.Awaited, &wire.ParticipantMark{Service: p.Service, Number: p.Number, ConfigurationVersion: p.ConfigurationVersion})
@@ -172,6 +173,9 @@ func (in *Table) TakeVerdicts(report *wire.Verdicts) {
 		}
 		t := l.intents[0]
 		l.Decided, l.DecidedId, l.ProgressUs, l.FailingUs = v.Number, intentID(t), in.log.ClockUs, 0
+		if l.Server != report.Server {
+			l.Server = strings.Clone(report.Server)
+		}
 		in.remove(l, t)
 		in.spendTurn(l)
 		in.noteAwaited(l, t, v)

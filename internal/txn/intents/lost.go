@@ -35,12 +35,18 @@ func (in *Table) EndLane(service string, incarnation uint64, trouble string) {
 	}
 }
 
-// Bar stops a database's lane, and so every commit that uses that database, until Unbar.
+// Bar stops a database's lane, and so every new commit that uses that database, until Unbar.
+// It also stops each lane that has an intent on its way there.
 func (in *Table) Bar(service, trouble string) {
 	l := in.lane(service)
 	l.Trouble, l.Barred = trouble, true
-	if !l.Stopped {
-		in.stopLane(l)
+	uses := func(t *attempts.Attempt) bool { return slices.Contains(t.Seal().Decider.Databases, service) }
+	for _, other := range in.allLanes() {
+		if !other.Stopped && (other.Service == service || slices.ContainsFunc(other.intents, uses)) {
+			other = in.lane(other.Service)
+			other.Trouble = trouble
+			in.stopLane(other)
+		}
 	}
 }
 

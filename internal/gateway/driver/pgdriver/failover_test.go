@@ -148,7 +148,7 @@ func TestABatchGoesOnlyToAServerThatItIsPermitted(t *testing.T) {
 	runAll(t, map[string]func(*lab){"by its relay": func(l *lab) {
 		l.start(stockSchema, stockConfig)
 		batch := l.batch(steps{l.add("stock/a", 1)})
-		batch.Permit = func(_ context.Context, server string) driver.Answer {
+		batch.Permit = func(_ context.Context, _, server string) driver.Answer {
 			return driver.Answer{Kind: driver.Refused, Reason: server}
 		}
 		if _, answer := l.request(l.driver, soon(), batch); answer.Kind != driver.Refused || answer.Reason != l.driver.Server() {

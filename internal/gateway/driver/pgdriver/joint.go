@@ -64,7 +64,24 @@ func (d *Driver) decideJointly(ctx context.Context, s *laneSession, batch *drive
 	return verdicts, driver.Answer{Kind: driver.Done}, nil
 }
 
-// newJoint leaves out the participants that have just failed to answer. Their intents are busy, and the others go on.
+// mayTry precedes each try at a batch. A lane's first batch on a server needs every participant, since only their votes show what that server has lost. Otherwise:
+//
+//	A commits in both databases, and its relay dies with them     the coordinator's standby, which lacks A, is promoted
+//	the participant is still down, so A is busy                   A is sealed again, and the participant has it twice
+func (d *Driver) mayTry(ctx context.Context, s *laneSession, batch *driver.Batch) driver.Answer {
+	for _, participant := range batch.Participants {
+		if reason := participant.(*Driver).whyAbsent(); reason != "" && s.needsEveryVote(batch) {
+			return driver.Answer{Kind: driver.Retry, Reason: reason}
+		}
+	}
+	return batch.Permits(ctx, d.service.Name, preparedOn(s.conn).server)
+}
+
+func (s *laneSession) needsEveryVote(batch *driver.Batch) bool {
+	return batch.IsFirstOn(preparedOn(s.conn).server)
+}
+
+// newJoint leaves out the participants that have just failed to answer, if it may. Their intents are busy, and the others go on.
 func (d *Driver) newJoint(s *laneSession, batch *driver.Batch, mayAge bool) *joint {
 	j := &joint{batch: batch, size: len(batch.Intents), suspicion: d.suspects.of(batch), mayAge: mayAge, token: rand.Uint64() | 1}
 	j.foregone = make([]*wire.Verdict, j.size)
@@ -73,7 +90,7 @@ func (d *Driver) newJoint(s *laneSession, batch *driver.Batch, mayAge bool) *joi
 	for _, name := range slices.Sorted(maps.Keys(batch.Participants)) {
 		participant := batch.Participants[name].(*Driver)
 		reason := participant.whyAbsent()
-		if reason == "" {
+		if reason == "" || s.needsEveryVote(batch) {
 			j.parts = append(j.parts, j.newPart(participant, s.subordinates[participant]))
 			continue
 		}
@@ -175,12 +192,20 @@ func (j *joint) recall(ctx context.Context) ([]*wire.Verdict, driver.Answer, err
 		return nil, driver.Answer{}, err
 	}
 	inEach(j.parts[1:], func(p *part) error {
-		p.finished = !p.timedOut && p.finish(ctx).Kind == driver.Done
+		p.finished = driver.Answer{Kind: driver.NoAnswer, Reason: "service " + p.driver.service.Name + " does not answer"}
+		if !p.timedOut {
+			p.finished = p.finish(ctx)
+		}
 		return nil
 	})
+	for _, p := range j.parts[1:] {
+		if p.finished.Kind != driver.Done && j.parts[0].session.needsEveryVote(j.batch) {
+			return nil, p.finished, nil
+		}
+	}
 	for i, v := range verdicts {
 		for _, name := range j.batch.Intents[i].Participants {
-			finished := func(p *part) bool { return p.driver.service.Name == name && p.finished }
+			finished := func(p *part) bool { return p.driver.service.Name == name && p.finished.Kind == driver.Done }
 			if v.Kind == wire.Verdict_ACCEPTED && !slices.ContainsFunc(j.parts, finished) {
 				v.Awaited = append(v.Awaited, name)
 			}

@@ -111,7 +111,7 @@ func (d *Driver) Decide(ctx context.Context, deadline time.Time, batch *driver.B
 		return nil, d.failed(driver.Retry, err)
 	}
 	for replaced := 0; ; {
-		if answer := batch.Permits(ctx, preparedOn(session.conn).server); answer.Kind != driver.Done {
+		if answer := d.mayTry(ctx, session, batch); answer.Kind != driver.Done {
 			d.returnSession(session)
 			return nil, answer
 		}

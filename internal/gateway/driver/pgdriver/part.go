@@ -34,8 +34,8 @@ type part struct {
 	decision *progress // the coordinator's last, or nil if it has no such row
 	opened   bool      // its session is new
 	timedOut bool
-	prepared bool // and no COMMIT has been sent to the coordinator
-	finished bool // see joint.recall
+	prepared bool          // and no COMMIT has been sent to the coordinator
+	finished driver.Answer // see joint.recall
 }
 
 func (j *joint) newPart(d *Driver, s *laneSession) *part {
@@ -114,6 +114,9 @@ func (p *part) connect(ctx context.Context) (err error) {
 		if p.session, err = p.driver.openSession(ctx, p.asLane()); err != nil {
 			return err
 		}
+	}
+	if answer := p.joint.batch.Permits(ctx, p.driver.service.Name, preparedOn(p.session.conn).server); answer.Kind != driver.Done {
+		return errors.New(answer.Reason)
 	}
 	if !p.session.rowCreated {
 		if err := createRow(ctx, p.session.conn, p.voteName()); err != nil {
