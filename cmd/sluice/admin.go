@@ -222,7 +222,7 @@ func explain(gateway string, err error) error {
 	switch s, ok := status.FromError(err); {
 	case !ok || err == nil:
 		return err
-	case s.Code() == codes.Unavailable:
+	case s.Code() == codes.Unavailable && len(s.Details()) == 0: // a gateway's own errors have details
 		return fmt.Errorf("gateway %s: %s\n--gateway takes HOST:PORT, and `sluice dev` starts a cluster to try", gateway, s.Message())
 	default:
 		return fmt.Errorf("gateway %s: %s", gateway, s.Message())
