@@ -54,7 +54,7 @@ CODES = (
 CODES += "EXTERNAL_WRITE UNAVAILABLE DENIED REFUSED_AT_COMMIT SUSPENDED FAILED FORGOTTEN".split()
 # What the workload itself asks for. Any other ending that is not to be retried is the system's doing.
 OWN_ENDINGS = re.compile(
-    r"on purpose|already in use with other input|other input|db answered (23514|23505)|venue answered 422"
+    r"on purpose|already in use with other input|other input|db2? answered (23514|23505)|venue answered 422"
     r"|denied|said no|held until the commit: call it first"
 )
 # Why a fault or an operator may park a submission. Any other cause is judged as if the workflow had failed.
@@ -62,6 +62,9 @@ PARKED_BY_FAULTS = re.compile(
     r"it has lost \d+ attempts|restored from a backup|its question changed after each|an operator has given up"
 )
 SHORT_HOLD = 6  # seconds, in the trials `holds` and `wild_waits`
+BOARD_RATE, VENUE_RATE = 30, 3  # requests a second in the trial `rates`. The venue's is for each value of "n"
+RATE_WINDOW, RATE_SLACK = 10, 1.1  # seconds. A tenth may go together, and a request may be a second on its way
+ROW_WRITES = {"pg_put", "pg_take", "pg_give", "pg_order"}
 ANY = object()
 
 
@@ -93,6 +96,11 @@ def read(folder):
 
 def of(events, kind):
     return [event for event in events if event["k"] == kind]
+
+
+def plain(tool):
+    """A tool of the second database does what its twin does in the first, on other keys."""
+    return tool.replace("pg2_", "pg_")
 
 
 class World:
@@ -128,7 +136,7 @@ class World:
     def answer(self, tool, args, told):
         """Makes a call, and returns what it must have been told."""
         key, n = args.get("key"), args.get("n")
-        match tool:
+        match plain(tool):
             case "get" | "safe_get" | "pad_get" | "count_get" | "balance" | "docs.get":
                 return self.get(key)
             case "check" | "covers":
@@ -234,6 +242,9 @@ class Check:
                 self.effects,
                 self.undo_order,
                 self.database,
+                self.two_databases,
+                self.rates,
+                self.keys,
                 self.people,
                 self.parked,
                 self.endings,
@@ -260,6 +271,10 @@ class Check:
                 self.rule("no process ends by itself", True)
                 if event["fault"] == "restart":
                     self.rule("a node ends after SIGTERM", True)
+            elif event["k"] == "in_doubt":
+                self.figures["faults beside a prepared transaction"] += 1
+            elif event["k"] == "replay":
+                self.figures["replayed"] += sum(map(int, re.findall(r"Replayed (\d+)", event["said"])))
             elif event["k"] == "died":
                 self.rule("no process ends by itself", False, event["t"], event["name"], event["said"])
 
@@ -442,7 +457,7 @@ class Check:
                 if "spoiled" in str(told):
                     self.rule("a function that raises writes nothing", False, outcome["id"])
             for (_read, _, old), (write, args, _) in zip(calls, calls[1:], strict=False):
-                if write in ("put", "safe_put", "pg_put", "docs.put") and "n" in args["value"]:
+                if plain(write) in ("put", "safe_put", "pg_put", "docs.put") and "n" in args["value"]:
                     self.rule(
                         "a step is reused only for its own input",
                         args["value"]["n"] == (old or {}).get("n", 0) + 1
@@ -633,7 +648,9 @@ class Check:
             made[effect["tool"], effect["args"]["memo"]].append(effect)
         for end in self.ends:
             calls = end["trace"]["calls"] if end.get("error") == "declined" else []
-            if any(told == "refused" or tool in ("tally", "notes", "h_get", "pg_orders") for tool, _, told in calls):
+            if any(
+                told == "refused" or plain(tool) in ("tally", "notes", "h_get", "pg_orders") for tool, _, told in calls
+            ):
                 continue
             effects = [
                 found[0]
@@ -662,6 +679,7 @@ class Check:
         tables, due, holds = self.r.state["tables"], defaultdict(Counter), set()
         for outcome in self.commits:
             for tool, args, told in outcome["result"]["calls"]:
+                tool = plain(tool)
                 if tool in ("pg_order", "pg_send"):
                     due[tool][args["memo"]] += 1
                 elif tool == "pg_put":
@@ -706,6 +724,52 @@ class Check:
                 )
                 self.figures["writes of another program"] += new["by"].startswith("outsider")
 
+    def two_databases(self):
+        """The replay shows that the rows are in both or in neither. These rules are about when they got there."""
+        tables, told = self.r.state["tables"], defaultdict(list)
+        if "at" not in tables["versions"][0]:
+            return
+        for left in of(self.r.harness, "prepared"):
+            self.rule("no transaction stays prepared", not left["names"], left)
+        for end in self.ends:
+            if "error" not in end:
+                told[end["id"]].append(end["t"])
+        for effect in of(self.r.services, "effect"):
+            if effect["tool"] in HELD:
+                told[effect["args"]["memo"].partition("#")[0]].append(effect["arrived"])
+        for row in tables["versions"] + tables["orders"]:
+            if times := told.get(row.get("by") or row["memo"].partition("#")[0]):
+                self.rule("rows are committed before anybody hears of it", row["at"] < min(times), row, min(times))
+        for outcome in self.commits:
+            calls = outcome["result"]["calls"]
+            written = {tool[:3] for tool, _, answer in calls if plain(tool) in ROW_WRITES and answer != "refused"}
+            self.figures["committed in two databases"] += len(written) == 2
+
+    def rates(self):
+        arrivals, verdicts = defaultdict(list), defaultdict(Counter)
+        for request in of(self.r.services, "request"):
+            verdicts[request["service"]][request["verdict"]] += 1
+            self.figures["answered 429"] += request["verdict"] != "taken"
+            if request["service"] == "board":
+                arrivals["board", BOARD_RATE].append(request["t"])
+            elif request["service"] == "venue" and request["n"] is not None:
+                arrivals[f"venue {request['n']}", VENUE_RATE].append(request["t"])
+        for (name, rate), times in arrivals.items():
+            times.sort()
+            most, start = max((bisect.bisect_left(times, t + RATE_WINDOW) - i, t) for i, t in enumerate(times))
+            self.rule("a configured rate is kept", most <= rate * (RATE_WINDOW + RATE_SLACK) + 1, name, most, start)
+        for service, seen in verdicts.items():
+            if seen["limit"]:
+                self.rule("429s slow a service", seen["limit"] < seen["taken"] / 4, service, seen)
+        if self.figures["answered 429"]:
+            parked = [event for event in of(self.r.harness, "parked") if "answered 429" in event["reason"]]
+            self.rule("a 429 parks nothing", not parked, parked)
+
+    def keys(self):
+        counters = self.r.state["counters"]
+        if self.r.harness[0].get("name") != "upgrade":
+            self.rule("a key is a UUID", not counters.get("uuid/false"), counters.get("uuid/false"), "are not")
+
     def people(self):
         approved, words = defaultdict(list), defaultdict(set)
         for event in self.r.harness:
@@ -727,7 +791,7 @@ class Check:
             calls = outcome["result"]["calls"]
             if any(tool == "wire" for tool, _, _ in calls):
                 self.rule("a workflow that is approved is not starved", True)
-                effects = [[tool, args] for tool, args, told in calls if tool not in READS and told != "refused"]
+                effects = [[tool, args] for tool, args, told in calls if plain(tool) not in READS and told != "refused"]
                 self.rule(
                     "nothing commits without its yes",
                     effects in approved[outcome["id"]],
@@ -778,33 +842,41 @@ class Check:
         )
 
     def endings(self):
+        """A failure names the call of `run` that it ended, which is "" for a submission, and when it was seen."""
         failures = [
-            ("submitted", o["id"], o["error"]["message"])
+            ("", float("inf"), o["id"], o["error"]["message"])
             for o in self.r.outcomes.values()
             if o.get("error", {}).get("code") == "FAILED"
         ]
-        parked = {(e["workflow"], e.get("reason", "")) for e in of(self.r.harness, "parked_submission")}
-        failures += [("submitted", id, reason) for id, reason in sorted(parked) if not PARKED_BY_FAULTS.search(reason)]
+        parked = {(e["workflow"], e.get("reason", "")): e["t"] for e in of(self.r.harness, "parked_submission")[::-1]}
+        failures += [("", t, id, reason) for (id, reason), t in parked.items() if not PARKED_BY_FAULTS.search(reason)]
         for end in self.ends:
             self.counts["a repair ends"] += bool(end.get("repairs"))
             if "error" in end and end["error"] not in ("declined", "FailedError") and not end.get("impatient"):
                 code = CODES[end["code"]] if isinstance(end.get("code"), int) else end.get("code")
                 self.figures[f"error: {code}"] += 1
                 if not end.get("retryable") and code != "DENIED":
-                    failures.append(("run", end["id"], f"{end['worker']} {end['error']} {code}: {end['message']}"))
+                    message = f"{end['worker']} {end['error']} {code}: {end['message']}"
+                    failures.append((end["call"], end["t"], end["id"], message))
         short_holds = defaultdict(set)
         for hold in of(self.r.services, "effect"):
             if hold["tool"] == "hold" and hold.get("lifetime") == SHORT_HOLD:
                 id, _, op = hold["args"]["memo"].partition("~")[0].partition("#")
                 short_holds[id].add(op)
-        for how, id, message in failures:
+        runs = defaultdict(list)
+        for run in of(self.r.clients, "returned"):
+            runs[run["id"], run["call"]].append((run["t"], run["purchases"]))
+        for call, seen, id, message in failures:
+            how = "run" if call else "submitted"
             if "approvals" in message:
                 self.rule("a workflow that is approved is not starved", False, id, message)
                 continue
             if "does not hold what Sluice committed" in message and of(self.r.harness, "recover") and how == "run":
                 continue  # docs/operations.md says that a record with something withheld is refused
             excused = re.search("h_poke|passed its deadline", message)
-            if len(short_holds[id]) > 1:  # two purchases fill half a lifetime if a decider or a write goes first
+            # Two purchases fill half a lifetime if a decider or a write goes first. The refused run was the last.
+            _, purchases = max((run for run in runs[id, call] if run[0] <= seen), default=(0, 0))
+            if 1 < purchases <= len(short_holds[id]):
                 excused = excused or re.search("too many purchases", message)
             self.figures[f"{how} ended by {excused[0]}" if excused else "ended on purpose"] += bool(
                 excused or OWN_ENDINGS.search(message)
@@ -863,6 +935,7 @@ def check_folder(folder, forge=False):
 
         for name, caught in forgeries.try_all(record, check):
             check.rule("the checker catches a forged record", caught, name)
+            check.figures["forged records"] += 1
     return {
         "trial": folder.name,
         "counts": check.counts,

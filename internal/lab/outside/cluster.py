@@ -17,6 +17,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from signal import SIGKILL, SIGSTOP
 
+from databases import SECOND, Database
+from waiting import until
+
 HERE = Path(__file__).resolve().parent
 GATEWAYS = ["g1", "g2", "g3"]
 EXT4_SHUTDOWN, WITHOUT_FLUSHING, LOOP_DEVICES = 0x8004587D, 2, 7
@@ -56,13 +59,6 @@ def post(url, body, patience=3, **headers):
         return {"failed": 0, "message": str(error)}
 
 
-def until(condition, patience, pause=0.1):
-    end = time.time() + patience
-    while not (result := condition()) and time.time() < end:
-        time.sleep(pause)
-    return result
-
-
 def remove(path):
     shutil.rmtree(path) if path.is_dir() else path.unlink(missing_ok=True)
 
@@ -72,7 +68,7 @@ def members(group):
 
 
 class Cluster:
-    def __init__(self, tools, folder, seed, words=None, power=False):
+    def __init__(self, tools, folder, seed, words=None, power=False, second_database=False, standby=None):
         self.tools, self.folder, self.seed, self.power = tools, folder, seed, power
         self.words = {
             "IDLE": "30s",
@@ -81,9 +77,13 @@ class Cluster:
             "CLAIMS": "lazy",
             "LEDGER": "exact_bounds = true, may_refuse = true",
         } | (words or {})
+        self.databases = [Database(self, "", standby)]
+        if second_database:
+            self.databases.append(Database(self, "2", standby))
+            self.words |= SECOND
         self.processes, self.commands, self.addresses, self.cuts = {}, {}, {}, {}
         self.groups, self.workers, self.lock, self.over = [], [], threading.RLock(), False
-        self.may_end, self.binary, self.env, self.headers = {"postgres"}, tools.binary, {}, {}
+        self.may_end, self.binary, self.env, self.headers = set(), tools.binary, {}, {}
         folder.mkdir(parents=True)
         self.record = open(folder / "harness.jsonl", "ab", buffering=0)
 
@@ -117,11 +117,12 @@ class Cluster:
     def services(self, path, **body):
         return post(self.address("services") + path, body, 60)
 
-    def cli(self, *args, patience=20):
+    def cli(self, *args, patience=20, env=None):
         try:
             done = subprocess.run(
                 [self.tools.binary, *map(str, args)],
                 timeout=patience,
+                env=os.environ | (env or {}),
                 text=True,
                 stdout=subprocess.PIPE,
                 stderr=subprocess.STDOUT,
@@ -131,15 +132,15 @@ class Cluster:
             return False, "no answer"
 
     def sql(self, text):
-        return subprocess.run(
-            [self.tools.postgres / "psql", "-qAtX", "-v", "ON_ERROR_STOP=1", self.database(self.address("postgres"))],
-            input=text,
-            text=True,
-            capture_output=True,
-        )
+        return self.databases[0].sql(text)
 
-    def database(self, address):
-        return f"postgres://postgres@{address}/postgres?sslmode=disable"
+    def prepared(self):
+        return [name for database in self.databases for name in database.prepared()]
+
+    def urls(self, source):
+        """The environment in which a node finds the services, each through a link of its own."""
+        databases = {f"LAB_{database.name.upper()}": database.url(source) for database in self.databases}
+        return {"LAB_URL": "http://" + self.link(source, "services")} | databases
 
     def configuration(self):
         text = (HERE / "sluice.toml").read_text()
@@ -151,9 +152,10 @@ class Cluster:
         (self.folder / "sluice.toml").write_text(self.configuration())
         self.run("network", self.tools.lab, "network", self.address("network"))
         self.run("services", self.tools.lab, "services", self.folder, self.address("services"), self.seed)
-        self.boot_postgres()
         assert until(lambda: post(self.address("network") + "/cut", {}) == {}, 30), "the network did not start"
         assert until(lambda: "records" in self.services("/state"), 30), self.tail("services")
+        for database in self.databases:
+            database.boot()
         self.boot_group(0)
         for name in GATEWAYS:
             self.run(
@@ -163,55 +165,11 @@ class Cluster:
                 self.folder / "sluice.toml",
                 "--listen",
                 self.address(name),
-                LAB_URL="http://" + self.link(name, "services"),
-                LAB_POSTGRES=self.database(self.link(name, "postgres")),
+                **self.urls(name),
             )
         for name in GATEWAYS:
             assert until(lambda: "failed" not in self.ask("GetStatus", name), 40), self.tail(name)
         threading.Thread(target=self.supervise, daemon=True).start()
-
-    def boot_postgres(self):
-        data, become = self.folder / "postgres", []
-        data.mkdir(mode=0o700)
-        if os.getuid() == 0:
-            shutil.chown(data, "postgres", "postgres")
-            become = ["setpriv", "--reuid=postgres", "--regid=postgres", "--clear-groups", "--pdeathsig=KILL"]
-        subprocess.run(
-            [
-                *become,
-                self.tools.postgres / "initdb",
-                "-NA",
-                "trust",
-                "-U",
-                "postgres",
-                "--locale=C",
-                "-E",
-                "UTF8",
-                data,
-            ],
-            check=True,
-            capture_output=True,
-            cwd="/",
-        )
-        self.run(
-            "postgres",
-            *become,
-            self.tools.postgres / "postgres",
-            "-D",
-            data,
-            "-p",
-            self.address("postgres").split(":")[1],
-            "-k",
-            "",
-            "-c",
-            "max_connections=300",
-            "-c",
-            "log_min_messages=fatal",
-            "-c",
-            "log_checkpoints=off",
-        )
-        assert until(lambda: self.sql("SELECT 1").returncode == 0, 30), self.tail("postgres")
-        assert (done := self.sql((HERE / "schema.sql").read_text())).returncode == 0, done.stderr
 
     def peers(self, source, group):
         return ",".join(f"{name[-1]}={self.link(source, name)}" for name in members(group))
@@ -264,8 +222,7 @@ class Cluster:
                 "--local",
                 "--listen",
                 self.address("local"),
-                LAB_URL="http://" + self.link("local", "services"),
-                LAB_POSTGRES=self.database(self.link("local", "postgres")),
+                **self.urls("local"),
             )
             env = {"LOCAL_GATEWAY": self.link(name, "local")}
         common = [
@@ -343,7 +300,7 @@ class Cluster:
     def signal(self, number, *names):
         for name in names:
             if process := self.processes.get(name):
-                children = glob.glob(f"/proc/{process.pid}/task/*/children") if name == "postgres" else []
+                children = glob.glob(f"/proc/{process.pid}/task/*/children") if name.startswith("postgres") else []
                 for pid in [int(pid) for file in children for pid in Path(file).read_text().split()] + [process.pid]:
                     try:
                         os.kill(pid, number)
@@ -411,10 +368,10 @@ class Cluster:
                     return members(group)[int(replica["id"]) - 1]
         return members(group)[0]
 
-    def workflow(self, id, calls, gateway=None, patience=5):
+    def workflow(self, id, calls, gateway=None, patience=5, **options):
         """Runs a workflow over plain HTTP. Returns its calls' answers and its commit's."""
         gateway, names = gateway or random.choice(GATEWAYS), {"workflow": id, "attempt": random.randrange(1, 2**31)}
-        if "failed" in (begun := self.ask("Begin", gateway, patience, **names)):
+        if "failed" in (begun := self.ask("Begin", gateway, patience, **names, **options)):
             return [], begun
         answers = [
             self.ask("Call", gateway, patience, **names, tool=tool, arguments=arguments) for tool, arguments in calls
@@ -424,7 +381,8 @@ class Cluster:
     def close(self):
         self.over = True
         self.kill(*list(self.processes))
-        for name in [name for group in range(3) for name in members(group)] + ["postgres"]:
+        hosts = [host for database in self.databases for host in database.hosts]
+        for name in [name for group in range(3) for name in members(group)] + hosts:
             if os.path.ismount(self.folder / name):
                 subprocess.run(["umount", self.folder / name])
             (self.folder / f"{name}.img").unlink(missing_ok=True)

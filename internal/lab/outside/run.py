@@ -18,6 +18,7 @@ from types import SimpleNamespace
 
 sys.dont_write_bytecode = True
 import check  # noqa: E402
+import forgeries  # noqa: E402
 import trials  # noqa: E402
 import verdicts  # noqa: E402
 
@@ -62,7 +63,7 @@ def prepare(args, out):
 def trial(tools, folder, name, seed, seconds):
     began = time.time()
     trials.run(tools, folder, name, seed, seconds)
-    result = check.check_folder(folder, forge=name == "single")
+    result = check.check_folder(folder, forge=name in forgeries.OF_TRIAL)
     print(f"== {name}, {time.time() - began:.0f} s\n{check.report(result)}", flush=True)
     return result
 

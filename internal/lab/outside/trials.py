@@ -12,8 +12,10 @@ import builds
 import corners
 import directed
 import probes
+from check import BOARD_RATE, VENUE_RATE
 from cluster import GATEWAYS, Cluster, members, remove, until
-from faults import Clocks, Gateways, OneAtATime, Replicas, Services, Starved, Workers
+from database_faults import Databases
+from faults import Clocks, Gateways, OneAtATime, Replicas, Services, Sick, Starved, Workers
 from people import People
 
 WORKERS = ["go1", "go2", "go3", "py1", "ts1"]
@@ -26,10 +28,11 @@ def load(c, rate, noise, postgres=0.15, keys=None, **mix):
     for name in WORKERS:
         c.boot_worker(name, local=name == "go3")
     keys = keys or 2 * rate
-    c.run("outsider", c.tools.lab, "outsider", c.database(c.address("postgres")), keys * 30 // 100)
+    for db in c.databases:
+        c.run("outsider" + db.number, c.tools.lab, "outsider", db.url(), keys * 30 // 100, db.suffix)
     c.people = People(c)
     c.services("/control", noise=noise)
-    c.services("/plan", keys=keys, postgres=postgres, **mix)
+    c.services("/plan", keys=keys, postgres=postgres, SecondDatabase=len(c.databases) > 1, **mix)
     set_rate(c, rate)
 
 
@@ -169,6 +172,96 @@ def database(c, seconds):
         Services(
             c, 0.005, ["kill", "kill", "pause", "end_sessions", "end_sessions", "outage", "alter", "alter"], rest=(3, 8)
         ),
+    )
+
+
+def two_databases(c, seconds):
+    """Most workflows write two databases, which fail in the middle of commits, as do gateways and leaders. In the
+    trial `folded` they make only calls that Sluice can fold.
+    """
+    unfolded = ["pg_row", "pg_order", "pg_hold", "pg_send"]
+    mix = {"without": unfolded} if c.folder.name == "folded" else {"wild": 0.15}
+    load(c, 100, 0.002, keys=400, postgres=0.8, **mix)
+    time.sleep(3)
+    in_doubt = ["kill_coordinator", "kill_both"]
+    for fault in ("resolve_by_hand", "pause_one", "kill_gateways", "kill_behind_gateways"):
+        Databases(c, [fault], rest=(4, 6)).play(time.time() + 0.1)
+    side_by_side(
+        c,
+        seconds,
+        Databases(c, ["kill", "pause", "resets", "one_way", *in_doubt, *in_doubt], rest=(2, 6)),
+        Replicas(c, 0, ["kill", "pause", "hand_around", "wipe"], rest=(6, 14)),
+        Gateways(c, ["kill", "pause", "restart", "resets", "lose_replicas"], rest=(2, 6)),
+        Workers(c, ["kill", "pause"], rest=(6, 12)),
+    )
+
+
+def failover(c, seconds):
+    """Each of two databases fails over to its synchronous standby, again and again."""
+    load(c, 80, 0.002, keys=400, postgres=0.8)
+    time.sleep(3)
+    side_by_side(
+        c,
+        seconds,
+        Databases(c, ["fail_over"], rest=(2, 5)),
+        Replicas(c, 0, ["kill", "restart"], rest=(10, 20)),
+        Gateways(c, ["kill", "restart", "pause"], rest=(4, 10)),
+    )
+
+
+def lost_commits(c, seconds):
+    """A database fails over to a standby that is behind. After a replay every rule must hold, so all that a replay
+    leaves to a person is left out: another program's writes, and statements that are not bufferable.
+    """
+    load(c, 80, 0.002, keys=400, postgres=0.8, without=["pg_hold", "pg_send"])
+    c.kill("outsider")
+    time.sleep(3)
+    side_by_side(
+        c,
+        seconds,
+        Databases(c, ["lose_commits"], rest=(4, 8)),
+        Replicas(c, 0, ["kill", "restart"], rest=(10, 20)),
+        Gateways(c, ["kill", "restart", "pause"], rest=(4, 10)),
+    )
+
+
+RATED = {
+    "[services.board]\n": f"[services.board]\nrate = {BOARD_RATE}\n",
+    "[services.venue]\n": f'[services.venue]\nrate = {{ per_second = {VENUE_RATE}, key = "{{n}}" }}\n',
+}
+
+
+def rates(c, seconds):
+    """Two services have a configured rate, and two a limit that Sluice must learn. Each is near what the load asks
+    for. Quotas run out too.
+    """
+    load(c, 60, 0.002, keys=600)
+    limits = {"post": 30, "bank": 55}
+    c.services("/control", limits=limits, metered=["board", "venue", *limits])
+    side_by_side(
+        c,
+        seconds,
+        Services(c, 0.002, ["quota"], down=["post", "bank", "board", "venue", "fax", "shop", "vault"], rest=(4, 10)),
+        added_home(c, 1, 0.4, menu=["kill"], rest=(8, 16)),
+        Replicas(c, 0, ["kill", "restart", "pause"], rest=(6, 12)),
+        Gateways(c, ["kill", "restart"], rest=(4, 10)),
+    )
+
+
+def sick(c, seconds):
+    """Nodes are alive, but hidden, starved or delayed: first one at a time, and then side by side."""
+    load(c, 100, 0.002, keys=400, postgres=0.4)
+    time.sleep(3)
+    for fault in ("delayed_gateway", "delayed_leader", "hidden_leader"):
+        Sick(c, fault).play(time.time() + 0.1)
+    gateways = Gateways(c, ["starve", "slow_links", "lose_replicas"], rest=(3, 8))
+    gateways.settle = lambda _: None  # the next falls sick while the last is still shunned
+    side_by_side(
+        c,
+        seconds,
+        Replicas(c, 0, ["hide", "starve", "slow_links"], rest=(3, 8)),
+        added_home(c, 1, 0.1, menu=["starve", "slow_links"], rest=(5, 10)),
+        gateways,
     )
 
 
@@ -465,6 +558,12 @@ TRIALS = {
     "survivor": (survivor, {}),
     "backups": (backups, {}),
     "database": (database, {"words": {"# RUNTIME": 'records = "db"'}}),
+    "two_databases": (two_databases, {"second_database": True}),
+    "folded": (two_databases, {"second_database": True}),
+    "failover": (failover, {"second_database": True, "standby": "sync"}),
+    "lost_commits": (lost_commits, {"standby": "async"}),
+    "rates": (rates, {"words": RATED}),
+    "sick": (sick, {}),
     "crowded": (crowded, {"words": {"MEMORY": "2s", "LEDGER": "exact_bounds = true, sole_writer = true"}}),
     "wild": (wild, {"words": {"LEDGER": "sole_writer = true"}}),
     "wild_database": (wild, {"words": {"# RUNTIME": 'records = "db"', "MEMORY": "2s"}}),
@@ -514,18 +613,24 @@ def owed(c):
 
 
 def drain(c):
-    c.kill("outsider")
+    c.kill("outsider", "outsider2")
     c.services("/control", noise=0, down=[])
     c.services("/plan", stop=True)
     c.people.cancelling, began = False, time.time()
     c.log("calm")
-    drained = until(lambda: not owed(c) and not time.sleep(1.5) and not owed(c), DRAIN_LIMIT, 0.5)
-    if not c.judge("everything drains", drained, owed(c)):
+
+    def quiet():
+        return not owed(c) and not time.sleep(1.5) and not owed(c)
+
+    if not c.judge("everything drains", until(quiet, DRAIN_LIMIT, 0.5), owed(c)):
         stuck = {
             method: c.ask(method) for method in ("ListWorkflows", "ListSubmissions", "ListParked", "ListLeases")
         } | {"status": c.ask("GetStatus", members=True)}
         (c.folder / "stuck.json").write_text(json.dumps(stuck, indent=1))
+        until(quiet, 2 * DRAIN_LIMIT, 0.5)  # the trial has failed, but the other rules need a record that stands still
     c.log("drained", seconds=time.time() - began)
+    until(lambda: not c.prepared(), 5)
+    c.log("prepared", names=c.prepared())
 
 
 def outcomes(c, ids, gateways):
@@ -581,7 +686,7 @@ def collect(c):
             } - ids
             ids |= fresh
     tables = {
-        table: json.loads(c.sql(f"SELECT coalesce(json_agg(t), '[]') FROM (SELECT * FROM {table} ORDER BY 1) t").stdout)
+        table: [row for db in c.databases for row in db.rows(table)]
         for table in ("versions", "registers", "stock", "orders", "sent", "holds")
     }
     shown = [

@@ -136,6 +136,9 @@ async function interpret(way, tx, job, callId = "") {
       throw new Declined(trace);
     }
   }
+  if (job.ops.some((op) => op.tool === "book")) {
+    log("returned", { id: job.id, call: callId, purchases: trace.calls.filter(([tool, , told]) => tool === "book" && told === "held").length });
+  }
   return { ...trace, t1: Date.now() / 1000 };
 }
 

@@ -227,6 +227,9 @@ async def interpret(way, job, call_id=""):
             trace["calls"].append(["child", {"id": op["child"]["id"]}, await way.submit(op["child"])])
         elif op["do"] == "fail":
             raise Declined(trace)
+    if any(op.get("tool") == "book" for op in job["ops"]):
+        purchases = sum(tool == "book" and told == "held" for tool, _, told in trace["calls"])
+        log("returned", id=job["id"], call=call_id, purchases=purchases)
     return trace | {"t1": time.time()}
 
 

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"reflect"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,6 +24,8 @@ const (
 	poorBalance  = 40
 	silence      = 2 * time.Second // longer than the time-out in sluice.toml
 )
+
+var uuid = regexp.MustCompile(`^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$`)
 
 type reply struct {
 	status int
@@ -52,6 +55,9 @@ type settings struct {
 	Refusing     []string           // the memos of calls, and the keys of writes, that are refused
 	Delay        map[string]float64 // by a call's memo or a write's key, the seconds until it takes effect
 	Stale        map[string]float64 // by a read's key, the seconds for which its answer is on its way
+	Limits       map[string]float64 // by service, the requests a second beyond which it answers 429
+	Exhausted    []string           // services whose quota is used up
+	Metered      []string           // services whose requests are noted as they arrive
 	Watched      bool               // reads are counted, and requests to store are noted as they came
 }
 
@@ -59,18 +65,20 @@ type settings struct {
 type world struct {
 	sync.Mutex
 	settings
-	log      *bufio.Writer
-	records  map[string]versioned
-	counters map[string]int
-	answers  map[string]reply
-	byMemo   map[string]*effect
-	fenced   map[string]bool
-	effects  []*effect
+	log       *bufio.Writer
+	records   map[string]versioned
+	counters  map[string]int
+	answers   map[string]reply
+	byMemo    map[string]*effect
+	fenced    map[string]bool
+	effects   []*effect
+	paidUntil map[string]float64 // by service, when its limit will have made up for the requests so far
 }
 
 func services(args []string) {
 	w := &world{log: bufio.NewWriter(must(os.Create(args[0] + "/services.jsonl"))), records: map[string]versioned{},
-		counters: map[string]int{}, answers: map[string]reply{}, byMemo: map[string]*effect{}, fenced: map[string]bool{}}
+		counters: map[string]int{}, answers: map[string]reply{}, byMemo: map[string]*effect{}, fenced: map[string]bool{},
+		paidUntil: map[string]float64{}}
 	plan := newPlanner(must(strconv.ParseUint(args[2], 10, 64)))
 	mux := http.NewServeMux()
 	locked := func(path string, handle func(body []byte) any) {
@@ -128,6 +136,9 @@ func (w *world) serve(out http.ResponseWriter, r *http.Request) {
 	sent, _ := io.ReadAll(r.Body)
 	if err := json.Unmarshal(sent, &body); err != nil && r.Method == "POST" {
 		out.WriteHeader(500)
+		return
+	}
+	if w.throttles(out, service, body) {
 		return
 	}
 	w.Lock()
@@ -225,6 +236,9 @@ func (w *world) answer(r *http.Request, service string, body object, arrived flo
 	}
 	key = service + r.Header.Get("Idempotency-Key")
 	if _, ok := w.answers[key]; !ok {
+		if service != "host" { // a function's key comes through its worker
+			w.counters["uuid/"+strconv.FormatBool(uuid.MatchString(r.Header.Get("Idempotency-Key")))]++
+		}
 		w.answers[key] = w.apply(op, body, arrived)
 	}
 	return w.answers[key]

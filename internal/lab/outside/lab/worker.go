@@ -35,6 +35,15 @@ type trace struct {
 	Groups [][2]int `json:"groups,omitempty"`
 }
 
+func (t trace) purchases() (n int) {
+	for _, call := range t.Calls {
+		if call[0] == "book" && call[2] == "held" {
+			n++
+		}
+	}
+	return n
+}
+
 type declined struct{ trace }
 
 func (declined) Error() string { return "declined on purpose" }
@@ -284,8 +293,15 @@ func worker(args []string) {
 	patient, cancel := context.WithTimeout(ctx, time.Hour)
 	defer cancel()
 	c := must(app.Start(patient, client.Config{Gateways: gateways, LocalGateway: os.Getenv("LOCAL_GATEWAY"), Name: me, Logger: slog.Default()}))
+	run := func(ctx context.Context, tx *client.Tx, j job, call string) (trace, error) {
+		t, err := interpret(ctx, tx, j, me, call)
+		if err == nil && slices.ContainsFunc(j.Ops, func(o op) bool { return o.Tool == "book" }) {
+			log.add("returned", object{"id": j.ID, "call": call, "purchases": t.purchases()})
+		}
+		return t, err
+	}
 	handler := client.Handle(func(ctx context.Context, tx *client.Tx, in input) (trace, error) {
-		return interpret(ctx, tx, in.Job, me, "")
+		return run(ctx, tx, in.Job, "")
 	})
 	must(c.Serve(ctx, map[string]client.Handler{"program": handler, "app_program": handler}, 500))
 
@@ -309,7 +325,7 @@ func worker(args []string) {
 				end["impatient"] = true
 			}
 			result, err = client.Run(limited, c, client.Workflow{ID: j.ID, Input: input{Job: j}, Scope: j.Scope, Branches: j.Branches},
-				func(ctx context.Context, tx *client.Tx) (trace, error) { return interpret(ctx, tx, j, me, call) })
+				func(ctx context.Context, tx *client.Tx) (trace, error) { return run(ctx, tx, j, call) })
 			end["attempts"], end["repairs"] = result.Attempts, result.Repairs
 		}
 		if err != nil {

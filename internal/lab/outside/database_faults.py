@@ -1,0 +1,116 @@
+"""What breaks in the databases: in the middle of a commit over two of them, and by a failover."""
+
+import random
+import time
+from signal import SIGCONT, SIGSTOP
+from typing import Any
+
+from cluster import GATEWAYS, Cluster, until
+from databases import Database
+from faults import Lane
+
+EVERY_GATEWAY = [*GATEWAYS, "local"]
+
+
+class Databases(Lane):
+    def __init__(self, cluster: Cluster, menu: list[str], **options: Any) -> None:
+        super().__init__(cluster, "databases", menu, **options)
+
+    def nodes(self) -> list[str]:
+        return [database.primary for database in self.c.databases]
+
+    def settle(self, fault: str) -> None:
+        for database in self.c.databases:
+            database.await_primary()
+            if database.replication:
+                database.await_standby()
+
+    def freeze_in_doubt(self, names: list[str]) -> bool:
+        """Freezes these processes, if it can at a moment that leaves a transaction prepared elsewhere."""
+        others = [database for database in self.c.databases if database.primary not in names]
+        for _ in range(25):
+            self.c.signal(SIGCONT, *names)
+            time.sleep(random.uniform(0.05, 0.3))
+            self.c.signal(SIGSTOP, *names)
+            if prepared := [name for database in others for name in database.prepared()]:
+                self.c.log("in_doubt", frozen=names, prepared=prepared)
+                return True
+        return False
+
+    def kill_in_doubt(self, frozen: list[str], doomed: list[str]) -> None:
+        self.freeze_in_doubt(frozen)
+        self.c.kill(*doomed)
+        time.sleep(self.rng.uniform(0, 4))
+        self.c.start(*doomed)
+
+    def kill_coordinator(self) -> None:
+        self.kill_in_doubt(names := [self.victim()], names)
+
+    def kill_both(self) -> None:
+        self.kill_in_doubt([self.victim()], self.nodes())
+
+    def kill_behind_gateways(self) -> None:
+        """The gateways wake in the middle of a commit, and one of its sessions has gone."""
+        self.kill_in_doubt(EVERY_GATEWAY, [self.victim()])
+        self.c.signal(SIGCONT, *EVERY_GATEWAY)
+
+    def kill_gateways(self) -> None:
+        self.kill_in_doubt(EVERY_GATEWAY, EVERY_GATEWAY)
+
+    def resolve_by_hand(self) -> None:
+        """No other lane may start a gateway meanwhile."""
+        in_doubt = self.freeze_in_doubt(EVERY_GATEWAY)
+        self.c.kill(*EVERY_GATEWAY)
+        time.sleep(1)
+        done, said = self.c.cli("resolve-prepared", self.c.folder / "sluice.toml", env=self.c.urls("operator"))
+        if in_doubt:
+            left = self.c.prepared()
+            self.c.judge("resolve-prepared needs no cluster", done and not left, [said, left])
+        self.c.start(*EVERY_GATEWAY)
+
+    def commits(self, database: Database) -> bool:
+        """Tries a workflow that leaves a row of its own as it was."""
+        arguments = {"key": "q1000" + database.suffix, "n": 1}
+        calls = [(f"pg{database.number}_{tool}", arguments) for tool in ("give", "take")]
+        _, last = self.c.workflow(f"probe-{random.random()}", calls, timeout_ms=5000)
+        return last.get("outcome", {}).get("state") == "COMMITTED"
+
+    def pause_one(self) -> None:
+        down, up = self.rng.sample(self.c.databases, 2)
+        self.freeze_in_doubt([self.chosen(down.primary)])
+        time.sleep(self.rng.uniform(0, 5))
+        goes_on = until(lambda: self.commits(up), 30)
+        self.c.judge("one database commits while the other is down", goes_on, [down.name, self.c.ask("GetStatus")])
+        self.c.signal(SIGCONT, down.primary)
+
+    def fail_over(self) -> None:
+        """A primary freezes with its connections open. It wakes after the promotion, and thinks that it still leads."""
+        database = self.rng.choice(self.c.databases)
+        self.freeze_in_doubt([old := self.chosen(database.primary)])
+        time.sleep(self.rng.uniform(0, 3))
+        database.promote()
+        began = time.time()
+        followed = until(lambda: self.commits(database), 30)
+        self.c.log("followed", seconds=time.time() - began)
+        self.c.judge("commits follow a failover", followed, [old, self.c.ask("GetStatus")])
+        self.c.signal(SIGCONT, old)
+        time.sleep(self.rng.uniform(1, 4))
+        database.make_standby()
+
+    def lose_commits(self) -> None:
+        """A standby that is behind is promoted, and an operator replays what it lacks."""
+        database = self.c.databases[0]
+
+        def replayed() -> bool:
+            done, said = self.c.cli("replay", "db", "--gateway", self.c.address(random.choice(GATEWAYS)), patience=60)
+            self.c.log("replay", done=done, said=said)
+            return self.commits(database)
+
+        with self.c.people.away():
+            self.c.cut(self.name, [database.standby], [database.primary])
+            time.sleep(self.rng.uniform(0.5, 3))
+            self.c.kill(self.chosen(database.primary))
+            database.promote()
+            self.c.cut(self.name)
+            self.c.judge("a replay opens the lane", until(replayed, 90, 1), self.c.ask("ListParked", limit=3))
+        database.make_standby()
