@@ -59,7 +59,13 @@ func (t *Attempt) loadCold(ctx context.Context, c *Call, position uint64) error 
 		}
 	})
 	loaded, failure := t.loadFromService(reading, c, position)
-	reply, err := t.await(wait)
+	reply, err := t.await(func() (*wire.Reply, error) {
+		reply, err := wait()
+		if reply.GetLookupExpired() { // which says nothing of the record. loadWarm renews the Lookup
+			return &wire.Reply{}, nil
+		}
+		return reply, err
+	})
 	switch {
 	case err != nil:
 		return err

@@ -81,6 +81,25 @@ func TestAColdReadThatIsAnsweredFirstDoesNotHideACommit(t *testing.T) {
 	}
 }
 
+// expiredLookups is a leader client whose StartQuery always finds its Lookup too old. Its Ask renews one, as a router's does.
+type expiredLookups struct{ LeaderClient }
+
+func (expiredLookups) StartQuery(_ context.Context, _ *wire.Query, heard func(*wire.Reply)) func() (*wire.Reply, error) {
+	reply := &wire.Reply{LookupExpired: true, Error: api.Errorf(api.Error_UNAVAILABLE, "the home has not said lately")}
+	heard(reply)
+	return func() (*wire.Reply, error) { return reply, nil }
+}
+
+// UNAVAILABLE would make the worker leave a healthy gateway, with all its workflows.
+func TestAColdReadGoesOnThoughItsLookupHasExpired(t *testing.T) {
+	r := newFollowingRace(t)
+	r.gateway.LeaderClient = expiredLookups{r.gateway.LeaderClient}
+	r.load = func(context.Context) driver.Answer { return driver.Answer{Kind: driver.Done, Value: []byte("7")} }
+	if _, answer := r.get(); answer.ValueJson != "7" {
+		t.Errorf("got %v, want the service's value", answer)
+	}
+}
+
 func TestAColdReadIsStaleThoughTheLeaderForgotAWriteBeforeItWasAsked(t *testing.T) {
 	r := newFollowingRace(t)
 	r.load = func(context.Context) driver.Answer {
