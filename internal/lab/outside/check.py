@@ -761,9 +761,10 @@ class Check:
         for service, seen in verdicts.items():
             if seen["limit"]:
                 self.rule("429s slow a service", seen["limit"] < seen["taken"] / 4, service, seen)
-        if self.figures["answered 429"]:
-            parked = [event for event in of(self.r.harness, "parked") if "answered 429" in event["reason"]]
-            self.rule("a 429 parks nothing", not parked, parked)
+        self.counts["a 429 parks nothing"] += self.figures["answered 429"]
+        for parked in of(self.r.harness, "parked"):
+            if "answered 429" in parked["reason"]:
+                self.rule("a 429 parks nothing", False, parked)
 
     def keys(self):
         counters = self.r.state["counters"]

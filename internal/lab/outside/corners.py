@@ -9,7 +9,7 @@ import shutil
 import subprocess
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import builds
@@ -17,7 +17,7 @@ from check import lines
 from cluster import GATEWAYS, members, post, until
 from faults import Gateways, OneAtATime, Replicas
 from probes import change, python, reaches, say_yes, standing, state, submit
-from verdicts import FAILED_READ, REPEATED, UNCHECKED
+from verdicts import EARLY_TURN, FAILED_READ, REPEATED, UNCHECKED
 
 RETRY_TIMEOUT, RETRY_FOR = 3, 10
 IMPATIENT = {'timeout = "1500ms"': f'timeout = "1500ms"\nretry_timeout = "{RETRY_TIMEOUT}s"'}
@@ -324,6 +324,13 @@ def withdrawn(c, _):
         c.ask("Call", "g1", 30, **names, tool="wire", arguments=change("wire", "z", id, n)[1])
         return c.ask("Commit", "g1", 30 * ATTENDED, **names, calls=2)
 
+    def finish(pending):
+        """Follows the repairs that the sales cause. It gets only one more yes, which must not be spoiled."""
+        reply = pending.result()
+        while "repair" in reply:
+            reply = quote("quote")
+        return reply
+
     def sell(n):
         began = time.time()
         _, end = c.workflow(f"sale{n}", [("put", {"key": "r1", "value": {"n": n}})], patience=30)
@@ -353,12 +360,19 @@ def withdrawn(c, _):
         approve()
         assert "repair" in second.result(), second.result()
         third = pool.submit(quote, "quote")
-        assert until(shown, 20 * ATTENDED), "the request's turn never came"
-        c.judge(REPEATED, time.time() - since > 10 * (waited - 2), [waited, "and again after", time.time() - since])
-        sale = pool.submit(sell, 4)
-        until(lambda: sale.done() or "sale4" in json.dumps(c.insist("ListWorkflows")), 3)
+        assert until(shown, 20 * ATTENDED), "the request is never shown"
+        rested = time.time() - since - waited
+        c.judge(EARLY_TURN, ATTENDED / 3 - 1 < rested < ATTENDED, ["it was shown after", rested])
+        c.judge(EARLY_TURN, (held := sell(4)) < 2, ["a sale waited for", held])
+
+        last, sales = pool.submit(finish, third), itertools.count(5)
+        while not wait([sale := pool.submit(sell, next(sales))], 2).not_done:  # the record is in use, so it must rest
+            assert time.time() - since < 20 * ATTENDED, "the request's turn never came"
+            time.sleep(0.5)
+        again = time.time() - 2 - since
+        c.judge(REPEATED, again > 10 * (waited - 2), [waited, "and again after", again])
         approve()
-        c.judge(REPEATED, state(third.result()) == "COMMITTED", third.result())
+        c.judge(REPEATED, state(last.result()) == "COMMITTED", last.result())
         sale.result()
     c.judge(FAILED_READ, history(c, "caught") == [], answers)
 
