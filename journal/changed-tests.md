@@ -286,13 +286,13 @@ Of the 1,716 Go tests at 7b7186fe, 129 names have gone:
 
 ## The last changes at level 4
 
-A reader who wrote none of them compared the texts, and broke no code on purpose. What is weaker here has not been mended.
+A reader who wrote none of them compared the texts, and broke no code on purpose. What is weaker here has not been mended, unless its row says so.
 
 | change | verdict |
 | --- | --- |
 | 03d3bd9d, parked submissions | Stricter, since no parking was judged before. Its four excuses go by the reason's words, and do not check that the cause happened |
 | 75fab7e2, the operator's cancel and the large input | As strict. A parking is recorded before the cancel, and is still judged. The input is as large |
-| 75fab7e2, too many purchases | **Weaker.** Any two holds of 6 s excuse the refusal, even from different runs, so a wrong refusal of one purchase could pass. The rule should count the purchases of the refused run |
+| 75fab7e2, too many purchases | **Weaker.** Any two holds of 6 s excuse the refusal, even from different runs, so a wrong refusal of one purchase could pass. It has since been mended: each worker records the purchases of each run, only the refused run's count, and three forged records show that |
 | the simulator's settling limit, in a687169c | At least as strict as before, since `attended + 9 * blocking` is at most `10 * attended`. **It is still weaker than 0.2.0's flat two minutes,** and it excuses the very wait of [request-waits-on-an-idle-record](bugs/request-waits-on-an-idle-record.md) |
 | `intent_that_is_turned_away_until_its_hold_grows_old` | As strict about the new rule. Both old stories keep their exact output, the first now for an unsent request. The old input has a third story, which wants the same effect sent again |
 | `steps.test.ts` | Stricter. It wants exactly the day and the id from before the pause, and adds a default that is transformed |

@@ -462,3 +462,48 @@ The waits of the first fit [request-waits-on-an-idle-record](bugs/request-waits-
 
 The three trials have 194 violations, since the rules assume a cluster that has drained. In `waits`, workflows began to commit while the check was collecting its record, so it also reports commits that did not stay, and effects without a commit.
 One of those was traced: w6525 was listed as open, and had its yes and its commit 2.7 s after the drain had been given up. The others were not traced, so these three trials do not show that every answer was right.
+
+## Those failures again
+
+The same seed ran once more, three trials at a time on four cores, after requests had been given early turns.
+
+| trial | result |
+| --- | --- |
+| `waits` | passed, and drained in 37 s |
+| `database` | passed, but drained in 141 s of the 150. It ended a steady 40 workflows a second, so that was a backlog and not a wait |
+| `operations` | "a list has at most 1000" ran out of time again |
+
+That probe's own client is what takes the time. It starts 1,020 threads, which cost it 1.4 s of CPU. Linux shares the cores among sessions, each node has a session of its own, and all trials' clients share one.
+A traced copy took 5 s beside one trial, 12 s beside two, and 24.8 s of its 25 with three busy loops in its session. There its main thread alone waited 11 s for a core. Every Begin was answered, and in the failed run the gateway logged no overload.
+The probe is unchanged. Both failures had about one and a half cores for each trial, where the check asks for six.
+
+## Two databases, failovers, rates and sick nodes
+
+The documents gained fifteen promises. Five known issues went, and no promise was withdrawn. Six trials are new. Each ran with the seed 5501 and a minute of faults.
+
+A random kill seldom meets a prepared transaction, so the faults look for one: they freeze a database or all gateways, ask `pg_prepared_xacts`, and thaw and try again until it has a row.
+PostgreSQL's commit timestamps say whether both databases had a workflow's rows before its caller or a service heard of it.
+
+| trial | commits | result |
+| --- | --- | --- |
+| `two_databases` and `failover`, together on four cores | 6,210 and 4,347, of which 3,516 wrote both | no rule broken. The cores were saturated, and the drains took 130 and 138 s |
+| `folded` | 8,758, of which 4,392 wrote both | passed |
+| `lost_commits` | 5,304, of which 465 were lost and replayed | passed |
+| `sick` | 8,896 | passed |
+| `rates` | 3,573 | **failed:** see below |
+
+**What was wrong in Sluice.**
+
+- With a home, a cold read passed on the orderer's "the home has not said lately" as `UNAVAILABLE`, so its worker left a healthy gateway. That happened seven times in half a minute of `rates`. The read now goes the warm way, which renews the Lookup.
+- In those same seconds a paused bank got no probe for 38 s, of which 29 came after its quota had been renewed. A probe's permit is given 8 s ahead, so it is lost if its caller goes away, and the pause ends after three are lost.
+  The workers' moves fit the times, but that was not proved. With no home and no fault, the probes came every 8 s. No rule judges that gap, so D11c is not checked.
+- The documents said that no effect is parked for a 429. The check's fax has no key, and its `retry_statuses` left 429 out, so a 429 parked it in doubt. That is the safe reading of such a file, and the only way to distrust a proxy's 429.
+  So the documents now give the condition, and in `rates` the fax has 429 among its `retry_statuses`. The rule is unchanged.
+
+**What was wrong in the check.** Each kept record passed once its rule was mended.
+
+- It knew a broken constraint only by the first database's name.
+- The stricter rule on too many purchases looked for a submission's runs under its caller's name. With that mended, all 19 refusals in `wild_waits` were of runs with two purchases or more.
+
+**The probe `withdrawn` pinned the old rest,** and failed, since a request on an idle record is now shown early. It now checks that early turn, and that it blocks nobody. It then keeps the record in use, and wants the same rest and the same commit after one prompt yes as before.
+This change and the fax's need a second reader.

@@ -876,7 +876,8 @@ class Check:
                 continue  # docs/operations.md says that a record with something withheld is refused
             excused = re.search("h_poke|passed its deadline", message)
             # Two purchases fill half a lifetime if a decider or a write goes first. The refused run was the last.
-            _, purchases = max((run for run in runs[id, call] if run[0] <= seen), default=(0, 0))
+            caller = "" if self.begins.get(call, {}).get("submit") else call
+            _, purchases = max((run for run in runs[id, caller] if run[0] <= seen), default=(0, 0))
             if 1 < purchases <= len(short_holds[id]):
                 excused = excused or re.search("too many purchases", message)
             self.figures[f"{how} ended by {excused[0]}" if excused else "ended on purpose"] += bool(

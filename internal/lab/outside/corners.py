@@ -9,7 +9,7 @@ import shutil
 import subprocess
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import builds
@@ -366,7 +366,7 @@ def withdrawn(c, _):
         c.judge(EARLY_TURN, (held := sell(4)) < 2, ["a sale waited for", held])
 
         last, sales = pool.submit(finish, third), itertools.count(5)
-        while not wait([sale := pool.submit(sell, next(sales))], 2).not_done:  # the record is in use, so it must rest
+        while until((sale := pool.submit(sell, next(sales))).done, 2):  # the record is in use, so it must rest
             assert time.time() - since < 20 * ATTENDED, "the request's turn never came"
             time.sleep(0.5)
         again = time.time() - 2 - since
