@@ -30,3 +30,22 @@ What is left is the worker's round trip, one round of consensus with its two hop
 | to have the leader forward a verdict before it is logged | it gains less than the watch, and a waiting seal would have to be replaced (I6) |
 | to send an intent to the database before it is on a majority | the database could then commit what the log has lost |
 | to block on the row's lock in place of loading it again | the row is not locked until its batch starts, and the watcher's lock would make the next batch find it busy |
+
+## Under load, declines took the turn
+
+On 32 cores the top manifest's queue still grew at six tenths of `real-day.toml`, so a loaded turn was far above 15.5 ms. We first blamed CPU, and then unfolded rehearsals. Folding those gained nothing.
+
+A small load showed the cause: 230 workflows a second, with both popular rows at their full rates, and a stamp on every intent, verdict, repair and batch. It had two faults, both in the 2% of workflows that decline.
+
+- **A quarter of the batches were in the ledger's lane.** A decline rehearses its charge, and only reads the inventory, so it needed the ledger as its coordinator. Every workflow with a choice then followed it there, until one needed the inventory.
+  Each change of turn drained a lane and cost a round of consensus. But a rehearsal is rolled back, and never prepared, so any of a decline's databases can coordinate it.
+- **A decline on the top manifest was repaired up to 105 times.** It only reads, so it passed the gate, where the waiting overwrites have only claims to read. Each of their commits made it stale again. It now waits for those that are older.
+
+| one run each, with a round trip of 2 ms | before, on five busy cores | after, on nine |
+| --- | --- | --- |
+| batches in the ledger's lane | 232 of 986 | 0 of 1,185 |
+| most repairs of one decline | 105 | 2 |
+| repairs for each `ship-split` | 1.64 | 1.04 |
+| its median wait, ms | 2,740 | 169 |
+
+The counts do not depend on the cores, but the wait does. The two changes were not timed apart. A turn is now 22 ms there: 14 for the batch, and 8 from its end, through the log, to the next.

@@ -270,7 +270,7 @@ func (t *Attempt) nameDecider(seal *wire.Seal, calls []*Call, steps *wire.Steps)
 	seal.Decider = &wire.Decider{Kind: wire.Decider_STORE, Service: service.Name, Steps: encode(steps)}
 	if service.HasLane {
 		seal.Decider.Kind = wire.Decider_LANE
-		t.nameDatabases(seal.Decider, calls)
+		t.nameDatabases(seal, calls)
 	}
 }
 

@@ -23,7 +23,9 @@ const (
 )
 
 // nameDatabases makes a decider a joint one, if its steps' calls use several databases.
-func (t *Attempt) nameDatabases(decider *wire.Decider, calls []*Call) {
+// A decline's writes are only rehearsed, so any of its databases will do.
+func (t *Attempt) nameDatabases(seal *wire.Seal, calls []*Call) {
+	decider := seal.Decider
 	if !slices.ContainsFunc(calls, func(c *Call) bool { return c.Tool.Service.Name != decider.Service }) {
 		return
 	}
@@ -33,7 +35,7 @@ func (t *Attempt) nameDatabases(decider *wire.Decider, calls []*Call) {
 	}
 	most := slices.Max(slices.Collect(maps.Values(needs)))
 	decider.Databases = slices.Sorted(maps.Keys(needs))
-	decider.Coordinators = slices.DeleteFunc(slices.Clone(decider.Databases), func(name string) bool { return needs[name] < most })
+	decider.Coordinators = slices.DeleteFunc(slices.Clone(decider.Databases), func(name string) bool { return needs[name] < most && seal.Decline == nil })
 	decider.Service = decider.Coordinators[0]
 }
 

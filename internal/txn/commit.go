@@ -55,6 +55,11 @@ func (m *Machine) decide(t *attempts.Attempt, gateway uint64, seal *wire.Seal, m
 		return nil, o
 	}
 	repair, valid := m.validate(t, seal)
+	if !valid && !m.repairsReadersAtOnce() {
+		if o := m.claims.AwaitOverwrites(t, seal); o != nil {
+			return nil, o
+		}
+	}
 	switch {
 	case !valid && mayRepair:
 		return m.sendToRepair(t, seal, repair), nil

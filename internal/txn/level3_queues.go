@@ -28,3 +28,6 @@ func (m *Machine) shed(t *attempts.Attempt, decider *wire.Decider) *api.Error {
 	}
 	return err
 }
+
+// repairsReadersAtOnce is the rule of level 3, at which a stale reader does not wait for the overwrites that are queued before it.
+func (m *Machine) repairsReadersAtOnce() bool { return m.refusesWithoutCalling() }

@@ -48,6 +48,26 @@ func (c *Table) MostCrowded(seal *wire.Seal) (resource string, seals int) {
 	return resource, seals
 }
 
+// AwaitOverwrites returns what a stale seal waits for if it only reads a record that older seals are queued to overwrite.
+// Each of those would make its repair stale again.
+func (c *Table) AwaitOverwrites(t *attempts.Attempt, seal *wire.Seal) (o *Blocker) {
+	for _, a := range seal.Records {
+		queue := c.sealQueues[a.Base.Resource]
+		if queue == nil || !record.Exact(a.Ops) || overwrites(a) {
+			continue
+		}
+		queue.DescendLessOrEqual(Waiter{Attempt: t}, func(last Waiter) bool {
+			o = &Blocker{Resource: a.Base.Resource, Holder: last.Attempt, AtGate: true}
+			return false
+		})
+		if o != nil {
+			c.Claim(t, o.Resource, frontier.Read)
+			return o
+		}
+	}
+	return nil
+}
+
 // Follows reports whether a wait is for the seals, the debits or the reads before it, and so names no holder.
 func Follows(w *wire.Wait) bool { return w.AtGate && w.Holder == 0 || w.Behind || w.InReadQueue }
 
