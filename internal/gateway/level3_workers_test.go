@@ -14,7 +14,7 @@ func TestAnInputInTheShapeOfTheUnsetListOutlivesAnUpgrade(t *testing.T) {
 		lease, err := r.gateway.Grant(r.Context(), "worker", "")
 		r.must(err)
 		take := &api.Take{Lease: lease.Id, Names: []string{"job"}, Offers: []*api.Offer{{}}, ReadsUnset: true}
-		_, err = r.gateway.Take(r.Context(), take, "")
+		_, err = r.gateway.Take(r.Context(), take, "", 0)
 		r.must(err)
 
 		// This leaves in the log what a gateway left there at level 2: the input as it was given, and a digest of all of it.
@@ -26,7 +26,7 @@ func TestAnInputInTheShapeOfTheUnsetListOutlivesAnUpgrade(t *testing.T) {
 		r.must(err)
 
 		take.Slots = 1
-		assignments, err := r.gateway.Take(r.Context(), take, "")
+		assignments, err := r.gateway.Take(r.Context(), take, "", 0)
 		r.must(err)
 		given := assignments[0]
 		r.want("the input", given.InputJson+given.UnsetJson, input)

@@ -241,7 +241,8 @@ func (g *Gateway) checkBeforeRelease(ctx context.Context, r *api.Release) error 
 }
 
 // Take offers workflows by name, and waits for some that are due. The names and the ids start with owner.
-func (g *Gateway) Take(ctx context.Context, r *api.Take, owner string) ([]*api.Assignment, error) {
+// Unless most is 0, no more than that are newly granted.
+func (g *Gateway) Take(ctx context.Context, r *api.Take, owner string, most int) ([]*api.Assignment, error) {
 	if len(r.Names) > maxOfferedNames {
 		return nil, api.Errorf(api.Error_TOO_LARGE, "a worker may offer %d workflows at most", maxOfferedNames)
 	}
@@ -255,7 +256,7 @@ func (g *Gateway) Take(ctx context.Context, r *api.Take, owner string) ([]*api.A
 	}
 	logged := proto.CloneOf(r)
 	logged.ReadsUnset = false // which is this gateway's business
-	take := &wire.Take{Request: logged, Owner: owner, TimeoutUs: g.Catalog().Runtime.Timeout.Microseconds()}
+	take := &wire.Take{Request: logged, Owner: owner, Most: uint32(most), TimeoutUs: g.Catalog().Runtime.Timeout.Microseconds()}
 	reply, err := g.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_Take{Take: take}})
 	if reply.GetError() != nil {
 		return nil, reply.Error

@@ -106,7 +106,7 @@ func (w *world) takeSubmissions(worker string, a arguments) {
 	take.Offers = []*api.Offer{{
 		Schema: uint64(w.number(a.named["schema"])), Tries: uint32(w.number(a.named["tries"])), Branches: uint32(w.number(a.named["branches"])),
 	}}
-	w.log(1, &wire.Command{Body: &wire.Command_Take{Take: &wire.Take{Request: take, TimeoutUs: w.duration(cmp.Or(a.named["timeout"], "5m")).Microseconds()}}}, func(r *wire.Reply) {
+	w.log(1, &wire.Command{Body: &wire.Command_Take{Take: &wire.Take{Request: take, Most: uint32(w.number(a.named["most"])), TimeoutUs: w.duration(cmp.Or(a.named["timeout"], "5m")).Microseconds()}}}, func(r *wire.Reply) {
 		if len(r.Assignments) == 0 || a.named["is"] == "deaf" {
 			return
 		}
@@ -121,7 +121,9 @@ func (w *world) takeSubmissions(worker string, a arguments) {
 			w.printf("%s", text)
 			k.heard, k.grants[given.Workflow] = given.Grant, given.Grant
 		}
-		w.takeSubmissions(worker, a)
+		if a.named["most"] == "" { // or its gateway holds the next Take back
+			w.takeSubmissions(worker, a)
+		}
 	})
 }
 

@@ -32,10 +32,12 @@ type Controller struct {
 	arrived, admitted int
 	busy              time.Duration
 
-	limited bool
-	needed  time.Duration // when the limit was set, or last refused a Begin
-	permits float64
-	queue   queue
+	limited   bool
+	needed    time.Duration // when the limit was set, or last refused a Begin
+	permits   float64
+	turns     int // admissions under a limit, ever
+	queue     queue
+	submitted submitted
 }
 
 // Observe takes the delay of a probe. Probes go one at a time.
@@ -59,7 +61,7 @@ func (c *Controller) Congested() bool { return c.limit.load(c.limit.mean) > lowL
 func (c *Controller) Busy() bool { return c.limited || c.limit.mean-c.limit.base > tolerated }
 
 // Waiting is how many Begins have no answer yet.
-func (c *Controller) Waiting() int { return len(c.queue.waiting) }
+func (c *Controller) Waiting() int { return len(c.queue.waiting) + len(c.submitted.waiting) }
 
 // Begin calls decide once: at once if there is no limit, and otherwise from a Tick, within about maxWait.
 func (c *Controller) Begin(now time.Duration, workflow string, decide Decide) {
@@ -73,6 +75,25 @@ func (c *Controller) Begin(now time.Duration, workflow string, decide Decide) {
 	if c.queue.add(now, workflow, over, decide) {
 		c.arrived++
 	}
+}
+
+// BeginSubmitted is Begin for a workflow that a Take was granted. It may wait for up to maxHint.
+func (c *Controller) BeginSubmitted(now time.Duration, workflow string, decide Decide) {
+	if !c.limited {
+		c.Begin(now, workflow, decide)
+		return
+	}
+	c.arrived++
+	c.submitted.waiting = append(c.submitted.waiting, begin{sent: now, decide: decide})
+}
+
+// Take calls allow once: at once if there is no limit, and otherwise from a Tick, when more submitted workflows can begin soon.
+func (c *Controller) Take(allow Allow) {
+	if !c.limited {
+		allow(0)
+		return
+	}
+	c.submitted.takes = append(c.submitted.takes, allow)
 }
 
 // Tick sets or lifts the limit, and answers Begins. open counts the admitted attempts that make work.
@@ -122,12 +143,28 @@ func (c *Controller) ration(now, elapsed time.Duration, open int) {
 	c.permits = min(c.permits+rate*elapsed.Seconds(), 1+rate*maxWait.Seconds())
 	c.admitted = min(max(int(c.permits), c.mayBeOpen(now)-open), c.Waiting())
 	c.permits = max(0, c.permits-float64(c.admitted))
-	c.queue.admit(c.admitted, elapsed)
+	c.admit(c.admitted, elapsed)
 	if c.queue.refuseOverdue(now, c.limit.admitted.value()) {
 		c.needed = now
+	}
+	c.submitted.refuseOverdue(now)
+	if c.submitted.longestWait(now) >= maxWait {
+		c.needed = now
+	} else {
+		c.submitted.supply(oversupply*max(rate*elapsed.Seconds(), float64(c.admitted), 1), rate*maxWait.Seconds())
 	}
 	// After maxHint, every workflow that was refused has come back or has given up.
 	if c.Waiting() == 0 && now-c.needed > maxHint {
 		c.limited, c.permits, c.queue = false, 0, queue{}
+		c.submitted.lift()
 	}
+}
+
+// admit admits n of the Begins that wait. Direct and submitted workflows take turns, so that a flood of one kind does not shut out the other.
+func (c *Controller) admit(n int, elapsed time.Duration) {
+	half := (c.turns+n)/2 - c.turns/2
+	c.turns += n
+	direct := min(len(c.queue.waiting), max(half, n-len(c.submitted.waiting)))
+	c.queue.admit(direct, elapsed)
+	c.submitted.admit(n - direct)
 }

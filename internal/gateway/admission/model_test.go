@@ -28,6 +28,10 @@ type model struct {
 	stalled func(now time.Duration) bool          // the server does nothing
 	held    func(now time.Duration) bool          // a service answers nobody
 
+	workers   int                             // that take submitted workflows
+	submitted func(now time.Duration) float64 // likewise a share of capacity; may be nil
+	backlog   int
+
 	random      *rand.Rand
 	now         time.Duration
 	due         map[time.Duration][]func()
@@ -51,6 +55,7 @@ type trip struct {
 // tally is one second.
 type tally struct {
 	committed, refusals, newcomersRefused int
+	submitted                             int           // that began
 	queued                                int           // Begins that had to wait for their answer
 	delay                                 time.Duration // of its slowest probe
 	kept                                  time.Duration // the longest that one who was let in had been kept out
@@ -71,11 +76,17 @@ func (m *model) run(seed uint64) {
 		m.probe(g)
 		m.tick(g)
 	}
-	arrival, id := 0.0, 0
+	for range m.workers {
+		m.keepTaking()
+	}
+	arrival, submission, id := 0.0, 0.0, 0
 	for m.now = 0; m.now < m.length; m.now += ms {
 		for ; arrival < m.now.Seconds(); arrival += m.random.ExpFloat64() / (m.capacity * m.offered(m.now)) {
 			id++
 			m.begin(m.random.IntN(m.gateways), strconv.Itoa(id), m.now)
+		}
+		for ; m.submitted != nil && submission < m.now.Seconds(); submission += 1 / (m.capacity * m.submitted(m.now)) {
+			m.backlog++
 		}
 		for _, do := range m.due[m.now] {
 			do()
@@ -174,6 +185,7 @@ func (m *model) over(from, to int) (sum tally) {
 		sum.refusals += s.refusals
 		sum.newcomersRefused += s.newcomersRefused
 		sum.queued += s.queued
+		sum.submitted += s.submitted
 		sum.delay, sum.kept = max(sum.delay, s.delay), max(sum.kept, s.kept)
 	}
 	return sum

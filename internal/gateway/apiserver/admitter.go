@@ -27,10 +27,14 @@ type admitter struct {
 
 // admit calls decide once, with nil or a refusal. It does so before it returns unless the gateway is overloaded.
 // decide runs under the admitter's lock, and must not block.
-func (d *admitter) admit(workflow string, decide func(refusal *api.Error)) {
+func (d *admitter) admit(r *api.BeginRequest, decide func(refusal *api.Error)) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.rules.Begin(time.Since(d.started), workflow, func(retryAfter time.Duration) {
+	begin := d.rules.Begin
+	if r.Grant != 0 {
+		begin = d.rules.BeginSubmitted
+	}
+	begin(time.Since(d.started), r.Workflow, func(retryAfter time.Duration) {
 		if retryAfter == 0 {
 			decide(nil)
 			return
@@ -39,6 +43,15 @@ func (d *admitter) admit(workflow string, decide func(refusal *api.Error)) {
 		refusal.RetryAfterMs = uint32(retryAfter.Milliseconds())
 		decide(refusal)
 	})
+}
+
+// take yields how many workflows a Take may be granted, or 0 for any number, once it may be logged.
+func (d *admitter) take() <-chan int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	allowed := make(chan int, 1)
+	d.rules.Take(func(most int) { allowed <- most })
+	return allowed
 }
 
 // limit is how many Begins a second are admitted, or 0 if all are.

@@ -108,7 +108,7 @@ func (d *session) reserve(r *api.BeginRequest, decide func(refusal error)) {
 		decide(nil)
 		return
 	}
-	d.admitter.admit(r.Workflow, func(refusal *api.Error) {
+	d.admitter.admit(r, func(refusal *api.Error) {
 		if refusal == nil {
 			decide(nil)
 			return

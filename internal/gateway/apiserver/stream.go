@@ -41,6 +41,8 @@ type stream struct {
 	old     oldWorker
 	// These count requests that are not answered yet.
 	takes, heartbeats atomic.Int32
+	// replaceTake ends the wait of the latest Take for admission control.
+	replaceTake atomic.Pointer[context.CancelFunc]
 
 	out     sync.Mutex
 	ready   []*api.Response

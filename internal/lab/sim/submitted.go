@@ -207,7 +207,7 @@ func (k *worker) keepTaking() {
 		take := &api.Take{Lease: k.lease, Names: []string{workflowName}, Slots: k.world.plan.Submitted.Slots, After: heard}
 		take.Offers = []*api.Offer{wire.Copy(offer)}
 		r := k.insist(func(d *session) response {
-			assignments, err := d.gateway.Take(d.ctx, take, "")
+			assignments, err := d.gateway.Take(d.ctx, take, "", int(take.After%3)) // as if admission control sometimes had a limit
 			return respond(response{assignments: assignments}, err)
 		})
 		if r.err != nil {

@@ -5708,6 +5708,7 @@ type Take struct {
 	Request       *api.Take              `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	Owner         string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`                           // as in Grant
 	TimeoutUs     int64                  `protobuf:"varint,3,opt,name=timeout_us,json=timeoutUs,proto3" json:"timeout_us,omitempty"` // of an attempt that names none
+	Most          uint32                 `protobuf:"varint,1145,opt,name=most,proto3" json:"most,omitempty"`                         // the new grants that admission control allows it, or 0 for any number
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5759,6 +5760,13 @@ func (x *Take) GetOwner() string {
 func (x *Take) GetTimeoutUs() int64 {
 	if x != nil {
 		return x.TimeoutUs
+	}
+	return 0
+}
+
+func (x *Take) GetMost() uint32 {
+	if x != nil {
+		return x.Most
 	}
 	return 0
 }
@@ -11142,12 +11150,13 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"opaqueRead\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12+\n" +
 	"\x06result\x18\x04 \x01(\v2\x13.sluice.wire.ResultR\x06result\x12 \n" +
-	"\vprovisional\x18\x05 \x01(\bR\vprovisional\"f\n" +
+	"\vprovisional\x18\x05 \x01(\bR\vprovisional\"{\n" +
 	"\x04Take\x12)\n" +
 	"\arequest\x18\x01 \x01(\v2\x0f.sluice.v1.TakeR\arequest\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1d\n" +
 	"\n" +
-	"timeout_us\x18\x03 \x01(\x03R\ttimeoutUs\"\xe8\x01\n" +
+	"timeout_us\x18\x03 \x01(\x03R\ttimeoutUs\x12\x13\n" +
+	"\x04most\x18\xf9\b \x01(\rR\x04most\"\xe8\x01\n" +
 	"\aDecider\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.sluice.wire.Decider.KindR\x04kind\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x14\n" +

@@ -6261,6 +6261,13 @@ func (m *Take) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Most != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Most))
+		i--
+		dAtA[i] = 0x47
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.TimeoutUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeoutUs))
 		i--
@@ -13846,6 +13853,9 @@ func (m *Take) SizeVT() (n int) {
 	}
 	if m.TimeoutUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeoutUs))
+	}
+	if m.Most != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Most))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -29976,6 +29986,25 @@ func (m *Take) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimeoutUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1145:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Most", wireType)
+			}
+			m.Most = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Most |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1327,6 +1327,7 @@ type TakerRow struct {
 	Since         uint64                 `protobuf:"varint,5,opt,name=since,proto3" json:"since,omitempty"`  // the position from which it has
 	LastGrant     uint64                 `protobuf:"varint,6,opt,name=last_grant,json=lastGrant,proto3" json:"last_grant,omitempty"`
 	TimeoutUs     int64                  `protobuf:"varint,7,opt,name=timeout_us,json=timeoutUs,proto3" json:"timeout_us,omitempty"` // as in Take
+	Most          uint32                 `protobuf:"varint,1145,opt,name=most,proto3" json:"most,omitempty"`                         // likewise
 	Offers        []*api.Offer           `protobuf:"bytes,1040,rep,name=offers,proto3" json:"offers,omitempty"`                      // one for each name. There are none if its last Take came before level 4
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1407,6 +1408,13 @@ func (x *TakerRow) GetLastGrant() uint64 {
 func (x *TakerRow) GetTimeoutUs() int64 {
 	if x != nil {
 		return x.TimeoutUs
+	}
+	return 0
+}
+
+func (x *TakerRow) GetMost() uint32 {
+	if x != nil {
+		return x.Most
 	}
 	return 0
 }
@@ -5159,7 +5167,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x0edrops_steps_of\x18\x94\b \x01(\x04R\fdropsStepsOf\"<\n" +
 	"\x06Waiter\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x12\x18\n" +
-	"\acommand\x18\x02 \x01(\x04R\acommand\"\xf8\x01\n" +
+	"\acommand\x18\x02 \x01(\x04R\acommand\"\x8d\x02\n" +
 	"\bTakerRow\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12\x14\n" +
@@ -5169,7 +5177,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"last_grant\x18\x06 \x01(\x04R\tlastGrant\x12\x1d\n" +
 	"\n" +
-	"timeout_us\x18\a \x01(\x03R\ttimeoutUs\x12)\n" +
+	"timeout_us\x18\a \x01(\x03R\ttimeoutUs\x12\x13\n" +
+	"\x04most\x18\xf9\b \x01(\rR\x04most\x12)\n" +
 	"\x06offers\x18\x90\b \x03(\v2\x10.sluice.v1.OfferR\x06offers\"%\n" +
 	"\x0fWorkflowNameRow\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\xd0\x01\n" +

@@ -132,6 +132,9 @@ func (s *Table) Take(take *wire.Take, waiter *wire.Waiter) *wire.Reply {
 	}
 	s.setOffers(taker, r)
 	taker.Lease, taker.TimeoutUs = r.Lease, take.TimeoutUs
+	if s.boundsTakes() {
+		taker.Most = take.Most
+	}
 	if s.retold[take.Owner] > maxRetold && taker.LastGrant > r.After && len(s.holding(r.Lease).rows) > 0 {
 		if r.Slots == 0 {
 			return cluster.Failure(api.Error_OVERLOADED, "too many of this caller's workers are asking for their grants at once")
@@ -370,6 +373,9 @@ func (s *Table) grantDue(r *batch, q *queue, trees ...*btree.BTreeG[*Row]) {
 // a workflow that kills its worker would be run beside the same harmless ones each time, and they would all be parked.
 func (s *Table) hasRoom(r *batch, taker *wire.TakerRow, row *Row) bool {
 	if len(row.HandedBackBy) > 0 && !mayFit(row, offerOf(taker, row.Name).GetSchema()) {
+		return false
+	}
+	if taker.Most != 0 && len(r.grants[taker]) >= int(taker.Most) {
 		return false
 	}
 	h := s.holding(taker.Lease)

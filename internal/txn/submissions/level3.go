@@ -10,6 +10,9 @@ import (
 // keepsOffers is false at level 3, where a replica of 0.2.0 would store a Take without them.
 func (s *Table) keepsOffers() bool { return s.log.Level() >= 4 }
 
+// boundsTakes is false at level 3, where a replica of 0.2.0 would grant a Take all that its worker has slots for.
+func (s *Table) boundsTakes() bool { return s.log.Level() >= 4 }
+
 // goesByTimeOfDay is true at level 3, whose due times are times of day.
 func (s *Table) goesByTimeOfDay() bool { return s.log.Level() == 3 }
 
