@@ -72,3 +72,33 @@ The serial order cannot express that, so those seeds change no configuration, an
 `checkNothingIsLeft` in `internal/txn` now allows the tail's rows, as it does outcomes. It still refuses the row of an open loss. `TestTheTailIsBoundedAndKnowsWhatItHasForgotten` checks that the pages go in time.
 
 The scripts in which a stopped lane refuses a run now also show "retry after 2000 ms".
+
+## The attempt to break it
+
+Twelve Python clients moved money within and between two databases, on real processes. Each run compared the clients' answers with every entry, balance and shipment.
+A standby was cut off for 2 s and promoted, while its primary was killed or went on committing. Some runs also killed both gateways, or killed one during the replay, or failed over again during it.
+There were seven runs before the fixes below, and eight after. No lost workflow went unnamed, and none was applied twice. Twelve runs ended with every row right.
+The two second failovers left 38 and 40 lost replays to a person. One of four runs whose old primary went on committing left three workflows in doubt, two of them half-applied.
+
+So random faults found no wrong answer. Reading found three, which `internal/node/lost_halves_test.go` then showed on real servers.
+
+| what happened | why | the rule now |
+| --- | --- | --- |
+| The same five units were sold twice | A lane's count shows only that lane's losses, and the audit raced the other lanes. Even a logged loss stopped no intent that was already in another lane | A relay audits each server before its lane uses it, a participant's too. A loss stops every lane that has an intent for that database |
+| A workflow committed with no row in either database | Its verdict was held for a participant, so the tail lacked it. The coordinator lost it, `Finish` rolled the subordinate back, and the log took that for "finished" | The relay also checks that the coordinator still has the number. Verdicts that reach the tail late cause another audit |
+| A participant's half was applied again | The coordinator lost a batch that was not yet logged. The participant was down too, so the new server answered "busy", and the workflow was sealed again | The log remembers which server gave a lane's last verdict. The first batch on any other needs every participant's vote. That workflow is now parked in doubt |
+
+The first did not show with 100 buyers and an undisturbed audit, so its test delays the audit. The last takes one zone that has both primaries and the relay.
+For that we first meant to forbid "busy" for every intent that a relay inherits. But the loss of a gateway and a participant would then hold up the coordinator's own workflows.
+They now wait for a silent participant only if a joint intent is in the lane's first batch on a server.
+
+There was also a false alarm. A write to a collection that had since been renamed was charged to every database of its workflow, so one that had only been read seemed to have lost it, and was stopped.
+Such an entry now counts in a participant only if that has lost something else. If it has lost nothing else, its vote stops the lane at the next joint intent, but nobody is named.
+
+A participant's `url` that named an empty database stopped its commits. With the old `url` back, the replay found all 34 workflows and repeated none.
+
+The second reading of the tests:
+
+- `checkNothingIsLeft` had become looser than it needed to be. The scripts now run on for a second beyond the tail's day, and only the tail's single row may be left.
+- The simulator's two changes are sound. With changes of configuration put back, 5 of 250 seeds failed, each on a commit that was rightly kept back.
+  A request cannot outlive its server's connection, and the rule that seed 17000000001864 found has its own tests. But those seeds have one database, which is why they missed all of the above. That gap remains.

@@ -118,3 +118,20 @@ the relay saw that write fail, rightly rolled the participant back, and left not
 - If a trigger, a key or a statement connects two workflows of which one passes the other, their epochs may not be in their serial order.
 - A workflow that declines after reading its own writes, over several databases, has a batch to itself.
 - A database cannot share a workflow with a deciding call or a deciding store, even if it is only read.
+
+## The attempt to break it
+
+Twelve Python clients moved money over every subset of three servers, in all directions, and a quarter of the joint workflows only read one of their databases. In four runs of 70 s, a gateway or a database was killed or paused every two seconds or so,
+or `sluice resolve-prepared` ran beside the load. Two runs had a deferred trigger that refuses in one database, and a trigger that refuses or notifies in another. One had `max_prepared_transactions = 1`.
+All 18,509 commits had their entries, balances and shipments. No refused workflow left a row, and nothing was parked or left prepared.
+
+| also tried | result |
+| --- | --- |
+| 90 pairs that each read one database and write the other, through a row, an absent row or SQL | no write skew |
+| a restore of Sluice with a transaction prepared, and either database down | the gateways committed it, and the workflow was parked in doubt |
+| `config apply` drops either database at that moment | refused. With `--park-unroutable` the transaction stays prepared, and `sluice status` no longer shows it. Only `resolve-prepared` on the old file ends it, as the manual now says |
+| a workflow needs more prepared transactions than its server allows | each attempt aborts after `retry_timeout`, with PostgreSQL's words. `tools check` does not foresee it |
+| two services name one database | different rows commit together. A workflow that uses one row through both waits for itself until `retry_timeout`, and blames "another program". `tools check` says nothing |
+| a database loses its half | [three wrong answers](lost-commits.md#the-attempt-to-break-it), now mended |
+
+On a second reading, `TestADatabaseGoesDownInTheMiddleOfACommit` is as strict as it was. Both old cases keep every check of safety, and the status is checked where a transaction must be left.
