@@ -82,6 +82,8 @@ type Service struct {
 	MaxBacklog  int // effects owed
 	DrainRate   int // how many jobs a second its queue may send beyond the effects that arrive; 0 to go by how it filled
 	Rate        Rate
+	// ShortestHold is the least lifetime among the holds of its purchases, or 0 if it has none.
+	ShortestHold time.Duration
 
 	Timeout      time.Duration // of one request
 	RetryTimeout time.Duration // how long a read is retried
@@ -293,6 +295,7 @@ func (c *Catalog) Settings() *wire.Settings {
 			Concurrency:   uint32(service.Concurrency),
 			MaxBacklog:    uint64(service.MaxBacklog),
 			DrainRate:     uint32(service.DrainRate),
+			PerSecond:     service.Rate.PerSecond,
 			KeyLifetimeMs: service.KeyLifetime.Milliseconds(),
 			Mixed:         c.isMixed(service),
 		})

@@ -40,6 +40,12 @@ func (t *Tool) checkHoldLifetime(in *table) {
 	}
 }
 
+func (s *Service) noteHold(lifetime time.Duration) {
+	if lifetime > 0 && (s.ShortestHold == 0 || lifetime < s.ShortestHold) {
+		s.ShortestHold = lifetime
+	}
+}
+
 // shareResourcesWithHold gives a hold that names no resources those of its tool, for the workflows that call the hold itself.
 // The hold of several tools has no one answer, so it must name its own.
 func (t *Tool) shareResourcesWithHold(tools []*Tool) {

@@ -244,6 +244,7 @@ func (c *Catalog) relate(tool *Tool, t *table) {
 			tool.Approval = cmp.Or(tool.Approval, tool.Hold.Approval)
 			tool.Request.hasHold = true
 			tool.checkHoldLifetime(t)
+			tool.Service.noteHold(tool.Hold.Lifetime)
 		}
 	}
 	// commutes_with lets held calls on one resource go out side by side. The gain was not measured. It is empty by default because

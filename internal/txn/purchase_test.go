@@ -167,6 +167,36 @@ func TestNoHoldExpiresInABacklogOfPurchases(t *testing.T) {
 	})
 }
 
+func TestNoMorePurchasesCommitThanARateCanTakeInTime(t *testing.T) {
+	for name, slow := range map[string]func(*world){
+		"configured": func(w *world) { w.step("limit seat rate=1") },
+		"learned": func(w *world) {
+			ask := &wire.AskPermit{Service: "seat", PerSecond: 1, Throttled: &wire.Throttled{}}
+			w.log(1, &wire.Command{Body: &wire.Command_AskPermit{AskPermit: ask}}, func(*wire.Reply) {})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inEachHome(t, func(w *world, withHome bool) {
+				if slow(w); withHome {
+					w.step("add-home")
+				}
+				committed := 0
+				for n := range 40 {
+					w.step(fmt.Sprintf("w%d: call hold hall/%[1]d fresh=30s", n))
+					hold := len(w.effects)
+					w.playSeam(fmt.Sprint("deliver e", hold), fmt.Sprintf("w%d: hold seat/%[1]d with=e%d is=irreversible", n, hold), fmt.Sprintf("w%d: seal", n))
+					if w.outcomeOf(fmt.Sprint("w", n)).State == api.Outcome_COMMITTED {
+						committed++
+					}
+				}
+				if committed < 10 || committed > 15 {
+					w.t.Errorf("%d purchases must be made within 30 s, at half of one a second", committed)
+				}
+			})
+		})
+	}
+}
+
 func TestPurchasesLeaveEveryEighthTurnToOtherEffects(t *testing.T) {
 	w := newWorld(t)
 	w.playSeam("limit seat concurrency=1", "b: hold seat/note1", "b: hold seat/note2", "b: seal")

@@ -132,6 +132,7 @@ func (w *world) limit(a arguments) {
 			Concurrency: cmp.Or(uint32(w.number(a.named["concurrency"])), 100),
 			MaxBacklog:  cmp.Or(uint64(w.number(a.named["backlog"])), 100),
 			DrainRate:   uint32(w.number(a.named["drain"])),
+			PerSecond:   float64(w.number(a.named["rate"])),
 			Mixed:       slices.Contains(a.words, "mixed"),
 		}}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"sluice/api"
+	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
 )
@@ -14,7 +15,7 @@ import (
 // Each request to a service that has a rate, configured or learned, needs a permit from the log: see package txn/rates.
 
 const (
-	// maxPermitWait is the longest that a request waits on one answer of the log's.
+	// maxPermitWait is the longest that a request waits on one answer of the log's, unless it is a purchase.
 	maxPermitWait = 10 * time.Second
 	// The job of a key that has no permit to spare waits in the outbox, so that it holds up no other key.
 	maxKeyWaitHere, maxKeyWaitInOutbox = 250 * time.Millisecond, 5 * time.Minute
@@ -71,9 +72,12 @@ func (e *retryLoop) permitRequest(returning bool) *wire.AskPermit {
 	case returning:
 		need = wire.AskPermit_RETURNING
 	}
+	if need == wire.AskPermit_URGENT {
+		maxWait = e.reach()
+	}
 	if !e.giveUp.IsZero() {
 		maxWait = max(min(maxWait, e.giveUp.Sub(e.now())), 0)
-	} else if need != wire.AskPermit_URGENT && e.waitsInOutbox() {
+	} else if need != wire.AskPermit_URGENT && e.waitsInOutbox() && e.job.Effects[0].HoldExpiresWallMs == 0 {
 		maxWait = maxKeyWaitInOutbox
 	}
 	if e.job != nil {
@@ -82,7 +86,27 @@ func (e *retryLoop) permitRequest(returning bool) *wire.AskPermit {
 	return &wire.AskPermit{Need: need, MaxWaitUs: maxWait.Microseconds()}
 }
 
-// isHoldRunningOut reports whether another wait could take a purchase past the first eighth of its hold. It then queues with the
+// reach returns how far ahead an urgent request takes a permit. When more are asked for than that, those who reach furthest get them.
+// So a purchase reaches further than any call, and the more so the older its hold is. Otherwise:
+//
+//	a thousand workflows wait for holds, and take each permit that comes into reach     a committed purchase has one chance in a thousand
+func (e *retryLoop) reach() time.Duration {
+	reach := reachOfCalls(e.service)
+	if e.job == nil || e.job.Effects[0].Undo || e.job.Effects[0].RenewableLifetimeMs == 0 {
+		return reach
+	}
+	purchase := e.job.Effects[0]
+	left := float64(purchase.HoldExpiresWallMs-e.agingTime(e.now()).UnixMilli()) / float64(purchase.RenewableLifetimeMs)
+	used := min(max(1-left, 0), 1)
+	return time.Duration(float64(reach) * (2 + 4*used))
+}
+
+// reachOfCalls is short enough for the calls that are ahead of a purchase to take little of its hold.
+func reachOfCalls(service *catalog.Service) time.Duration {
+	return min(cmp.Or(service.ShortestHold/16, maxPermitWait), maxPermitWait)
+}
+
+// isHoldRunningOut reports whether another wait could take a purchase past the first eighth of its hold. It then goes before the
 // calls, which slows new holds. Otherwise those could take nine tenths of the rate, and the backlog of purchases outlast any hold.
 func (e *retryLoop) isHoldRunningOut() bool {
 	if e.job == nil || e.job.Effects[0].HoldExpiresWallMs == 0 {
@@ -105,7 +129,7 @@ func (e *retryLoop) withNews(ask *wire.AskPermit) *wire.Command {
 func (e *retryLoop) waitForRate(ctx context.Context, wait time.Duration, granted bool) error {
 	switch {
 	case granted:
-	case !e.giveUp.IsZero() && !e.now().Add(maxPermitWait).Before(e.giveUp): // it has asked for any permit before then
+	case !e.giveUp.IsZero() && !e.now().Add(e.reach()).Before(e.giveUp): // it has asked for any permit before then
 		return errRetryTimeout
 	case !e.giveUp.IsZero():
 		return e.sleep(ctx, wait)
@@ -152,7 +176,11 @@ func (c *Relay) window(name string) uint32 {
 	if perSecond == 0 {
 		return 0
 	}
-	jobs := math.Ceil(perSecond*(service.Timeout+time.Second).Seconds()) + 1
+	stay := service.Timeout + time.Second
+	if service.ShortestHold != 0 {
+		stay += reachOfCalls(service) // for which a purchase may wait with its permit
+	}
+	jobs := math.Ceil(perSecond*stay.Seconds()) + 1
 	for _, records := range c.config.Catalog.Records {
 		if records.Service == service && records.Gather > 0 {
 			return uint32(min(jobs*batchWrites, math.MaxUint32))

@@ -1,7 +1,9 @@
 package relay
 
 import (
+	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -167,6 +169,47 @@ func TestAServiceThatBadEffectsHavePausedStillGetsASoundOne(t *testing.T) {
 			t.Error("it has not been sent")
 		}
 	})
+}
+
+func TestPurchasesAreMadeInHalfOfTheirHoldsBehindAnyLoadOfCalls(t *testing.T) {
+	const venue = `
+		[tools.hold]
+		service = "s"
+		tier = "reversible"
+		lifetime = "%v"
+		request.path = "/hold"
+		undo.path = "/release"
+		[tools.buy]
+		service = "s"
+		hold = "hold"
+		request.path = "/buy"`
+	for _, rate := range []string{"rate = 10", `rate = { per_second = 10, key = "{carrier}" }`} {
+		for _, lifetime := range []time.Duration{20 * time.Second, 4 * time.Minute} {
+			t.Run(fmt.Sprint(rate, " for ", lifetime), func(t *testing.T) {
+				inRatedWorld(t, rate+fmt.Sprintf(venue, lifetime), func(t *testing.T, w *ratedWorld) {
+					var calls sync.WaitGroup
+					defer calls.Wait()
+					w.owe(1, "")
+					calls.Go(func() { w.readAt(30, 15*time.Second+lifetime/2) })
+					time.Sleep(15 * time.Second)
+					admitted := 10 * int(lifetime.Seconds()) / 4
+					w.locked(func() {
+						for range admitted {
+							w.lastID++
+							e := w.outbox.New(w.lastID, "s")
+							e.Payload, e.HoldExpiresWallMs = payload("buy", `{"carrier":""}`), time.Now().Add(lifetime).UnixMilli()
+							e.Links.Admitted, e.Links.Hold = true, &wire.PendingCall{FreshForMs: lifetime.Milliseconds() / 2}
+							w.outbox.Add(e, 0)
+						}
+					})
+					time.Sleep(lifetime / 2)
+					if made := w.count(func(r ratedRequest) bool { return r.tool == "buy" }); made != admitted {
+						t.Errorf("%d of %d were made", made, admitted)
+					}
+				})
+			})
+		}
+	}
 }
 
 func TestAPurchaseQueuesWithTheCallsOnlyOnceItsHoldIsRunningOut(t *testing.T) {

@@ -7803,7 +7803,8 @@ type ServiceLimits struct {
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Concurrency   uint32                 `protobuf:"varint,2,opt,name=concurrency,proto3" json:"concurrency,omitempty"`
 	MaxBacklog    uint64                 `protobuf:"varint,3,opt,name=max_backlog,json=maxBacklog,proto3" json:"max_backlog,omitempty"`
-	DrainRate     uint32                 `protobuf:"varint,4,opt,name=drain_rate,json=drainRate,proto3" json:"drain_rate,omitempty"` // 0 to go by how its queue filled
+	DrainRate     uint32                 `protobuf:"varint,4,opt,name=drain_rate,json=drainRate,proto3" json:"drain_rate,omitempty"`     // 0 to go by how its queue filled
+	PerSecond     float64                `protobuf:"fixed64,1255,opt,name=per_second,json=perSecond,proto3" json:"per_second,omitempty"` // its configured rate, or that of each of its keys; or 0
 	KeyLifetimeMs int64                  `protobuf:"varint,205,opt,name=key_lifetime_ms,json=keyLifetimeMs,proto3" json:"key_lifetime_ms,omitempty"`
 	Mixed         bool                   `protobuf:"varint,300,opt,name=mixed,proto3" json:"mixed,omitempty"` // it gets reversible calls or intents, which the built-in home sends, and committed effects too
 	unknownFields protoimpl.UnknownFields
@@ -7864,6 +7865,13 @@ func (x *ServiceLimits) GetMaxBacklog() uint64 {
 func (x *ServiceLimits) GetDrainRate() uint32 {
 	if x != nil {
 		return x.DrainRate
+	}
+	return 0
+}
+
+func (x *ServiceLimits) GetPerSecond() float64 {
+	if x != nil {
+		return x.PerSecond
 	}
 	return 0
 }
@@ -11336,14 +11344,16 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05since\x18f \x01(\x04R\x05since\x12\x1b\n" +
 	"\brestated\x18\x8e\a \x01(\bR\brestated\x129\n" +
 	"\x18inherits_other_resources\x18\xac\x1b \x01(\bR\x16inheritsOtherResources\x12&\n" +
-	"\x0edrops_resource\x18\xb6\x1b \x01(\bR\rdropsResource\"\xc5\x01\n" +
+	"\x0edrops_resource\x18\xb6\x1b \x01(\bR\rdropsResource\"\xe5\x01\n" +
 	"\rServiceLimits\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\x12\x1f\n" +
 	"\vmax_backlog\x18\x03 \x01(\x04R\n" +
 	"maxBacklog\x12\x1d\n" +
 	"\n" +
-	"drain_rate\x18\x04 \x01(\rR\tdrainRate\x12'\n" +
+	"drain_rate\x18\x04 \x01(\rR\tdrainRate\x12\x1e\n" +
+	"\n" +
+	"per_second\x18\xe7\t \x01(\x01R\tperSecond\x12'\n" +
 	"\x0fkey_lifetime_ms\x18\xcd\x01 \x01(\x03R\rkeyLifetimeMs\x12\x15\n" +
 	"\x05mixed\x18\xac\x02 \x01(\bR\x05mixed\"\xea\x02\n" +
 	"\x0eHeartbeatBatch\x12\x16\n" +

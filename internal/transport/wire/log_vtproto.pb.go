@@ -8376,6 +8376,14 @@ func (m *ServiceLimits) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PerSecond != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.PerSecond))))
+		i--
+		dAtA[i] = 0x4e
+		i--
+		dAtA[i] = 0xb9
+	}
 	if m.Mixed {
 		i--
 		if m.Mixed {
@@ -14714,6 +14722,9 @@ func (m *ServiceLimits) SizeVT() (n int) {
 	}
 	if m.Mixed {
 		n += 3
+	}
+	if m.PerSecond != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -35211,6 +35222,17 @@ func (m *ServiceLimits) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Mixed = bool(v != 0)
+		case 1255:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PerSecond", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.PerSecond = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

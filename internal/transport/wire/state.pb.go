@@ -4417,8 +4417,9 @@ type JobRow struct {
 	Grant         uint64                 `protobuf:"varint,2,opt,name=grant,proto3" json:"grant,omitempty"`
 	Service       string                 `protobuf:"bytes,3,opt,name=service,proto3" json:"service,omitempty"`
 	Gateway       uint64                 `protobuf:"fixed64,4,opt,name=gateway,proto3" json:"gateway,omitempty"`
-	Direct        bool                   `protobuf:"varint,5,opt,name=direct,proto3" json:"direct,omitempty"`   // a call is waiting on that gateway, and delivers it
-	Command       uint64                 `protobuf:"varint,6,opt,name=command,proto3" json:"command,omitempty"` // the one by which that call took it
+	Direct        bool                   `protobuf:"varint,5,opt,name=direct,proto3" json:"direct,omitempty"`                                    // a call is waiting on that gateway, and delivers it
+	Command       uint64                 `protobuf:"varint,6,opt,name=command,proto3" json:"command,omitempty"`                                  // the one by which that call took it
+	PassedWindow  bool                   `protobuf:"varint,1255,opt,name=passed_window,json=passedWindow,proto3" json:"passed_window,omitempty"` // a workflow may be waiting for it, so it takes no place in its service's window
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4493,6 +4494,13 @@ func (x *JobRow) GetCommand() uint64 {
 		return x.Command
 	}
 	return 0
+}
+
+func (x *JobRow) GetPassedWindow() bool {
+	if x != nil {
+		return x.PassedWindow
+	}
+	return false
 }
 
 type PostponedRow struct {
@@ -5482,14 +5490,15 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"yielded_us\x18\t \x01(\x03R\tyieldedUs\x12,\n" +
 	"\x12purchases_in_a_row\x18\xfc\a \x01(\rR\x0fpurchasesInARow\x12\x17\n" +
-	"\x06window\x18\xa6\t \x01(\rR\x06window\"\x9c\x01\n" +
+	"\x06window\x18\xa6\t \x01(\rR\x06window\"\xc2\x01\n" +
 	"\x06JobRow\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\x12\x14\n" +
 	"\x05grant\x18\x02 \x01(\x04R\x05grant\x12\x18\n" +
 	"\aservice\x18\x03 \x01(\tR\aservice\x12\x18\n" +
 	"\agateway\x18\x04 \x01(\x06R\agateway\x12\x16\n" +
 	"\x06direct\x18\x05 \x01(\bR\x06direct\x12\x18\n" +
-	"\acommand\x18\x06 \x01(\x04R\acommand\"W\n" +
+	"\acommand\x18\x06 \x01(\x04R\acommand\x12$\n" +
+	"\rpassed_window\x18\xe7\t \x01(\bR\fpassedWindow\"W\n" +
 	"\fPostponedRow\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x15\n" +

@@ -4167,6 +4167,18 @@ func (m *JobRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PassedWindow {
+		i--
+		if m.PassedWindow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4e
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.Command != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Command))
 		i--
@@ -6367,6 +6379,9 @@ func (m *JobRow) SizeVT() (n int) {
 	}
 	if m.Command != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Command))
+	}
+	if m.PassedWindow {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17315,6 +17330,26 @@ func (m *JobRow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1255:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedWindow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PassedWindow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

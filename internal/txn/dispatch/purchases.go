@@ -34,6 +34,16 @@ func (d *Dispatcher) uncountPurchase(home uint32, e *wire.Effect) {
 	}
 }
 
+// OwedPurchases returns the admitted purchases of all homes at a service.
+func (d *Dispatcher) OwedPurchases(service string) (owed int64) {
+	for _, p := range d.row.Purchases {
+		if p.Service == service {
+			owed += p.Owed
+		}
+	}
+	return owed
+}
+
 // BacklogMs returns how long a home needs for a number of purchases at a service, if each request takes requestMs.
 func (d *Dispatcher) BacklogMs(home uint32, service string, purchases, requestMs int64) int64 {
 	requests := purchases + purchases/outbox.PurchasesInARow

@@ -43,7 +43,7 @@ func (o *Outbox) enqueue(e *wire.Effect, first bool) {
 		return
 	}
 	s := o.service(e.Service)
-	first = first || s.Window != 0 && isAwaited(e)
+	first = first || passesWindow(s, e)
 	if (first || s.Head == s.Tail && o.line.count(s.Name) == 0 && o.hasRoomInWindow(s)) && o.hasRoom(s) {
 		o.push(e)
 		return
@@ -170,6 +170,7 @@ func (o *Outbox) grant(e *wire.Effect, gateway uint64, direct bool) (grant uint6
 	s.Grants++
 	job := o.jobs.Insert(e.Id)
 	*job = wire.JobRow{Effect: e.Id, Grant: s.Grants, Service: e.Service, Gateway: gateway, Direct: direct}
+	job.PassedWindow = !direct && passesWindow(s, e)
 	o.index(s, job)
 	return s.Grants
 }
@@ -186,6 +187,9 @@ func (o *Outbox) correctFirstSend(e *wire.Effect) {
 func (o *Outbox) index(s *service, job *wire.JobRow) {
 	o.countJob(s, job.Gateway, +1)
 	o.countHosted(job, +1)
+	if job.PassedWindow {
+		s.passed++
+	}
 	if job.Direct {
 		workflow := o.get(job.Effect).Workflow
 		s.calls++
@@ -196,6 +200,9 @@ func (o *Outbox) index(s *service, job *wire.JobRow) {
 func (o *Outbox) unindex(s *service, job *wire.JobRow) {
 	o.countJob(s, job.Gateway, -1)
 	o.countHosted(job, -1)
+	if job.PassedWindow {
+		s.passed--
+	}
 	if job.Direct {
 		workflow := o.get(job.Effect).Workflow
 		s.calls--

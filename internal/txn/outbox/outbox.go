@@ -98,6 +98,7 @@ type service struct {
 	wire.ServiceRow
 	inFlight int // its jobs
 	calls    int // those that are direct
+	passed   int // the others that take no place in its window
 }
 
 // effect is a row with room for its links, since the two are always used together.

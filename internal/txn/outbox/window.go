@@ -17,10 +17,15 @@ func (o *Outbox) hasRoomInWindow(s *service) bool {
 	if limits := o.owner.Limits(s.Name); limits.Mixed {
 		window = min(window, limits.Concurrency-limits.Concurrency/4)
 	}
-	return s.inFlight-s.calls < int(window)
+	return s.inFlight-s.calls-s.passed < int(window)
 }
 
-// isAwaited reports whether some workflow may be waiting for an effect. Such an effect does not queue for the window.
+// passesWindow reports whether an effect neither queues for the window, nor takes a place in it. Otherwise:
+//
+//	repairs undo their old holds, and those undos fill the window     the committed purchases stay here until their holds expire
+func passesWindow(s *service, e *wire.Effect) bool { return s.Window != 0 && isAwaited(e) }
+
+// isAwaited reports whether some workflow may be waiting for an effect.
 func isAwaited(e *wire.Effect) bool {
 	return e.Links.Attempt != 0 || e.Links.Intent != 0 || e.Undo || e.Record != ""
 }

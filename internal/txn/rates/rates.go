@@ -156,6 +156,17 @@ func (t *Table) Sweep(nowUs int64) {
 	}
 }
 
+// IntervalUs returns the time between two of a service's permits, or 0 if it has no rate.
+func (t *Table) IntervalUs(service string, configured float64) int64 {
+	if l := (limit{RateRow: t.rows.Get(service)}); l.RateRow != nil && l.learned() {
+		return l.intervalUs()
+	}
+	if configured == 0 {
+		return 0
+	}
+	return limit{RateRow: &wire.RateRow{Configured: configured}}.intervalUs()
+}
+
 // Describe says which of the services have been slowed as a whole. From that, gateways know to ask for permits.
 func (t *Table) Describe(services []*api.ServiceStatus) {
 	for _, service := range services {
