@@ -55,3 +55,25 @@ def test_what_has_a_life_of_its_own_may(app):
 
     asyncio.run(main())
     assert [handle.result(MAX_WAIT_SECONDS) for handle in started] == [1, 1]
+
+
+def test_a_workflow_that_runs_apart_is_refused_too_after_the_one_that_made_its_task(app):
+    mail, tasks = app.workflow(name=unique())(lambda tx: 1), []
+    auditing, sold = asyncio.Event(), asyncio.Event()
+
+    async def audit(tx):
+        auditing.set()
+        await sold.wait()
+        await mail.start_async()
+
+    async def sell(tx):
+        tasks.append(asyncio.create_task(app.async_client.run(audit, id=unique())))
+        await auditing.wait()
+
+    async def main():
+        await app.run_async(sell)
+        sold.set()
+        await asyncio.gather(*tasks)
+
+    with pytest.raises(sluice.SluiceError, match="would stand after an abort"):
+        asyncio.run(main())

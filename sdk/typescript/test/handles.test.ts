@@ -233,6 +233,8 @@ const unheard: Record<string, [body: string, ending: RegExp]> = {
   "the program's own error is still fatal": [leftBehind('own.call("book", {}).catch(() => { throw new Error("its own"); })'), /^exited.*its own/s],
   "a refusal that nobody awaited aborts": ['void inner(tx, () => { throw new Refused("too few"); }); await turn();', /^aborted.*nothing handled/],
   "a change that nobody awaited aborts the attempt, and not the process": ['void tx.call("reserve", { key: "k", qty: 11 }); await tx.call("get", { key: "k" });', /^aborted.*Await that first/],
+  "a nested workflow is refused in a program that keeps no stacks": ["Error.stackTraceLimit = 0; await app.run(() => {});", /^aborted.*would stand after an abort/],
+  "a nested workflow is refused in a program that formats its own stacks": ['Error.prepareStackTrace = () => ""; await app.run(() => {});', /^aborted.*would stand after an abort/],
   "an error that has left its workflow is fatal": ['void (await app.client()).run({ id: String(Math.random()) }, (own) => inner(own, () => { throw new Refused("too few"); })); await new Promise(() => {});', /^exited.*Refused: too few/s],
 };
 for (const [name, [body, ending]] of Object.entries(unheard)) {

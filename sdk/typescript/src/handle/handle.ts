@@ -12,7 +12,7 @@ import { decode, encode } from "../values/json.js";
 import { finished } from "../values/values.js";
 import { Layer } from "./layer.js";
 import { runStep, type Step, Trail } from "./steps.js";
-import { isInAnUnadaptedTool, onSluicesBehalf } from "./unadapted.js";
+import { framesBeyond, isInAnUnadaptedTool, onSluicesBehalf } from "./unadapted.js";
 
 /** What a tx is asked to do, as an error would name it. */
 export type Task = string | Loop;
@@ -31,14 +31,9 @@ export function handleOf(tx: unknown, line: string): TxHandle {
   throw new MissingTx(`${name} was called outside a workflow, or without its tx: write ${line}. ${source}`);
 }
 
-/**
- * Throws if a function with a tx has called the present code, or awaits it. V8 leaves out of a stack every frame up to the
- * given function, and so all of them if that is no caller. AsyncLocalStorage would slow down every promise of the process.
- */
+/** Throws if a function with a tx has called the present code, or awaits it. AsyncLocalStorage would slow down every promise of the process. */
 export function refuseInsideAWorkflow(what: string, advice: string): void {
-  const probe = { stack: "" };
-  Error.captureStackTrace(probe, onSluicesBehalf);
-  if (/\n\s+at /.test(probe.stack)) throw new SluiceError("INVALID", `${what} was called inside a workflow, but would stand after an abort, and be repeated by a repair: ${advice}`);
+  if (framesBeyond(onSluicesBehalf).length > 0) throw new SluiceError("INVALID", `${what} was called inside a workflow, but would stand after an abort, and be repeated by a repair: ${advice}`);
 }
 
 /** Runs a workflow's function once. */

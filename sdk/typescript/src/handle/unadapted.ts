@@ -28,11 +28,19 @@ export function isInAnUnadaptedTool(): boolean {
 
 /** Lists where each function of the asynchronous stack starts, from the one that calls this. It leaves out Node's own. */
 function callers(): string[] {
-  const saved = { stackTraceLimit: Error.stackTraceLimit, prepareStackTrace: Reflect.get(Error, "prepareStackTrace") };
   const startOf = (site: NodeJS.CallSite) => `${site.getFileName()}:${site.getEnclosingLineNumber()}:${site.getEnclosingColumnNumber()}`;
-  Object.assign(Error, { stackTraceLimit: maxFrames, prepareStackTrace: (_: Error, sites: NodeJS.CallSite[]) => sites.slice(1).map(startOf).join("\n") });
+  const starts = framesBeyond(callers).map(startOf);
+  return starts.filter((start) => !start.startsWith("node:"));
+}
+
+/** Returns the frames that have called or await fn, and so none if fn is not on the stack. The program's own settings for stacks do not count. */
+export function framesBeyond(fn: (...args: never[]) => unknown): NodeJS.CallSite[] {
+  const saved = { stackTraceLimit: Error.stackTraceLimit, prepareStackTrace: Reflect.get(Error, "prepareStackTrace") };
+  Object.assign(Error, { stackTraceLimit: maxFrames, prepareStackTrace: (_: Error, sites: NodeJS.CallSite[]) => sites });
   try {
-    return new Error().stack!.split("\n").filter((start) => !start.startsWith("node:"));
+    const probe = { stack: [] as NodeJS.CallSite[] };
+    Error.captureStackTrace(probe, fn);
+    return probe.stack;
   } finally {
     Object.assign(Error, saved);
   }

@@ -6,6 +6,7 @@ import threading
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextvars import ContextVar
 from functools import partial
+from itertools import chain
 from typing import Any, ClassVar, NoReturn, ParamSpec, Self, TypeVar
 
 from .. import sluice_pb2 as pb
@@ -33,7 +34,8 @@ T = TypeVar("T")
 Arguments = Mapping[str, Any] | None
 
 _ANY = Codec(Any, "the result of a step", ordered=True)
-_inside: ContextVar[list[str]] = ContextVar("sluice.inside")  # holds a workflow's id until its function ends
+# For each function with a tx from which the context comes, a list that holds its workflow's id until it ends.
+_inside: ContextVar[tuple[list[str], ...]] = ContextVar("sluice.inside", default=())
 
 
 class BaseTx:
@@ -131,8 +133,7 @@ class BaseTx:
         """Calls a function with a new tx, which ends when the function does."""
         tx = cls(frame)
         running = [frame.state.workflow]
-        if not _inside.get(None):
-            _inside.set(running)
+        _inside.set((*filter(None, _inside.get()), running))
         try:
             value = function(tx)
             if cls._style is AWAITING and inspect.isawaitable(value):
@@ -429,7 +430,7 @@ def missing_tx(name: str, advice: str) -> MissingTx:
 
 def refuse_inside_a_workflow(what: str, advice: str) -> None:
     """Raises in a workflow's context, which its tasks inherit. Those that outlive it have lives of their own."""
-    for workflow in _inside.get(()):
+    for workflow in chain(*_inside.get()):
         harm = "would stand after an abort, and be repeated by a repair"
         raise SluiceError(f"{what} was called inside the workflow {workflow!r}, but {harm}: {advice}", Code.INVALID)
 
