@@ -292,6 +292,18 @@ func TestAGatewayThatKnowsItsCostHasASmallerFirstWave(t *testing.T) {
 	}
 }
 
+func TestAGatewayThatKnowsItsCostBoundsTheFirstWaveOfAnySurge(t *testing.T) {
+	t.Parallel()
+	for _, times := range []float64{2, 5} {
+		m := newModel(func(now time.Duration) float64 { return max(0.6, surge(times, 15*second, 45*second)(now)) })
+		m.local, m.maxWait, m.length = true, 10*second, 60*second
+		m.run(1)
+		if share, delay := m.share(25, 45), m.over(0, 60).delay; share < 0.9 || delay > 150*ms {
+			t.Errorf("at %v times, it committed %.2f of its capacity, and a trip took %v", times, share, delay)
+		}
+	}
+}
+
 func TestItsCostRefusesNothingThatAGatewayCanDo(t *testing.T) {
 	t.Parallel()
 	m := newModel(func(now time.Duration) float64 { return max(0.55, surge(0.92, 15*second, 45*second)(now)) })
