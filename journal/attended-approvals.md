@@ -107,3 +107,6 @@ But a no got the same error whether it had taken the yes back or had come too la
 Seeds 6372480001346, 6572910101107, 6775148995620 and 6775148995684 did not settle, and this time the system was wrong. An attended submission had its yes, and needed a worker. Rivals that waited for its claims had every slot.
 So nothing moved for 30 s, and the record then rested for 270 s. Such a turn now ends at the next sweep, and its yes may be spoiled, as in 0.2.0.
 A grant beyond the slots would break a bound that the user has set. To abort a rival would undo its calls, though a slot might have come free.
+
+**The second reader.** The limit for settling is stricter than at ef865e40, since a run without rivals has no excuse. With rivals it is still weaker than 0.2.0's flat two minutes, by at most the time for which a request waited for its turn.
+The script is as strict: nobody asks after 17 s, and the sale at that moment keeps an early turn from passing for the end of the rest.

@@ -297,3 +297,8 @@ A reader who wrote none of them compared the texts, and broke no code on purpose
 | `intent_that_is_turned_away_until_its_hold_grows_old` | As strict about the new rule. Both old stories keep their exact output, the first now for an unsent request. The old input has a third story, which wants the same effect sent again |
 | `steps.test.ts` | Stricter. It wants exactly the day and the id from before the pause, and adds a default that is transformed |
 | `withdrawn_setting.ts` | Stricter than the version before, as the call again falls between a function's write and its return, and 39 needs both. Unlike Python's, it does not count the repairs |
+
+## Two databases
+
+A second reader compared the versions of `TestSeedsWithTwoDatabases`. It checks the same promises and wants the same six paths. Its 80 seeds include the first 40, but three in five now have a more crowded plan.
+So each path may be half as common as before without a failure.

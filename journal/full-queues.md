@@ -72,3 +72,24 @@ A window in time alone would shrink for ever behind a database whose every trip 
 | `TestASlowPauseLastsOnlyAsLongAsTheBoundThatRefusedItIsFull`, "a lane" | the submission is refused at its seal | it is refused at its first call. The assertions are the same |
 | `TestASubmissionThatAHotRecordHasRefusedDoesNotSleepForMinutes` | a record refuses one submission 22 times | it is unchanged, but runs at level 3. At level 4, `TestACrowdOnOneRecordIsUndoneAtMostOnceEach` fails at a second refusal |
 | `TestACrowdOnOneRecordIsUndoneAtMostOnceEach` | four seeds of 60 workflows, which stopped filling a database's row as the code changed | twelve seeds of 200, of which eleven do. The assertions are the same |
+
+## The attempt to break it
+
+A tester ran a Python and a TypeScript worker with default options against PostgreSQL, with half of the workflows submitted. Some charged before their first call to the database, and some after it.
+Nothing hung, the rows matched the commits, and exactly the committed workflows stayed charged. One run each:
+
+| | workflows | failed, all of them direct | most refunds of one workflow | a bystander's longest wait |
+| --- | --- | --- | --- | --- |
+| a row at three times its capacity for 10 s | 1,800 | 13 | 1 | 0.3 s |
+| a lane at four times its capacity for 15 s | 1,950 | 0 | 1 | |
+| `sluice_progress` is locked for 72 s | 1,260 | 0 | 1 | 0.1 s |
+| the lane is stopped for 40 s, and replayed | 1,260 | 194, each within 10 s | 1 | 1.0 s |
+| PostgreSQL is frozen for 72 s, while its lane is empty | 1,260 | 0 | **2** | **20 s** |
+
+The last row is the first of the limits above. Submitted workflows waited in their reads, and took all of their worker's slots. Those that had charged first were refunded at each `retry_timeout`.
+A cure would have failed reads close a lane too. It was not built, and docs/conditions.md states the cost.
+
+**The second reader** found the four changed tests as strict about the new rule. `stalled_lane_holds_new_work` has the refusal's text that `lane_changes_its_relay` lost.
+The crowd's test still bites: it fails if a record may refuse a workflow that it has called.
+One change in admission was weaker, and not listed. `TestAGatewayThatKnowsItsCostLetsNoFirstWaveIn` lost its surge of twice the capacity, and its bound of 100 ms, when its ceiling lost the race.
+The kept ceiling gives 116 and 135 ms. `TestAGatewayThatKnowsItsCostBoundsTheFirstWaveOfAnySurge` has both surges again, with 150 ms. With no ceiling they take 165 and 327.

@@ -47,3 +47,17 @@ To take it always would let a stale checkout undo a colleague's change, so from 
 
 The library takes -32003 and -32004 for its own, and replaces the server's error with "connection closed". So no test of the error can tell them apart, and the driver now reads errors from its own recording of the answer.
 A header also keeps every digit of its number now. One above 2^63 used to overflow, and its call was parked.
+
+## The attempt to break it
+
+Four runs on real processes had 2,983 commits and 12,608 effects. The mocks dropped a tenth of their answers to keyed requests, and each run had six or seven kills or pauses.
+No effect reached a mock under two keys, and none took effect twice. In the first two runs, every committed effect arrived or was parked. The other two ended with effects behind parked ones.
+
+| the run also had | and |
+| --- | --- |
+| a home | one effect with no key was parked in doubt after a kill |
+| a home, and a rolling upgrade from 0.2.0 with a backlog | 2,690 effects had names, 1,818 had UUIDs, and nothing was parked |
+| a home, and another `key_format` | `apply` refused it. With `--park-unroutable`, no effect that was listed as refused had been made. `resolve --state refused retry` sent those, and a wrong `--listed` was refused |
+| a restore | the parked undo of an open workflow showed a key that was never sent, since the lost history had undone that call under another. docs/operations.md now says so |
+
+A forced change parks in doubt the effects that have only met 429s. Even to write out the default `key_format` counts as a change.

@@ -67,3 +67,30 @@ The mail service of the first paragraph now gets 152 requests a second.
 - Nothing can be learned before the first 429. A burst of 2,000 effects at a service that takes 20 a second drew about 2,200 of them, and then drained in 104 s. Only a `rate` prevents that.
 - A key's lifetime runs from its first request, even if that got a 429, since [a proxy may have sent it twice](reaching-services.md#tokens). So a quota that outlasts `key_lifetime` parks the effects that were sent into it.
 - The checker does not count a second towards an effect's lateness if its service took half of its rate in it, or had just answered 429. A workload with no rate is judged as before.
+
+## The attempt to break it
+
+A tester who wrote none of this used three replicas, two gateways and mocks of their own. In no second did a rate of 10 let more than 11 requests through, for a service or a key, while nodes were killed and paused.
+A quota of about 15 s drew 9 to 19 requests. [The same runs tested the keys.](keys-and-late-effects.md#the-attempt-to-break-it)
+
+**A rate broke I28: workflows committed and lost their seats, with no outage.** A crowd of Python workflows each bought one seat at the same moment. The mock gave a seat away when its hold expired. One run each:
+
+| buyers, rate, lifetime | seats, a lifetime after the last commit | parked by then | now | the oldest hold at its purchase |
+| --- | --- | --- | --- | --- |
+| 400, 10 a second, about 30 s | 56 | 68 | all 400 | 3.7 s |
+| 1,200, 20 a second, about a minute | 190 | 156 | all 1,200 | 8.2 s |
+| 500, a learned 20, about a minute, with a home | not run | | all 500 | 10.2 s |
+
+| cause | rule |
+| --- | --- |
+| Admission went by `concurrency`, which is 16,384 | Owed purchases must also fit in half of the rate, configured or learned |
+| A purchase drew lots for each permit with every waiting call | It takes permits two to six times as far ahead as a call may, by its hold's age. Calls reach a sixteenth of the lifetime at most |
+| Undos passed the window, and then filled it | They take no place in it |
+| A key's purchase could be postponed for five minutes, whatever its hold had left (by reading) | It asks again within 10 s |
+
+We did not give a purchase a firm permit at any distance. In a quota's pause those would lie 8 s apart, and their holders would sleep on after its end.
+
+**Still wasteful.** A hold ages from when its call was logged, and calls beyond the reach are served in no order. So the 1,200 buyers made 2,195 holds, and took 221 s where 120 would do.
+To count from the first request, the log would have to know that no other gateway had sent one earlier. That was not built.
+
+**The second reader** found `TestACopyOfADiskSharesNoKeyWithItsOriginal` as strict as before, and the checker's lateness unchanged for a service with no rate.

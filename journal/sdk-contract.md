@@ -181,3 +181,12 @@ All three now refuse it wherever the language can tell.
 The context variable was [rejected at first](python-sdk.md), since a pool's task inherits it from the workflow that happened to start the pool. That task is now refused while this one workflow runs, which is an error and no wrong commit.
 `test_what_has_a_life_of_its_own_may` had pinned that such a task commits during the workflow. It now starts its child afterwards, and the old program is among those that are refused.
 Three of TypeScript's tests ran a workflow inside another on purpose, and now do so with `Client.run`.
+
+**The attempt to break it** ran 21 programs in Python and TypeScript. A task that outlives its workflow, `after_commit` and a tool's own code may all run or start one.
+
+| program | verdict |
+| --- | --- |
+| TypeScript with `Error.stackTraceLimit = 0`, or its own `prepareStackTrace` | the nested workflow committed. The check now sets both for itself |
+| Python: a workflow runs apart, in a task that another has made, and nests a third after that other has ended | the third committed. A context now keeps every function from which it comes |
+| Python: a pool's task runs a workflow while the one that made the pool is open | refused, as above |
+| TypeScript: a job calls `app.run`, while a workflow waits behind it on one chain of promises | refused, since V8 counts that as awaiting it. It is an error and no wrong commit, and the guide names `Client.run` for it |

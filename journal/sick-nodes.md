@@ -97,3 +97,20 @@ Changed tests: `TestAnIsolatedRouteHoldsBytesUntilItHeals` is now `TestACutRoute
 We have not traced the few longest waits. With no fault, nothing moved in `tidewater.toml` or `surge.toml` (one run each, at full scale).
 
 **The loss of a zone cannot show a quick recovery unless workflows are submitted.** A third of the open workflows die with their workers, and their commits are missing for as long as a workflow lasts. One small run took 7.6 s.
+
+## The attempt to break it
+
+A tester delayed links by 60 to 180 ms each way, under a Python and a TypeScript worker. Their charges and mails had no key, and took up to a second. Each of six runs had 800 workflows, half of them submitted.
+No attempt aborted, nothing was parked, and no request was made twice. They starved no process of CPU, and used no Go worker.
+
+| fault | what happened |
+| --- | --- |
+| each of three gateways is slow in turn | only that one failed `/ready`, and the median stayed within 0.2 s of normal |
+| one of three is slow, behind a load balancer that does not check `/ready` | both workers had found another within 4 s |
+| the workers know only the slow one | they stayed, and opened 27 connections in all |
+| the only gateway is slow | it stayed ready |
+| all three become slow, one after another | the first was sick until the second was slow. Then all were ready |
+| each new leader is slow at once, three times | the lead moved after 1.6, 1.7 and 1.8 s |
+
+**The second reader:** `TestSeedsWithSickNodes` and `TestWorkLeavesSickNodes` together are stricter than the old test, since each fault must now cause each of its reactions.
+But nothing checks any more that a reaction happens among other faults. `TestACutRouteHoldsBytesUntilItHeals` keeps every assertion, and adds a case.

@@ -27,7 +27,10 @@ Workflows' commits move no version, since their entries were made earlier. So th
 ## What is not changed: a row and a balance
 
 A database's row that another program changes and changes back around the read of a balance is still not seen. That was listed with this bug, but it is a different case.
-A transfer is one transaction, so no serial order shows 200 in all. Changes to a row and to an account are separate transactions, and a serial order exists: the account's change, the workflow, and then the row's changes.
+A transfer is one transaction, so no serial order shows 200 in all. Changes to a row and to an account are separate transactions, and a serial order exists: both of the row's changes, the account's change, and then the workflow.
 It only differs from the order in which that program made them. No runtime can keep that order in general. The program may change the account just after the last load, and read the row just before the workflow's write, and then the workflow is both before the first and after the second.
 
 To narrow it, the decider could validate the run once more before the last load. That costs every such workflow another request to its ledger, and one with a busy account would never commit. So docs/conditions.md states the limit.
+
+A second reader agrees, by reasoning alone. The workflow has one place in the database's order and one in the ledger's, and no transaction of the other program is in both, so the two orders can be merged.
+The order that we first gave had the row's changes last, which fails if the workflow writes that row. A user who moves money between a row and an account can still see 200 in all.

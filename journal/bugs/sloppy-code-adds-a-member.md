@@ -28,3 +28,5 @@ The new test found a second case. If a function's schema had a default, a part t
 ## Tests
 
 sloppy.test.ts has the first program. In records.test.ts, "nothing commits after…" has eight changes in both modes. It replaces the case "a removal", which expected the error at its line.
+
+A tester tried seven sloppy changes on a real cluster: an added member at two depths, `Object.assign`, `delete`, `sort`, a new index and a shorter `length`. None committed.
