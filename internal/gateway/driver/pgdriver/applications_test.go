@@ -174,3 +174,25 @@ func policyHidesARow(l *lab) {
 	read := steps{l.get("stock/a")}
 	l.decide("accepted accepted stale accepted accepted", read, steps{l.add("rights/a", -1)}, read, steps{l.add("rights/a", 1)}, read)
 }
+
+func TestKeysOfSeveralColumnsFold(t *testing.T) {
+	checks := map[string]func(*lab){}
+	for declared, keys := range map[string][]string{
+		"text":         {`NULL`, `a"b\c`, `{x,y}`, ` é `},
+		"char(3)":      {"a", "abc"},
+		"numeric(4,1)": {"1.0", "-2.5"},
+		"date":         {"2030-01-01", "infinity"},
+	} {
+		checks[declared] = func(l *lab) {
+			l.start("CREATE TABLE t (tenant int, k "+declared+", n int, PRIMARY KEY (k, tenant))", strings.Replace(collection("t", "n"), "'k'", "'tenant', 'k'", 1))
+			for i, key := range keys {
+				one, two := "t/1/"+key, "t/2/"+key
+				l.wantVerdicts(l.fold(steps{l.add(one, 1)}, steps{l.add(two, 1)}), "accepted accepted")
+				l.wantVerdicts(l.fold(steps{l.delete(one)}, steps{l.add(two, int64(i+1))}), "accepted accepted")
+				l.wantRecord(one, "")
+				l.wantRecord(two, fmt.Sprintf(`{"n":%d}`, i+2))
+			}
+		}
+	}
+	runFolded(t, checks)
+}

@@ -105,7 +105,7 @@ const (
 	rowPresent = 'p'
 	rowAbsent  = 'a'
 	rowBusy    = 'b' // another program has locked it
-	rowUnfit   = 'u' // its key is misspelled, or it may be too long
+	rowUnfit   = 'u' // its key is misspelled, it may be too long, or it has slipped (see stored)
 )
 
 // A version's flaw is the number of the first check that it breaks, from 1, or one of these.
@@ -159,12 +159,12 @@ func probeSQL(t *table, f *folding, inputs []string, hasKey, lock string) string
 			flaws += fmt.Sprintf(" WHEN %s > %d THEN %d", size, maxIndexEntry, doubtful)
 		}
 	}
-	skipped := "false"
+	unlocked := rowUnfit // the state of a row that the probe sees and does not get
 	if strings.HasSuffix(lock, skipLocked) {
-		skipped = "EXISTS (SELECT FROM " + t.Qualified + " t WHERE " + hasKey + ")"
+		unlocked = rowBusy
 	}
 	state := fmt.Sprintf("CASE WHEN NOT (%s) OR %s THEN '%c' WHEN r.ctid IS NOT NULL THEN '%c' WHEN %s THEN '%c' ELSE '%c' END",
-		strings.Join(spelled, " AND "), tooLong, rowUnfit, rowPresent, skipped, rowBusy, rowAbsent)
+		strings.Join(spelled, " AND "), tooLong, rowUnfit, rowPresent, t.isVisible(hasKey), unlocked, rowAbsent)
 	var results string
 	for _, side := range []string{"s", "v"} {
 		for i := range t.columns {

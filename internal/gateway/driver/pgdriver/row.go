@@ -85,18 +85,30 @@ type stored struct {
 	address  string // its ctid, which every update changes
 	writer   string // its xmin, if readMany has found it
 	spelling string // of its key
+	// slipped says that another program deleted the row while the read waited for its lock. Nothing else is
+	// known then, not even the spelling: that program may have inserted it again, which the read's snapshot cannot see.
+	slipped bool
 }
 
 // read returns a query that fills into, whether or not there is such a row.
 func (r row) read(lock string, into *stored) query {
-	sql := "SELECT " + r.spelling + ", found.* FROM (SELECT) one LEFT JOIN (SELECT t.ctid::text, " + r.values +
+	spelling := r.spelling
+	if lock != noLock && !r.RowSecurity { // see stepper.noteRead
+		spelling = "CASE WHEN found.ctid IS NOT NULL OR NOT " + r.isVisible(r.hasKey) + " THEN " + spelling + " END"
+	}
+	sql := "SELECT " + spelling + ", found.* FROM (SELECT) one LEFT JOIN (SELECT t.ctid::text, " + r.values +
 		" FROM " + r.Qualified + " t WHERE " + r.hasKey + lock + ") found ON true"
 	return query{sql: sql, params: r.segments, onRow: func(_ []pgconn.FieldDescription, columns [][]byte) {
-		*into = stored{spelling: string(columns[0]), address: string(columns[1])}
+		*into = stored{spelling: string(columns[0]), address: string(columns[1]), slipped: columns[0] == nil}
 		if columns[1] != nil {
 			into.value = scanValue(columns[2:])
 		}
 	}}
+}
+
+// isVisible returns a condition that is true if the statement's snapshot has a row. OFFSET keeps the planner from reading the whole table.
+func (t *table) isVisible(hasKey string) string {
+	return "EXISTS (SELECT FROM " + t.Qualified + " t WHERE " + hasKey + " OFFSET 0)"
 }
 
 // recordOf returns what was read as JSON. It refuses a key such as 007, which would be a second resource for row 7.

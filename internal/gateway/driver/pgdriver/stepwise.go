@@ -323,6 +323,14 @@ func (s *stepper) read(ctx context.Context, uses ...*usage) error {
 
 func (s *stepper) noteRead(ctx context.Context, u *usage) (err error) {
 	r := s.records[u]
+	if r.slipped {
+		if _, err := s.executor.readRows(ctx, rowRead{u, u.lock(), &r.stored}); err != nil {
+			return err
+		}
+		if r.slipped {
+			return lockError{}
+		}
+	}
 	if r.value == nil && u.RowSecurity {
 		// A locking read skips the rows that a policy lets the role see but not update.
 		var visible stored
