@@ -507,3 +507,17 @@ PostgreSQL's commit timestamps say whether both databases had a workflow's rows 
 
 **The probe `withdrawn` pinned the old rest,** and failed, since a request on an idle record is now shown early. It now checks that early turn, and that it blocks nobody. It then keeps the record in use, and wants the same rest and the same commit after one prompt yes as before.
 This change and the fax's need a second reader.
+
+### After those fixes
+
+Four trials ran one at a time on four cores, with the same seed, and passed. The checker caught all 14 new forged records.
+
+| trial | commits | drain | |
+| --- | --- | --- | --- |
+| `rates` | 3,494 | 108 s | no worker left for a Lookup, and the paused bank got a probe every 8 s. 462 workflows ended at their deadlines, in the backlog after the bank's 17 s without a quota |
+| `two_databases` | 8,057 | 77 s | 7 faults met a prepared transaction |
+| `failover` | 4,610 | 24 s | a new workflow committed 1.8 to 6.1 s after each of four promotions. On the saturated cores that had taken up to 28 s |
+| `upgrade` | 16,288 | 21 s | |
+
+Of the 51 probes, all ran but `poisoned` and the eight with `_begin`, mostly four at a time on two cores. Besides `withdrawn`, only `agents` failed: it had ended 65 of its 105 workflows when its time was up.
+Its program took 30 s to start, and not 2, so it was starved too. Alone on those cores it passed in 24 s, as did `operations` in 33 s. The other 22 load trials were not run.
