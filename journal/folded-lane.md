@@ -104,3 +104,27 @@ Every older check that can fold now runs a second time with folding off. Three p
 
 `TestADatabaseGoesDownInTheMiddleOfACommit` cut the coordinator off at the participant's `PREPARE`, and expected the status to show that transaction. A fold's coordinator is still writing then, so the participant may rightly be rolled back.
 That moment is still tested, without that one expectation. A new case cuts the coordinator off at its `COMMIT`, and has all of them.
+
+## The attempt to break it
+
+A reader who wrote none of the lane looked for ways in which one table bears on another without a trigger. Each of these gave a wrong answer, and has a test that failed before its fix.
+
+| what | the wrong answer | the rule now |
+| --- | --- | --- |
+| a row policy that reads another table | one intent took a right away and a later one gave it back. A script accepted a read between them, since the row had kept its version | a script makes every read of a table with row security |
+| the same, in a rehearsal | it left out the run's grant, and found no row | it keeps all writes if its record has row security |
+| `ON UPDATE CASCADE` from a column outside the key | a rehearsal left out the parent's update, with a logger or with no trigger | such a write counts as running the user's code |
+| two tables that share a sequence, or `clock_timestamp()` | a debit, a credit and a debit were numbered 1, 3, 2, since a fold inserted table by table | they are written step by step, as for a logger |
+| a schema called `old` | `old.total()` passed for a field, so a trigger that reads tables folded | no logger folds beside such a schema |
+| another program deletes a row and inserts it again | a locking read that waited found neither version. An add became an insert, and a `CHECK` refused it. The stepper did so too | a read that sees a row and does not get it is made again |
+
+The last costs a second look in the index for each absent row, and the first a statement for each read under a policy. Neither cost was measured.
+
+What held:
+
+- `TestApplicationsGetWhatEachWorkflowWouldAlone` is new. It gives whole batches to a lane that picks its own path, over partitions, inheritance, domains, citext, deferred keys, cascades and eight kinds of trigger, with migrations between batches.
+  It found the shared sequence in 9 of 48 fresh seeds, and no other fault. After the last fix, 42 fresh seeds passed.
+- Batches ran for 20 s beside two writers that held locks, and five schema changes a second, among them `VACUUM FULL` and a change of type. That was on a plain table, one with a logger, and one that sets its time, before the fixes and after.
+  Of 81,000 intents, no balance differed from its entries, and every audit chain was whole.
+- `audited.toml` ran with few keys and one crowded manifest, on one database and on two, while a gateway, the inventory and the leader were killed and a gateway was paused. 10,890 workflows had no violation. That was before the last fix.
+  On three cores the manifest's workflows had a p99 of 39 s with one database, and 12 s with two. Why one was slower is not known.

@@ -33,6 +33,9 @@ What is weaker than before, or than the format's words:
 
 `TestTheLogHasEveryCommittedChangeAndNoOtherThroughAKill` now runs on the audited table, and expects the same writes and the audit's rows. The checker's generator now gives a commit's rows one time. No test was deleted.
 
+A second reader found the changed tests as strict as before, but the allowance in the audit table wider than its reason. It also excused an outsider's missing row, although an outsider's `UPDATE` always fires the trigger.
+The rule is now exact: a workflow's step that changes nothing has no row, and every other write has one. That still departs from the format's "one row for each committed step".
+
 ## A promoted standby has no slot
 
 The lab reads a run back by logical decoding. PostgreSQL 15 does not replicate slots, and one that is made after the promotion misses the first commits.

@@ -67,6 +67,10 @@ Two loads of a table are in flight, and the keys that come meanwhile leave as on
 
 A lone load is slower, by a goroutine and an array. A key that the server refuses fails its whole statement, so each of those keys is then loaded alone.
 
+## The attempt to break it
+
+A version does not prove that a policy still shows its row, and `old.total()` is no field. See [the folded lane](folded-lane.md#the-attempt-to-break-it).
+
 ## What is left
 
 - **A trigger that is no logger** has a ceiling of about 3,000 intents a second at 1 ms. That includes one which sets `updated_at`, and one which logs `current_setting`. Sending a script while it is still being made would save up to a quarter.

@@ -50,6 +50,7 @@ Long attempts and slow kinds are about code that is slow with no lock in its way
 
 `TestABusyRowStarvesNobody` has lost its mark, and gained a trigger. `TestTurns` and `TestTurnsTakeATenthOfTheTimeAndNeverGrow` are new.
 `TestOneSessionsTransactionsStarveNobody` is weaker: its 6 s of other transactions are now ten of 600 ms, and were three of 2 s, which the rule does not promise to outwait.
+A second reader found that the three of 2 s still fail, and put them back as [long-transactions-starve](long-transactions-starve.md). The shorter ones are `TestOneSessionsShortTransactionsStarveNobody`.
 
 ## The attempt to break it
 

@@ -3,6 +3,7 @@
 package pgdriver_test
 
 import (
+	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	"sluice/internal/gateway/driver"
 	"sluice/internal/gateway/driver/pgdriver"
 	"sluice/internal/gateway/driver/pgdriver/pgtest"
+	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 )
 
@@ -129,13 +131,23 @@ func TestABusyRowStarvesNobody(t *testing.T) {
 	})
 }
 
+func TestOneSessionsShortTransactionsStarveNobody(t *testing.T) { betweenTransactions(t, 10, 0.6) }
+
 func TestOneSessionsTransactionsStarveNobody(t *testing.T) {
+	if knownbug.Sometimes(t, "long-transactions-starve", `LIKE 'DO %': got "0"`) {
+		return
+	}
+	betweenTransactions(t, 3, 2)
+}
+
+func betweenTransactions(t *testing.T, count int, seconds float64) {
+	load := fmt.Sprintf("DO $$ BEGIN FOR i IN 1..%d LOOP PERFORM pg_advisory_xact_lock(1), pg_sleep(%g); COMMIT; END LOOP; END $$", count, seconds)
 	l := newLab(t, pgtest.Start(t))
 	l.start("", statement("lock", "bufferable", "SELECT pg_advisory_xact_lock(1)", ""))
 	var other sync.WaitGroup
 	defer other.Wait()
 	other.Go(func() {
-		_, _ = l.db.Exec(l.Context(), "DO $$ BEGIN FOR i IN 1..10 LOOP PERFORM pg_advisory_xact_lock(1), pg_sleep(0.6); COMMIT; END LOOP; END $$") // only the load matters
+		_, _ = l.db.Exec(l.Context(), load) // only the load matters
 	})
 	l.awaitGate()
 	l.eventually(l.call("lock", "{}"))

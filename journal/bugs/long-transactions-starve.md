@@ -1,0 +1,16 @@
+# long-transactions-starve: a turn is too short for a lock that is held for seconds at a time
+
+**Open.** It is what [busy-row-starves](busy-row-starves.md) left. No answer is wrong.
+
+## How it showed
+
+One session takes an advisory lock in three transactions of 2 s, back to back. A workflow's statement that needs the lock gets it only after the last, where a plain client would get it after the first.
+The test had been shortened to transactions of 600 ms when turns came in. A second reader ran it as it was before.
+
+## Cause
+
+A turn stays in the lock's queue for at most 900 ms, and ends at once behind a transaction that was in the last turn's way too. A workflow that folds has a waiter instead, unless it may store the time.
+
+## What was tried
+
+Nothing new. A longer turn holds up the whole lane, and after `deadlock_timeout` the other program could be the one that is aborted.
