@@ -212,15 +212,8 @@ class Workflow:
                 state.abandon(SluiceError("the workflow was stopped", Code.REQUESTED))
             state.advance()
             if not self._options.get("begin_first") and state.may_run_ahead():
-                state.on_acknowledged = partial(self._observe_begun, state)
+                state.on_acknowledged = partial(_observe_begun, self._observer, state.workflow, info)
         return state
-
-    def _observe_begun(self, state: AttemptState) -> None:
-        """Runs while the stream is being read, when an exception would end the stream."""
-        try:
-            self._observer.begun(state.info)
-        except Exception:
-            log.exception("the observer of workflow %r failed", state.workflow)
 
     async def _run_until_decided(self, state: AttemptState, ending: Ending) -> None:
         """Runs the function, and again for each repair. Its exception is recorded only if that ended the attempt."""
@@ -302,6 +295,14 @@ class Workflow:
             self._operators_abort = abort
             if retry_after(ending.error) is not None:
                 ending.error = AbortedError(state.workflow, abort)
+
+
+def _observe_begun(observer: Observer, workflow: str, info: Attempt) -> None:
+    """Runs while the stream is being read, when an exception would end the stream."""
+    try:
+        observer.begun(info)
+    except Exception:
+        log.exception("the observer of workflow %r failed", workflow)
 
 
 def _note_unchecked(error: Exception, tools: list[str]) -> None:
