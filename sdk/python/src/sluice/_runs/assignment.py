@@ -67,7 +67,7 @@ class Assignment:
         self.given = given
         self.attempt = given.attempt  # the one that its release is about
         self.recorded = {step.key: step.result_json for step in given.steps}
-        self.unsaved: dict[bytes, tuple[pb.RecordedStep, Stream | None]] = {}  # with where each was last sent
+        self.unsaved: dict[bytes, tuple[str, Stream | None]] = {}  # each record, and where it was last sent
         self.question: pb.Question | None = None  # set once it pauses
         self.question_number = 0  # its place in its run
 
@@ -90,7 +90,7 @@ class Assignment:
     def record(self, name: str, key: bytes, text: str) -> None:
         """Has a step's record go with the attempt's next request."""
         if len(text.encode()) <= MAX_RECORDED_BYTES:
-            self.unsaved[key] = pb.RecordedStep(key=key, result_json=text), None
+            self.unsaved[key] = text, None
         elif name not in _warned:
             _warned.add(name)
             log.warning(
@@ -112,15 +112,17 @@ class Assignment:
 
     def save_on(self, stream: Stream) -> None:
         """Queues the steps that a stream has not carried, ahead of the attempt's next request."""
-        for key, (step, sent_on) in list(self.unsaved.items()):
+        for key, (text, sent_on) in list(self.unsaved.items()):
             if sent_on is not stream:
-                self.unsaved[key] = step, stream
-                stream.enqueue(self.recording(step), partial(self._saved, key))
+                self.unsaved[key] = text, stream
+                stream.enqueue(self.recording(key, text), partial(self._saved, key))
 
     def _saved(self, key: bytes, _: pb.Response) -> None:
         self.unsaved.pop(key, None)
 
-    def recording(self, step: pb.RecordedStep) -> pb.Request:
-        return pb.Request(
-            record_steps=pb.RecordSteps(workflow=self.given.workflow, grant=self.given.grant, steps=[step])
-        )
+    def recording(self, key: bytes, text: str) -> pb.Request:
+        request = pb.Request()
+        record = request.record_steps
+        record.workflow, record.grant = self.given.workflow, self.given.grant
+        record.steps.add(key=key, result_json=text)
+        return request

@@ -9,7 +9,7 @@ import math
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import Any, Literal
+from typing import Literal
 
 from .. import sluice_pb2 as pb
 from .._errors import AbortedError, Code, CommitRefusedError, SluiceError, from_wire
@@ -19,7 +19,7 @@ from .._wire.link import Link
 from .._wire.stream import Handler, Stream
 from .assignment import Assignment
 from .history import describe_steps
-from .run import Entry, Run
+from .run import Entry, Run, RunMessage
 
 MAX_REASON_BYTES = 200
 # Keeps the Begin that resumes an attempt within one message. The next gateway repeats the reads that lack a receipt.
@@ -65,7 +65,6 @@ class AttemptState:
         self.over = Event()  # there is a cause
         self.released = Event()  # it has ended, or the caller has stopped waiting
 
-        self._name: dict[str, Any] = {"workflow": self.workflow, "attempt": info.id}
         self._begin = begin
         self._deadline = time.monotonic() + timeout if timeout else math.inf
         self._give_up_at = give_up_at
@@ -122,7 +121,9 @@ class AttemptState:
         answer = self.run.shortcut(entry, stream.shortcuts, self._prefix)
         if answer is not None:
             entry.settle(answer)
-            stream.note(pb.Request(note=dict(self._name, run=1, made=self.run.unseen_by(stream))))
+            request = pb.Request()
+            self._address(request.note)
+            stream.note(request)
         return answer is not None
 
     def may_commit(self) -> bool:
@@ -203,6 +204,11 @@ class AttemptState:
         self.link.attempts.discard(self)
         self._release()
 
+    def _address(self, message: RunMessage) -> None:
+        """Fills in what every message about the run has. That is done in place, since a request would copy its body."""
+        message.workflow, message.attempt = self.workflow, self.info.id
+        self.run.report_in(message, self._stream)
+
     def _send(self, request: pb.Request, handle: Handler) -> None:
         stream, phase = self._stream, self._phase
 
@@ -225,16 +231,16 @@ class AttemptState:
     def _send_begin(self) -> None:
         if not self._incarnations:
             self._lease = self.link.lease
-        begin = pb.BeginRequest(
-            **self._name, lease=self._lease, incarnation=self._incarnations, receipts=self._receipts
-        )
-        begin.MergeFrom(self._begin)
+        request = pb.Request(begin=self._begin)
+        begin = request.begin
+        begin.attempt, begin.lease, begin.incarnation = self.info.id, self._lease, self._incarnations
+        begin.receipts.extend(self._receipts)
         begin.patient = begin.patient and not self._incarnations and self.link.begins_unawaited
         if self._deadline < math.inf:
             begin.timeout_ms = max(_milliseconds(self._deadline - time.monotonic()), 1)
         self._incarnations += 1
         self._stream, self._phase = self.link.stream, "beginning"
-        self._send(pb.Request(begin=begin), self._handle_begin)
+        self._send(request, self._handle_begin)
 
     def _handle_begin(self, response: pb.Response) -> None:
         opened = response.HasField("begin") and not _decided(response.begin.outcome)
@@ -261,15 +267,12 @@ class AttemptState:
         if self.assignment and self._phase == "open" and self._stream:
             self.assignment.save_on(self._stream)
         for entry in self.run.calls:
-            if self._phase == "open" and not entry.answer and entry.stream is not self._stream:
+            if entry.answer is None and entry.stream is not self._stream and self._phase == "open":
                 self._send_call(entry)
         if self._phase == "open" and self.commit and self.commit.stream is not self._stream:
             self.commit.stream = self._stream
             commit = dict(
-                self._name,
-                run=self.run.number,
                 calls=len(self.run.calls),
-                made=self.run.unseen_by(self._stream),
                 result_json=self.commit.result_json,
                 decline=self.commit.decline,
                 submissions=self.run.submissions,
@@ -278,7 +281,9 @@ class AttemptState:
                 steps=describe_steps(self.run.noted_steps) if self.details else (),
                 slowest_step_ms=_milliseconds(self.slowest_step),
             )
-            self._send(pb.Request(commit=commit), self._handle_commit)
+            request = pb.Request(commit=commit)
+            self._address(request.commit)
+            self._send(request, self._handle_commit)
 
     def _send_call(self, entry: Entry) -> None:
         def handle(response: pb.Response) -> None:
@@ -293,9 +298,10 @@ class AttemptState:
                 self._reject(from_wire(response.error))
 
         entry.stream = self._stream
-        # A message would be built, and then copied into the request.
-        request = dict(self._name, run=self.run.number, made=self.run.unseen_by(self._stream), **entry.made.fields())
-        self._send(pb.Request(call=request), handle)
+        request = pb.Request()
+        self._address(call := request.call)
+        entry.made.fill(call)
+        self._send(request, handle)
 
     def _handle_commit(self, response: pb.Response) -> None:
         if _decided(response.commit.outcome):
@@ -316,8 +322,8 @@ class AttemptState:
 
     def _send_abort(self) -> None:
         self._stream, self._phase = self._way(), "aborting"
-        abort = pb.AbortRequest(**self._name, reason=reason_of(self.cause), grant=self._begin.grant)
-        abort.stepless = not self.stepped
+        abort = pb.AbortRequest(workflow=self.workflow, attempt=self.info.id, grant=self._begin.grant)
+        abort.reason, abort.stepless = reason_of(self.cause), not self.stepped
         self._send(pb.Request(abort=abort), self._handle_abort)
 
     def _handle_abort(self, response: pb.Response) -> None:

@@ -15,6 +15,7 @@ from .._wire.stream import Stream
 from .history import NotedStep
 
 RecordId = tuple[str, str]  # a collection and a key
+RunMessage = pb.CallRequest | pb.Note | pb.CommitRequest
 
 COLLECTION_TOOLS = (".get", ".find", ".put", ".delete")  # no list has them, and a repeat of one doubles nothing
 
@@ -31,8 +32,10 @@ class MadeCall:
     def identity(self) -> tuple[str, str, str]:
         return self.tool, self.arguments_json, self.unset_json
 
-    def fields(self) -> dict[str, Any]:
-        return dict(index=self.index, tool=self.tool, arguments_json=self.arguments_json, unset_json=self.unset_json)
+    def fill(self, message: pb.MadeCall | pb.CallRequest) -> None:
+        message.index, message.tool, message.arguments_json = self.index, self.tool, self.arguments_json
+        if self.unset_json:
+            message.unset_json = self.unset_json
 
 
 @dataclass(eq=False, slots=True)
@@ -101,7 +104,7 @@ class Run:
         self.sealed = False
         self.declined: Exception | None = None  # what `Tx.abort` raised
         self.abandoned: SluiceError | None = None  # set once a wait for an answer is cancelled: it must not commit
-        self.step_counts: Counter[bytes] = Counter()  # see `Step` for these two
+        self.step_counts: dict[bytes, int] = {}  # see `Step` for these two
         self.failed_steps: dict[bytes, list[int]] = {}
         self.noted_steps: list[NotedStep] = []  # for the history
         self.question_counts: Counter[str] = Counter()
@@ -169,7 +172,11 @@ class Run:
         shortcut = shortcuts.get(call.tool)
         if shortcut is None or not shortcut.max_bytes:
             return None
-        earlier = self.calls[:-1]
+        earlier, last = self.calls[:-1], None
+        if not shortcut.held and not shortcut.needs_no_load:
+            last = _last_answer_on(shortcut.record(call.arguments_json), earlier, shortcuts)
+            if last is None:
+                return None  # the gateway may not have loaded the record, and the commit would wait for that
 
         def referable(its_prefix: str, index: int) -> bool:
             """Leaves out bufferable calls, which on some services have no result of their own."""
@@ -183,12 +190,7 @@ class Run:
             return None
         if shortcut.held:
             return _held(prefix, call.index, 0)
-        if shortcut.needs_no_load:
-            return _ok(0)
-        last = _last_answer_on(shortcut.record(call.arguments_json), earlier, shortcuts)
-        if last is None:
-            return None  # the gateway may not have loaded the record, and the commit would wait for that
-        if not shortcut.amount:
+        if last is None or not shortcut.amount:
             return _ok(0)
         amount = arguments.get(shortcut.amount)
         for room in last.headroom:
@@ -203,14 +205,13 @@ class Run:
         called = {e.made.tool: self.tools.get(e.made.tool) or pb.Tool() for e in self.calls if not e.by_records}
         return [pb.Tool(name=name, tier=tool.tier, collection=tool.collection) for name, tool in called.items()]
 
-    def unseen_by(self, stream: Stream | None) -> list[pb.MadeCall]:
-        """Lists the answered calls that a stream has not carried, which it is about to."""
-        unseen = []
+    def report_in(self, message: RunMessage, stream: Stream | None) -> None:
+        """Gives a message the run's number, and the answered calls that the message's stream has not carried."""
+        message.run = self.number
         for entry in self.calls:
             if entry.stream is not stream and entry.answer is not None:
                 entry.stream = stream
-                unseen.append(pb.MadeCall(**entry.made.fields(), tag=entry.answer.tag))
-        return unseen
+                entry.made.fill(message.made.add(tag=entry.answer.tag))
 
     def _recall(self, entry: Entry, declared: pb.Tool | None) -> pb.Answer | None:
         """Applies the three rules of Repair in api/sluice.proto, and returns None if the call must be sent.

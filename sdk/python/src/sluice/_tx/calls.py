@@ -34,6 +34,7 @@ class ToolCall:
         f"{asked.tool}{asked.arguments_json}".encode()  # bad Unicode must fail here: a call that is not sent never ends
         self._frame, self._asked, self._listed = frame, asked, frame.listed(asked.tool)
         self._collection = collection_of(asked.tool, self._listed)
+        self.only_reads = only_reads(frame, asked.tool)
         self._writes: list[Entry] = []  # that went ahead of it
         self.entry: Entry | None = None
 
@@ -44,7 +45,7 @@ class ToolCall:
                 self._send()
 
     async def result(self, style: Style, load: Callable[[str], Any] = decode) -> Any:
-        frame, (tool, arguments_json, *_) = self._frame, self._asked
+        frame, tool, arguments_json = self._frame, self._asked.tool, self._asked.arguments_json
         if self.entry is None:
             self.send_unless_it_must_wait()
         if self.entry is None:  # or it could come between another function's read of a record and its write
@@ -81,7 +82,7 @@ class ToolCall:
             run.unchecked.append((entry, listed, how_to_repeat))
         for layer in frame.layer.chain():
             layer.calls.append((entry, listed))
-            if self._collection and not only_reads(frame, tool):
+            if self._collection and not self.only_reads:
                 layer.touched.add(self._collection)
 
 

@@ -1,6 +1,5 @@
 """What one call of a function has been told, and what it has done that its error would have to take back."""
 
-from collections import Counter
 from collections.abc import Callable, Iterator
 from typing import Any, Literal, NamedTuple, NoReturn
 
@@ -11,6 +10,9 @@ from .._runs.attempt import AttemptState
 from .._runs.run import Entry, RecordId, Run
 from .._wire.event import Event
 from .._wire.style import Style
+
+# A frame keeps this many answers before it digests them, since many functions never need that.
+MAX_UNCOUNTED = 64
 
 
 class Reading(NamedTuple):
@@ -68,9 +70,10 @@ class Frame:
         self.ended: Literal["", "returned", "raised"] = ""
         self.first_read: dict[RecordId, Any] = {}  # as `Reading.document`, for its own code
         self.last_read: dict[RecordId, Reading] = {}  # by its own code, or by a function that it has called
-        self.told: int = caller.told if caller else 0  # stands for all the answers that its code may have used
         self.lane: str = caller.lane if caller else ""  # which branch it is of each `tx.all` around it
-        self._heard: Counter[str] = Counter()
+        self._told: int = caller.told() if caller else 0
+        self._uncounted: list[tuple[str, tuple[str, ...]]] = []  # the questions and answers that `_told` lacks
+        self._heard: dict[str, int] = {}  # how often `_told` has each question
 
     def child(self, name: str, layer: Layer) -> "Frame":
         return Frame(name, self.state, self.run, self._tools, layer, self)
@@ -80,10 +83,22 @@ class Frame:
         return self.run.tools.setdefault(tool, self._tools.get(tool))
 
     def hear(self, question: str, *answer: str) -> None:
-        """Adds to `told`. That is a sum, so the order in which overlapping reads are answered does not count."""
         with self.lock:
-            self._heard[question] += 1
-            self.told += int.from_bytes(digest(question, str(self._heard[question]), *answer))
+            self._uncounted.append((question, answer))
+            if len(self._uncounted) >= MAX_UNCOUNTED:
+                self.told()
+
+    def told(self) -> int:
+        """Stands for all the answers that its code may have used.
+
+        It is a sum, so the order in which overlapping reads are answered does not count.
+        """
+        with self.lock:
+            for question, answer in self._uncounted:
+                self._heard[question] = count = self._heard.get(question, 0) + 1
+                self._told += int.from_bytes(digest(question, str(count), *answer))
+            self._uncounted.clear()
+            return self._told
 
     def learn(self, readings: dict[RecordId, Reading]) -> None:
         """Takes over what a function that it has called has read, since that may have returned the values."""

@@ -22,7 +22,7 @@ from .._values.unset import list_unset
 from .._wire import level3
 from .._wire.link import log
 from .._wire.style import AWAITING, BLOCKING, Job, Style, finish, on_own_thread
-from .calls import Asked, ToolCall, only_reads
+from .calls import Asked, ToolCall
 from .frame import Frame, Layer
 from .provisional import later, stream_to
 from .scope import Scope
@@ -208,13 +208,14 @@ class BaseTx:
         return Asked(tool, arguments_json, self._unset_for(tool, arguments), repeat, "pass repeat=True")
 
     def _unset_for(self, tool: str, arguments: Arguments) -> str:
-        listed = self._listed(tool)
+        if listed := self._frame.listed(tool):
+            return list_unset(arguments) if listed.hosted else ""
         may_be_hosted = not tool.endswith(COLLECTION_TOOLS) and level3.drops_needless_unset(self._state.link.level)
-        return list_unset(arguments) if (listed.hosted if listed else may_be_hosted) else ""
+        return list_unset(arguments) if may_be_hosted else ""
 
     def _call(self, asked: Asked, load: Callable[[str], Any] = decode) -> Any:
-        result = partial(ToolCall(self._frame, asked).result, self._style, load)
-        return self._do(f"a call of {asked.tool}", result, only_reads(self._frame, asked.tool))
+        call = ToolCall(self._frame, asked)
+        return self._do(f"a call of {asked.tool}", partial(call.result, self._style, load), call.only_reads)
 
     def _submit(self, name: str, input: Any, delay: Delay, at: Moment | None, wrap: Callable[[str], Any] = str) -> Any:
         request = submit_request("", name, input, delay, at)
@@ -267,7 +268,8 @@ class BaseTx:
                     self._frame.refuse(
                         f"step {name} changed its input, which a run that reuses it would not: change a copy"
                     )
-                step.store(result := _ANY.dump(value) if is_plain(value) else _ANY.round_trip(value)[0])
+                result = encode(value, ordered=True) if is_plain(value) else _ANY.round_trip(value)[0]
+                step.store(result.encode().decode())  # bad Unicode must fail here, and not on the stream
                 return decode(result)
 
         return self._do(f"step {name}", run)

@@ -44,7 +44,7 @@ class Scope:
                 for label, branch in self._ended:
                     self._absorb(label, branch)
                 self.frame.ended = "raised" if error else "returned"
-                caller.hear(self._name, str(self.frame.told))
+                caller.hear(self._name, str(self.frame.told()))
                 if error:
                     keep_readings(caller, self.frame)
                     return self._drop(error)
@@ -93,7 +93,7 @@ class Scope:
         return frame
 
     def _absorb(self, label: str, branch: Frame) -> None:
-        self.frame.hear(label, str(branch.told))
+        self.frame.hear(label, str(branch.told()))
         self.frame.learn(branch.last_read)
 
     def _join(self) -> None:

@@ -6,7 +6,7 @@ from .._errors import Code, SluiceError
 from .._runs.run import Entry
 from .._types import ServiceWait
 from .._wire.style import finish
-from .calls import Asked, ToolCall, only_reads
+from .calls import Asked, ToolCall
 
 if TYPE_CHECKING:
     from .handle import BaseTx
@@ -15,7 +15,7 @@ if TYPE_CHECKING:
 class BaseCall:
     def __init__(self, tx: "BaseTx", asked: Asked):
         self._tx, self._call = tx, ToolCall(tx._frame, asked)
-        self._loan: tuple[str, bool] | None = f"a call of {asked.tool}", only_reads(tx._frame, asked.tool)
+        self._loan: tuple[str, bool] | None = f"a call of {asked.tool}", self._call.only_reads
         tx._lend(*self._loan)
         self._call.send_unless_it_must_wait()
 

@@ -28,15 +28,14 @@ class Step:
         """`visible` is the input that the cluster's history shows, if that has details."""
         self._frame, self._name, self._start = frame, name, time.monotonic()
         state, run = frame.state, frame.run
-        self._identity = digest("recorded", name, input, "" if pure else str(frame.told), str(state.info.branch))
+        self._identity = digest("recorded", name, input, "" if pure else str(frame.told()), str(state.info.branch))
         with frame.lock:
             frame.check()
             state.stepped, self._calls = True, len(run.calls)
             if failed := run.failed_steps.get(self._identity):
                 self._occurrence = failed.pop()
             else:
-                run.step_counts[self._identity] += 1
-                self._occurrence = run.step_counts[self._identity]
+                run.step_counts[self._identity] = self._occurrence = run.step_counts.get(self._identity, 0) + 1
         self._key = digest(self._identity.hex(), str(self._occurrence)) if self._occurrence > 1 else self._identity
         self._shown = shown(visible) if state.details else ""  # now, since an agent goes on adding to its messages
         self._emitted: list[str] = []

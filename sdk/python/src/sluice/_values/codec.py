@@ -180,7 +180,7 @@ def plain(value: Any, *, models: bool = False, omit: Omit | None = None, aliases
 
     With `models` it replaces Pydantic's models too. Their fields have their own names, unless `aliases` is given.
     """
-    if value is None or isinstance(value, str | int | float | Decimal):
+    if value is None or isinstance(value, (str, int, float, Decimal)):
         return value
     if isinstance(value, pydantic.BaseModel):
         return dump_model(value, omit, by_alias=aliases is not None) if models else value

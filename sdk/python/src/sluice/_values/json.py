@@ -21,6 +21,7 @@ from .untyped import is_untyped
 Omit = Callable[[pydantic.BaseModel, str], bool]
 """Says whether a model's field that is not set is left out of its JSON, so that it is loaded as not set."""
 
+_PLAIN_SCALARS = (type(None), str, int, float, bool)
 _scalar = json.JSONEncoder(ensure_ascii=False, allow_nan=False).encode
 _string = json.encoder.encode_basestring
 
@@ -43,6 +44,8 @@ def encode(value: Any, *, ordered: bool = False) -> str:
         return "null"
     if type(value) is int:
         return str(value)
+    if type(value) is dict:
+        return _object(value, ordered)
     if isinstance(value, int | float):
         return _scalar(value)
     if isinstance(value, Decimal):
@@ -51,13 +54,8 @@ def encode(value: Any, *, ordered: bool = False) -> str:
         return str(value)
     if isinstance(value, list | tuple):
         return "[" + ",".join(encode(item, ordered=ordered) for item in value) + "]"
-    if isinstance(value, dict | Mapping):  # the first is much quicker to check
-        for key in value:
-            if not isinstance(key, str):
-                raise TypeError("the keys of a JSON object must be strings: convert them with str()")
-        keys = value if ordered else sorted(value)
-        texts = [f"{_string(key)}:{encode(value[key], ordered=ordered)}" for key in keys]
-        return "{" + ",".join(texts) + "}"
+    if isinstance(value, Mapping):
+        return _object(value, ordered)
     if isinstance(value, Verbatim):
         return value.text
     if isinstance(value, bytes):
@@ -65,14 +63,22 @@ def encode(value: Any, *, ordered: bool = False) -> str:
     return encode(fields_of(value), ordered=ordered)
 
 
+def _object(value: Mapping[Any, Any], ordered: bool) -> str:
+    for key in value:
+        if not isinstance(key, str):
+            raise TypeError("the keys of a JSON object must be strings: convert them with str()")
+    texts = [f"{_string(key)}:{encode(value[key], ordered=ordered)}" for key in (value if ordered else sorted(value))]
+    return "{" + ",".join(texts) + "}"
+
+
 def is_plain(value: Any) -> bool:
     """Reports whether JSON gives a value back with the very same types, frozen or not."""
+    if type(value) in _PLAIN_SCALARS:
+        return True
     value = value._thawed() if hasattr(type(value), "_thawed") else value
     if type(value) is dict:
         return all(type(key) is str and is_plain(member) for key, member in value.items())
-    if type(value) is list:
-        return all(map(is_plain, value))
-    return value is None or type(value) in (str, int, float, bool)
+    return type(value) is list and all(map(is_plain, value))
 
 
 def encode_input(value: Any, *, ordered: bool = False) -> str:
@@ -156,7 +162,7 @@ def _check_dump(value: Any, dumped: Any, path: str) -> None:
 
 def decode(text: str, *, unique_names: bool = False) -> Any:
     """Parses JSON. A number that a float would round becomes a `Decimal`, so writing it back does not change it."""
-    return _parse(_strict_decoder if unique_names else _decoder, text) if text else None
+    return _parse(_strict_decoder if unique_names else _decoder, text) if text and text != "null" else None
 
 
 def same_value(a: str, b: str) -> bool:

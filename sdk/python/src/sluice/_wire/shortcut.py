@@ -39,9 +39,9 @@ class Shortcut:
         valid = (
             isinstance(arguments, dict)
             and arguments.keys() >= self._required
-            and all(self._fits(name, value) for name, value in arguments.items())
-            and all(_is_path(arguments.get(name)) for name in self._paths)
-            and all(_is_path(arguments.get(name)) and "/" not in str(arguments[name]) for name in self._segments)
+            and all(map(self._fits, arguments, arguments.values()))
+            and all(map(_is_path, map(arguments.get, self._paths)))
+            and all(map(_is_segment, map(arguments.get, self._segments)))
             and ("{{" not in arguments_json or self._references_only(arguments_json, referable))
         )
         return arguments if valid else None
@@ -71,6 +71,10 @@ class Shortcut:
 
 def shortcuts_of(welcome: pb.Welcome) -> dict[str, Shortcut]:
     return {t.name: Shortcut(t, welcome.shortcuts[t.name]) for t in welcome.tools if t.name in welcome.shortcuts}
+
+
+def _is_segment(value: object) -> bool:
+    return _is_path(value) and "/" not in str(value)
 
 
 def _is_path(value: object) -> bool:

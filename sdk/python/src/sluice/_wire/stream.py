@@ -182,10 +182,11 @@ class Stream:
                 socket.write(output)
 
     def _dispatch(self, batch: pb.WorkResponse) -> None:
-        for response in batch.responses:
+        embeds_unset = level3.embeds_unset(self.welcome)
+        for response in batch.responses[:]:  # a list, since a message's own iterator ends by raising an IndexError
             if response.HasField("error") and response.error.code == pb.Error.UNAVAILABLE:
                 raise from_wire(response.error)
-            if level3.embeds_unset(self.welcome):
+            if embeds_unset:
                 level3.extract_unset(response)
             if not self.failed.is_set() and (handle := self._handlers.pop(response.id, None)):
                 handle(response)

@@ -73,7 +73,7 @@ class Awaiting:
             return
         loop = asyncio.get_running_loop()
         woken = loop.create_future()
-        wake = partial(_soon, loop, _resolve, woken)
+        wake = partial(_on_loop, loop, _resolve, woken)
         timer = None if timeout is None else loop.call_later(timeout, _resolve, woken)
         event.on(wake)
         try:
@@ -133,6 +133,19 @@ async def _join(tasks: Sequence[asyncio.Future[Any]], stop: Callable[[BaseExcept
 def _resolve(woken: asyncio.Future[None]) -> None:
     if not woken.done():
         woken.set_result(None)
+
+
+def start_on(loop: asyncio.AbstractEventLoop, job: Job[None]) -> None:
+    """Gives a job a task, from any thread. It raises a `RuntimeError` if the loop has closed."""
+    (loop.call_soon if asyncio._get_running_loop() is loop else loop.call_soon_threadsafe)(loop.create_task, job)
+
+
+def _on_loop(loop: asyncio.AbstractEventLoop, callback: Callable[..., object], *arguments: object) -> None:
+    """Calls back at once if this is the loop's own thread, which spares the loop a turn."""
+    if asyncio._get_running_loop() is loop:
+        callback(*arguments)
+    else:
+        _soon(loop, callback, *arguments)
 
 
 def _soon(loop: asyncio.AbstractEventLoop, callback: Callable[..., object], *arguments: object) -> None:

@@ -18,7 +18,7 @@ from .._values.json import decode
 from .._wire.link import Link, log
 from .._wire.request import InsistentRequest, Request
 from .._wire.stream import Stream
-from .._wire.style import Awaiting, Blocking, Job, Style, finish
+from .._wire.style import Awaiting, Blocking, Job, Style, finish, start_on
 
 DEFAULT_SLOTS = 100
 DEFAULT_TRIES = 4
@@ -177,8 +177,7 @@ class Server:
                 raise ClosedError(_OUTDATED)
             context = contextvars.Context()  # the present one is that of whichever request is reading the stream
             if offer.is_async:
-                loop = self._event_loop()
-                context.run(asyncio.run_coroutine_threadsafe, self._work(assignment, offer, Awaiting(), AsyncTx), loop)
+                context.run(start_on, self._event_loop(), self._work(assignment, offer, Awaiting(), AsyncTx))
             else:
                 job = self._work(assignment, offer, Blocking(), Tx)
                 threading.Thread(target=context.run, args=[finish, job], name="sluice-workflow", daemon=True).start()
@@ -226,8 +225,8 @@ class Server:
                 release.kind, release.retry_after_ms = pb.Release.RETRY, 0  # the cluster may be about to refuse them
             else:
                 log.error("workflow %r has failed", release.workflow, exc_info=failure)
-        for step, _ in assignment.unsaved.values():
-            Request(self._link, assignment.recording(step))
+        for key, (text, _) in assignment.unsaved.items():
+            Request(self._link, assignment.recording(key, text))
         self._send_release(release)
 
     def _send_release(self, release: pb.Release) -> None:
