@@ -15,6 +15,8 @@ import time
 from functools import partial
 from pathlib import Path
 
+from pydantic_core import to_json
+
 import sluice
 
 MISTAKES = {"INVALID", "UNKNOWN_TOOL", "TOO_LARGE", "ID_REUSED", "REFUSED_AT_COMMIT"}
@@ -196,7 +198,7 @@ class Workflow(sluice.Observer):
     def log(self, kind, **fields):
         """Ends the process if it fails: a history with a hole cannot be checked, and the run must not commit."""
         try:
-            self.log_file.write(json.dumps({"kind": kind, "workflow": self.number, **fields}) + "\n")
+            self.log_file.write(to_json({"kind": kind, "workflow": self.number, **fields}) + b"\n")
             if self.setup["exposed"] or kind == "run":
                 self.log_file.flush()
         except OSError as error:
@@ -228,6 +230,7 @@ class Workflow(sluice.Observer):
             waits=deciding.waits,
             **{count: sum(getattr(b, count) for b in self.branches) for count in ("repairs", "rethinks", "repeated")},
         )
+        self.branches.clear()  # they point back, so only the collector could free them
 
     async def attempt_once(self, client):
         """Returns the branch that committed; else one that failed, since it might have; else the last to give up."""
@@ -298,6 +301,7 @@ class Stints(sluice.Observer):
             workflow.ended(info, outcome, error)
             paid = {name: getattr(workflow.branches[0], name) for name in ("waits", "repairs", "rethinks")}
             workflow.log("stint", attempt=workflow.attempt, started=started, at=now(), **paid)
+            workflow.branches.clear()
 
 
 async def serve(setup, log_file, clients):
@@ -326,7 +330,7 @@ async def main(plans):
         return sluice.AsyncClient(setup["gateways"], local_gateway=local, name=name, tls=tls, connect_timeout=120)
 
     clients = await asyncio.gather(*(asyncio.to_thread(connect, name) for name in setup["workers"]))
-    with open(setup["log"], "a") as log_file:
+    with open(setup["log"], "ab") as log_file:
         await (serve(setup, log_file, clients) if "until" in setup else run_own(setup, log_file, clients, plans))
     for client in clients:
         client.close()
