@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"syscall"
 )
 
@@ -30,7 +31,7 @@ func (s SDK) Interpreted() bool { return s != "" && s != Go }
 func (s SDK) Processes(rate float64) int {
 	switch s {
 	case Python:
-		return int(math.Ceil(rate / 25))
+		return min(int(math.Ceil(rate/25)), runtime.NumCPU()) // more would only take turns, each with cold caches
 	case TypeScript:
 		return int(math.Ceil(rate / 50))
 	}
