@@ -102,6 +102,7 @@ func (f *serveFlags) serve(ctx context.Context) error {
 		return fmt.Errorf("--replicas: %w", err)
 	}
 	f.gateway.Replicas, f.gateway.Locate = roster.addresses, roster.locate
+	f.replica.Occupancy = threads.Occupancy
 	if err := setPeers(&f.replica, roster, f.homeReplicas); err != nil {
 		return err
 	}
@@ -152,7 +153,7 @@ const rejoinEvery = 2 * time.Second
 // runGateway keeps the process alive for its replica's sake while the gateway cannot use the cluster's
 // configuration. Otherwise a variable that two machines lack would cost the cluster its majority.
 func (f *serveFlags) runGateway(ctx context.Context) error {
-	f.gateway.Busy = threads.Meter()
+	f.gateway.Busy, f.gateway.Occupancy = threads.Meter(), threads.Occupancy
 	for {
 		err := node.RunGateway(ctx, f.gateway)
 		if f.replica.Dir == "" || !errors.Is(err, gateway.ErrConfiguration) {
