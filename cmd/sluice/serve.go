@@ -102,7 +102,6 @@ func (f *serveFlags) serve(ctx context.Context) error {
 		return fmt.Errorf("--replicas: %w", err)
 	}
 	f.gateway.Replicas, f.gateway.Locate = roster.addresses, roster.locate
-	f.replica.Occupancy = threads.Occupancy
 	if err := setPeers(&f.replica, roster, f.homeReplicas); err != nil {
 		return err
 	}
@@ -153,7 +152,7 @@ const rejoinEvery = 2 * time.Second
 // runGateway keeps the process alive for its replica's sake while the gateway cannot use the cluster's
 // configuration. Otherwise a variable that two machines lack would cost the cluster its majority.
 func (f *serveFlags) runGateway(ctx context.Context) error {
-	f.gateway.Busy, f.gateway.Occupancy = threads.Meter(), threads.Occupancy
+	f.gateway.Busy = threads.Meter()
 	for {
 		err := node.RunGateway(ctx, f.gateway)
 		if f.replica.Dir == "" || !errors.Is(err, gateway.ErrConfiguration) {

@@ -125,7 +125,7 @@ func RunGateway(stop context.Context, config GatewayConfig) error {
 	defer keeper.Close()
 	watch := apiserver.Watch{
 		Recorder: telemetry.New(g.Catalog()), Replicas: groups.orderer.Replicas, Homes: groups, History: keeper,
-		CertificateExpiry: func() int64 { return auth.Expiry(config.TLS) }, LeaderOccupancy: groups.orderer.Occupancy,
+		CertificateExpiry: func() int64 { return auth.Expiry(config.TLS) },
 	}
 	stopExport, err := watch.Recorder.Export(ctx)
 	if err != nil {

@@ -46,11 +46,7 @@ func (s *server) serveWatcher(conn *link.Conn, gateway uint64) {
 		if err != nil || kind != link.Ping || json.Unmarshal(payload, &ping) != nil {
 			return
 		}
-		pong := link.Pong{Reach: s.pings.hear(s.now().Mono, gateway, ping)}
-		if s.cfg.Occupancy != nil {
-			pong.Occupancy = s.cfg.Occupancy()
-		}
-		conn.Put(link.Reach, link.JSON(pong))
+		conn.Put(link.Reach, link.JSON(s.pings.hear(s.now().Mono, gateway, ping)))
 		conn.Send()
 	}
 }

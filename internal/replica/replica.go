@@ -44,9 +44,6 @@ type Config struct {
 	Listener net.Listener      // used instead of Listen if set; Run closes it
 	Peers    map[uint64]string // every replica; this one's own entry is optional
 
-	// Occupancy, if set, returns the share of this process's cores that is in use. Gateways are told of it.
-	Occupancy func() float64
-
 	// Found lets this replica start a new cluster, if every replica's disk is
 	// empty. It does nothing when any of them has data.
 	Found bool

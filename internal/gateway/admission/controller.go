@@ -46,9 +46,6 @@ func (c *Controller) Observe(now, delay time.Duration) { c.limit.observe(now, de
 // Spend takes CPU time that the gateway has used, divided by the number of its cores.
 func (c *Controller) Spend(busy time.Duration) { c.busy += busy }
 
-// Occupy takes the share of cores that any process uses: of the gateway's, or of the leader's if that is more.
-func (c *Controller) Occupy(share float64) { c.cost.lastOccupancy = share }
-
 // Limit is how many Begins a second are admitted, or 0 while all are.
 func (c *Controller) Limit() int {
 	if !c.limited {

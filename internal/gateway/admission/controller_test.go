@@ -324,30 +324,3 @@ func TestALimitEndsWithTheSicknessThatSetIt(t *testing.T) {
 		t.Errorf("%d were refused while the server had a twentieth of its time, and %d from 3 s after that", sick.refusals, well.refusals)
 	}
 }
-
-func TestGatewaysThatKnowTheLeadersOccupancyBoundTheFirstWave(t *testing.T) {
-	t.Parallel()
-	for _, times := range []float64{2, 5} {
-		m := newModel(func(now time.Duration) float64 { return max(0.6, surge(times, 15*second, 45*second)(now)) })
-		m.gateways, m.occupancy, m.maxWait, m.length = 4, 0.85, 10*second, 60*second
-		m.run(1)
-		if share, delay := m.share(25, 45), m.over(0, 60).delay; share < 0.9 || delay > 275*ms {
-			t.Errorf("at %v times, they committed %.2f of the capacity, and a trip took %v", times, share, delay)
-		}
-	}
-}
-
-func TestCoresThatOnlyLookFullDelayASurgeButDoNotCapIt(t *testing.T) {
-	t.Parallel()
-	m := newModel(func(now time.Duration) float64 {
-		if now < 20*second {
-			return 0.2
-		}
-		return 0.8
-	})
-	m.occupancy, m.maxWait, m.length = 1, 10*second, 100*second
-	m.run(1)
-	if before, late := m.over(0, 20), m.over(45, 100); before.queued > 0 || late.refusals > 0 {
-		t.Errorf("%d Begins waited before the surge, and %d were refused from 25 s into it", before.queued, late.refusals)
-	}
-}

@@ -60,8 +60,8 @@ func (l *limit) advance(now time.Duration, admitted, open int, limited bool) {
 		l.highSince, l.worst, l.openedBefore = now, 0, l.opened.value()
 	}
 	l.worst = max(l.worst, l.usual())
-	if l.beyondSettling(l.highSince) > 0 && l.mean >= l.worst && l.opened.value() < l.openedBefore && l.open < l.openedBefore/gain {
-		// Far fewer attempts are open and the delay has not fallen, so the delay is the host's or the network's. The time alone
+	if l.beyondSettling(l.highSince) > 0 && l.mean >= l.worst && l.opened.value() < l.openedBefore {
+		// Fewer attempts are open and the delay has not fallen, so the delay is the host's or the network's. The time alone
 		// is no evidence: the first wave of a surge keeps the delay rising for as long, though nobody has been let in.
 		l.base = max(l.base, min(l.mean, maxBase))
 		l.lowSince = l.highSince // and so there has been no queue all this time
@@ -69,11 +69,10 @@ func (l *limit) advance(now time.Duration, admitted, open int, limited bool) {
 }
 
 // expect raises the estimate of the capacity, and with it the number of attempts that are expected to be open.
-// Their average lags a load that began lately, and would then hold the rate below the estimate.
 func (l *limit) expect(rate float64) {
 	factor := max(1, rate/max(l.admitted.value(), leastRate))
 	l.admitted.amount *= factor
-	l.opened.amount = max(l.opened.amount, l.open*l.opened.seconds) * factor
+	l.opened.amount *= factor
 }
 
 // memory is the lifetime of an attempt, by Little's law, within its bounds.

@@ -15,14 +15,13 @@ const (
 // model is gateways in front of one server with one queue. A workflow makes a trip to
 // the server after each of its pauses. The last, its commit, is two fifths of its cost.
 type model struct {
-	capacity  float64 // workflows a second
-	gateways  int
-	pauses    int
-	pause     time.Duration // the mean
-	maxWait   time.Duration
-	length    time.Duration
-	local     bool    // the server is the gateway's own core, whose time it can measure
-	occupancy float64 // what the server says of its cores
+	capacity float64 // workflows a second
+	gateways int
+	pauses   int
+	pause    time.Duration // the mean
+	maxWait  time.Duration
+	length   time.Duration
+	local    bool // the server is the gateway's own core, whose time it can measure
 
 	offered func(now time.Duration) float64       // as a share of capacity
 	extra   func(now time.Duration) time.Duration // added to a trip, without queueing
@@ -157,7 +156,6 @@ func (m *model) begin(g int, id string, arrived time.Duration) {
 }
 
 func (m *model) tick(g int) {
-	m.controllers[g].Occupy(m.occupancy)
 	m.controllers[g].Tick(m.now, m.open[g])
 	m.after(TickEvery, func() { m.tick(g) })
 }

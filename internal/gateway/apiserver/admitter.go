@@ -86,12 +86,6 @@ func (d *admitter) spend(busy time.Duration) {
 	d.rules.Spend(busy)
 }
 
-func (d *admitter) occupy(share float64) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.rules.Occupy(share)
-}
-
 // tick takes the gateway's count of open attempts, which includes the Begins that wait here.
 func (d *admitter) tick(open int64) {
 	d.mu.Lock()
@@ -119,9 +113,6 @@ func (s *server) runAdmitter(ctx context.Context) error {
 		case <-ticker.C:
 			if s.Busy != nil {
 				s.admitter.spend(s.Busy())
-			}
-			if s.Occupancy != nil {
-				s.admitter.occupy(max(s.Occupancy(), s.LeaderOccupancy()))
 			}
 			s.admitter.tick(s.open.Load())
 		}

@@ -50,8 +50,6 @@ type Config struct {
 	MemoryBytes int64
 	// Busy, unless nil, returns the CPU time that the process has used since the last call, divided by its cores.
 	Busy func() time.Duration
-	// Occupancy, unless nil, returns the share of those cores that is in use, by any process.
-	Occupancy func() float64
 }
 
 type server struct {

@@ -28,8 +28,6 @@ type Watch struct {
 	History  *history.Keeper
 	// CertificateExpiry returns when this node's certificate ends, in Unix seconds, or 0 if it has none.
 	CertificateExpiry func() int64
-	// LeaderOccupancy is the leader's Config.Occupancy, and is needed only with that.
-	LeaderOccupancy func() float64
 }
 
 // statusWithMembers answers without a leader too, which is when the replicas' own words matter most.

@@ -50,7 +50,6 @@ type Link struct {
 	ordered, urgent *channel
 	health          ownHealth
 	count           atomic.Uint64
-	occupancy       atomic.Uint64 // the leader's, as the bits of a float64
 }
 
 // Dial starts looking for the leader, and returns at once.

@@ -3,7 +3,6 @@ package leaderclient
 import (
 	"encoding/json"
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -30,9 +29,6 @@ func (l *Link) Health() (_ health.Verdict, now time.Duration) {
 	return l.health.verdict, time.Since(l.health.started)
 }
 
-// Occupancy is the share of the leader's cores that is in use, as it last said.
-func (l *Link) Occupancy() float64 { return math.Float64frombits(l.occupancy.Load()) }
-
 // watch keeps a connection to one replica, to hear who leads. A gateway also pings it there.
 func (l *Link) watch(id uint64) {
 	var delay health.Gauge
@@ -43,7 +39,7 @@ func (l *Link) watch(id uint64) {
 		}
 		l.leaders.hear(status)
 		var pinging sync.WaitGroup
-		answers := make(chan link.Pong, 1)
+		answers := make(chan health.Reach, 1)
 		if l.cfg.Name != "" {
 			pinging.Go(func() { l.ping(conn, id, &delay, answers) })
 		}
@@ -55,14 +51,14 @@ func (l *Link) watch(id uint64) {
 	}
 }
 
-func (l *Link) readNews(conn *link.Conn, answers chan<- link.Pong) (ok bool) {
+func (l *Link) readNews(conn *link.Conn, answers chan<- health.Reach) (ok bool) {
 	var status core.Status
-	var pong link.Pong
+	var reach health.Reach
 	switch kind, payload, err := conn.Read(); {
 	case err == nil && kind == link.Status && json.Unmarshal(payload, &status) == nil:
 		l.leaders.hear(status)
-	case err == nil && kind == link.Reach && json.Unmarshal(payload, &pong) == nil && len(answers) == 0:
-		answers <- pong
+	case err == nil && kind == link.Reach && json.Unmarshal(payload, &reach) == nil && len(answers) == 0:
+		answers <- reach
 	default:
 		return false
 	}
@@ -70,15 +66,14 @@ func (l *Link) readNews(conn *link.Conn, answers chan<- link.Pong) (ok bool) {
 }
 
 // ping times each ping from when it was due. A starved gateway sends only while it runs, and would often have its answer at once.
-func (l *Link) ping(conn *link.Conn, id uint64, delay *health.Gauge, answers <-chan link.Pong) {
+func (l *Link) ping(conn *link.Conn, id uint64, delay *health.Gauge, answers <-chan health.Reach) {
 	for due := time.Now(); conn.Write(link.Ping, link.JSON(l.describeSelf(*delay))) == nil; {
-		pong, ok := <-answers
+		reach, ok := <-answers
 		if !ok {
 			return
 		}
 		if delay.Add(time.Since(due)); id == l.Leader() && l.cfg.Home == 0 {
-			l.health.judge(l.describeSelf(*delay), pong.Reach)
-			l.occupancy.Store(math.Float64bits(pong.Occupancy))
+			l.health.judge(l.describeSelf(*delay), reach)
 		}
 		due = time.Now().Add(health.Pause(rand.Float64()))
 		select {

@@ -35,7 +35,7 @@ const (
 	Reply          // a wire.Reply
 	Part           // the start of a Chunk that is too large for one frame, or more of it
 	Ping           // a health.Ping, as JSON
-	Reach          // a Pong, as JSON, which answers that
+	Reach          // a health.Reach, as JSON, which answers that
 )
 
 const (

@@ -55,14 +55,8 @@ type Greeting struct {
 	Addresses map[uint64]string `json:",omitempty"` // of the other replicas; only in the answer to Members
 }
 
-// Pong answers a Ping.
-type Pong struct {
-	health.Reach
-	Occupancy float64 // the share of the replica's cores that is in use, for admission control
-}
-
 // JSON fills a frame with a small value.
-func JSON[T Greeting | core.Status | health.Ping | Pong](v T) func([]byte) []byte {
+func JSON[T Greeting | core.Status | health.Ping | health.Reach](v T) func([]byte) []byte {
 	payload, err := json.Marshal(v)
 	if err != nil {
 		panic(err)
