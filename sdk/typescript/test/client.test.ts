@@ -8,6 +8,7 @@ import { Latch } from "../src/context.js";
 import { AbortedError, causeOf, ClosedError, type Config, connect, ExactNumber, RefusedError, SluiceError, type Tx, UnknownOutcomeError } from "../src/index.js";
 import { describeSteps } from "../src/run/history.js";
 import { expectEffects } from "./shop.js";
+import { turnToStart } from "../src/worker/pace.js";
 
 const { GATEWAYS, TLS_GATEWAY, TLS_CA } = process.env as Record<string, string>;
 const timeoutMs = 120_000;
@@ -322,4 +323,18 @@ test("an operator's abort is not retried", async () => {
   });
   await assert.rejects(running, /aborted by an operator/);
   assert.equal(attempts, 2);
+});
+
+test("a flood of attempts starts in order, a few in each turn of the event loop", async () => {
+  const started: number[] = [];
+  const all = Promise.all(
+    Array.from({ length: 1000 }, async (_, i) => {
+      await turnToStart();
+      started.push(i);
+    }),
+  );
+  await new Promise((resolve) => setImmediate(resolve));
+  assert.ok(started.length <= 64, `${started.length} started before the loop turned`);
+  await all;
+  assert.deepEqual(started, [...Array(1000).keys()]);
 });

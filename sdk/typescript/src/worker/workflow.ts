@@ -10,6 +10,7 @@ import type { Attempt, Job, Outcome, Workflow } from "../run/job.js";
 import type { Tx } from "../run/tx.js";
 import { handedOver } from "../run/unhandled.js";
 import { decodeReturned, encode, encodeReturned } from "../values/json.js";
+import { turnToStart } from "./pace.js";
 
 const defaultMaxAttempts = 5;
 const firstBackoffMs = 50;
@@ -113,6 +114,8 @@ function merge(endings: Ending[]): Ending {
 
 async function runBranch(job: Job, fn: Body, context: Context, branch: number): Promise<Ending> {
   for (let number = 1, repairs = 0; ; number++) {
+    const turn = turnToStart();
+    if (turn) await turn;
     const ending = await runAttempt(job, fn, context, { id: job.assignment?.attempts.get(branch) ?? randomInt(1, 2 ** 32), branch, number: job.assignment?.given.start ?? number });
     ending.repairs = repairs += ending.repairs;
     const cause = causeOf(ending.failure?.error);
