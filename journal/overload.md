@@ -4,10 +4,65 @@
 A stall of a second draws no refusal, and patient callers get in roughly in the order in which they came.
 
 **The result.** A gateway admits Begins at a rate that steers the delay of a probe to 40 ms, and refused workflows keep their places in one queue. That beat CoDel and a gradient limit.
-It keeps callers in order, draws no refusal after a stall, and fails no workflow in `surge.toml`. **It misses three aims at twice the capacity.** It commits 82 to 92% of what the old controller did,
-the p99 is 1.5 to 7.2 s, and waits were normal within 8 s in only four runs of six.
+It keeps callers in order, draws no refusal after a stall, and fails no workflow in `surge.toml`. A gateway that is short of CPU also has a ceiling from its own cost, and then just keeps the p99.
+**When the leader or the whole machine is short, the p99 is missed,** at 3 to 7 s, and at 10 s with real databases.
 
-This entry has four rounds, the latest first. The [first two](#the-first-two-rounds) made a gateway survive an overload. Their admission rules are gone, and the rest of their work stands.
+This entry has five rounds, the latest first. The [first two](#the-first-two-rounds) made a gateway survive an overload. Their admission rules are gone, and the rest of their work stands.
+
+## The fifth round
+
+All runs had four cores of a machine with a load average of 40 to 80 on 32, and a core's speed varied by a fifth. Every run in a table had 0 violations and lost no lease.
+`overload.toml` was cut to 12, 28 and 16 s. Commits are from 10 s into the surge to its end, and waits are from the Begin that was admitted. We ran no new ramps for the capacities.
+
+**The gateway's ceiling, at 0.94,** committed 888 and 1,086 of the 1,856 a second that were offered, with a p99 of 779 and 995 ms. The median wait was 16 ms within 6 s of the last caller's giving up.
+
+### Submitted workflows
+
+A refused Begin of a submitted workflow logged a Release, a Take and a grant, and came again within 2 s. So a backlog took capacity in proportion to its length.
+Now the backlog stays in the log. A gateway with a limit holds Takes back and bounds their grants, and a granted workflow's Begin waits for up to 8 s.
+
+`real-day.toml --scale 0.3` offered 900 a second for 45 s. Those cores had carried 510 with no limit. One run each:
+
+| | commits/s, seconds 20 to 45 | commands logged | all had ended after, s | p99 with the backlog's wait, s | without it |
+| --- | --- | --- | --- | --- | --- |
+| before | 458 | 437,459 | 90 | 50 | 14.0 |
+| **the backlog stays in the log** | 542 | 265,580 | 77 | 32 | 10.6 |
+| the same, after other changes to the lanes | 661 | 272,244 | about 66 | not noted | 10.2 |
+
+Only a longer wait for Begins would have needed no change to the log. But a Take gets up to 1,024 grants, so the whole backlog would still have moved to the workers. We did not build that.
+
+**Admission control does not see a full lane.** In each of those runs thousands of attempts aborted in one or two bursts, and the open attempts fell, which raised the rate.
+We take that for a lane that overflowed, but did not trace it. A gateway that joins during a backlog has no limit yet, so only its workers' slots bound its first wave.
+
+### A ceiling from the leader lost its race
+
+The leader's own CPU time cannot serve: with three replicas on a full core, the leader used about a third of it. So each replica said in its pings how much of its cores any process used.
+A gateway took the larger of that and its own, and let its rate exceed its average by at most (0.94 / that)², but always by some least factor. That divides the leader's rate with no agreement among gateways.
+It is in the commit `admission: a ceiling from the leader's idle time, for a race`.
+
+Three cores could not overload the replicas' one, so three busy loops shared it. 1,920 a second were offered:
+
+| one figure a run | commits/s | p99, ms | changes of leader |
+| --- | --- | --- | --- |
+| **no ceiling** | 992, 988 | 2,775, 6,019 | 1, 3 |
+| a least factor of 1.5 | 691 | 565 | 0 |
+| and expect no fewer open attempts than there are | 694 | 970 | 0 |
+| and a factor of 2 | 976 | 8,748 | 1 |
+| and accept a delay only once a fifth fewer are open | 870 | 1,936 | 2 |
+
+Without the loops, at 3,200 a second, all four cores were full. No ceiling gave 1,510 a second and 4,820 ms, the second row 1,128 and 1,826, and the last 1,467 and 4,420. The lead stayed.
+
+- **Idle time does not tell the leader's capacity,** since batches grow with the load. So the least factor is a guess at it. A low guess kept the p99 and lost 30% of the commits, and a high one gained little.
+- **A limit that starts too low stays there.** The factor for open attempts works against growth, which by calculation leaves about 0.5% a second until the delay has been low for 7 s.
+- **A spike can pass for a slow host.** In two of the three runs with a factor of 2, a gateway accepted 150 or 250 ms as its base, and let in a second wave. The rule that does so is still there.
+- **A first wave can move the lead** although all replicas share one crowded core. In the run that we read, the leader took 181 ms to apply and a follower 7.
+
+We would next let a low limit rise faster, and then try the factor of 1.5 again.
+
+### Flooded workers in Python and TypeScript
+
+Two workers were offered 2,000 a second for 15 s, on two cores with their whole cluster. One run each. Python logged no lost lease in the 55 s for which we watched, though its backlog had not ended.
+TypeScript failed 7,814 workflows with an expired lease. It now starts at most 32 attempts in each turn of its event loop, and logged none in 65 s.
 
 ## The fourth round
 
@@ -48,7 +103,7 @@ One run had lost 17,132 attempts with their leases, and another with the same se
 | **at most 32 attempts start in each lap of the worker's scheduler** | **0** | **0** | **475 to 574** |
 
 **It was the worker that was overloaded.** It sent so little that the gateways had room, and let in whatever it began. Its own run queue grew until heartbeats were too late, and each lost lease started its attempts again.
-Our first guess, that it lost the lease by leaving a healthy gateway, was wrong. Only the Go SDK has this rule, and we did not try the other two in this way.
+Our first guess, that it lost the lease by leaving a healthy gateway, was wrong.
 
 ## The third round
 
