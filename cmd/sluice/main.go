@@ -67,10 +67,13 @@ func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
 	root.AddCommand(commands...)
 }
 
-// fitThreads is for a gateway, which waits only for the network. A stub keeps its
-// threads: its cost is not Sluice's, but its queueing would count as added wait.
+// fitThreads is for a gateway, which waits only for the network, and likewise for a bench's workers and stubs.
+// Those keep two threads, since their queueing counts as added wait.
 func fitThreads(cmd *cobra.Command) {
-	if cmd.Name() == "serve" && !cmd.Flags().Changed("id") {
+	switch name := cmd.Name(); {
+	case name == "serve" && !cmd.Flags().Changed("id"):
 		go threads.Fit(cmd.Context(), 1)
+	case name == "worker" || name == "stub":
+		go threads.Fit(cmd.Context(), 2)
 	}
 }
