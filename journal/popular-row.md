@@ -49,3 +49,31 @@ A small load showed the cause: 230 workflows a second, with both popular rows at
 | its median wait, ms | 2,740 | 169 |
 
 The counts do not depend on the cores, but the wait does. The two changes were not timed apart. A turn is now 22 ms there: 14 for the batch, and 8 from its end, through the log, to the next.
+
+## At the full rate
+
+With that, `real-day.toml` kept 3,000 a second on 32 cores, where it had fallen to 1,200. But in six runs of 40 s its p99 was 9.6 to 16 s. The same stamps, at 0.85 of its rate on 28 cores, showed a turn of about 53 ms.
+
+**Half of it was the pause.** A large batch has several crowded rows, and the lane waited for all their successors, so it nearly always waited for the whole 30 ms. It now waits only for the row with the longest queue.
+
+| one run each, ms | median | p99 | `ship-hot`'s median | `ship-split`'s p99 |
+| --- | --- | --- | --- | --- |
+| it waits for all | 138 | 1,961 | 1,090 | 13,984 |
+| it waits for one | 113 | 2,109 | 202 | 3,796 |
+
+**The batch now binds.** Its time grows with its intents:
+
+| intents | 6 | 36 | 60 | 88 | 137 | 183 |
+| --- | --- | --- | --- | --- | --- | --- |
+| ms | 9.3 | 16.0 | 20.5 | 22.0 | 28.5 | 34.1 |
+
+That is about 10 ms, and 0.135 ms for each intent, of which Go takes about 0.04. The way through the log to the next batch takes 12 ms more. A batch has all that arrived during one turn,
+so at 3,000 a second a turn is (10 + 12) / (1 − 3,000 × 0.000135), or 37 ms. The top manifest needs well under 29.
+
+| to try next | the turn, by that formula |
+| --- | --- |
+| halve the cost of an intent. The prototype took 0.05 ms, with no insert and no foreign key | 28 ms |
+| give the intents that share no row with a crowded one a lane of their own | about 23 ms, but nearly all share the revenue account |
+| report the verdicts while the participants commit, and have the log hold back only the answers | 4 ms less |
+
+Apart from that queue, a `ship` makes six loads, and waits for two round trips in each. Two of them look for the ledger's new entries, and serve only to vet a put that needs no value.

@@ -59,3 +59,15 @@ at 55% busy, and gives one up if the rest would be under 40%. That has the tail 
 
 The long p99 of the first two rows was most likely not the thresholds' doing. Collections were starting before the threads were added, and ran on two.
 A gateway now starts them itself, adds threads at 90% busy, and gives one up if the rest would be under 75%: see [less-cpu.md](less-cpu.md#the-race).
+
+## Workers and stubs fit their threads too
+
+`real-day.toml` needs nearly all of 32 cores, so the lab's own cost now counts. Its Go workers and stubs use the same rule, with at least two threads. Three runs of 40 s each, in turn:
+
+| | ten threads each | fitted |
+| --- | --- | --- |
+| the stubs' CPU for each commit, ms | 0.40, 0.39, 0.40 | 0.29, 0.29, 0.29 |
+| the workers' | 1.88, 1.85, 2.04 | 1.73, 1.75, 1.69 |
+| `ship`'s p99, ms | 373, 504, 246 | 348, 317, 249 |
+
+This is the lab's gain, and not the SDK's. Allow for it when comparing the workers' CPU with that of an earlier commit.

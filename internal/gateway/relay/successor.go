@@ -1,7 +1,9 @@
 package relay
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"sluice/internal/transport/wire"
@@ -10,6 +12,7 @@ import (
 // A crowded row's next intent reaches its lane a few round trips after the last one's verdict. A lane that went straight on
 // would be in the middle of a batch by then, so a turn would always take two batches, and three if it just missed the second.
 // So after a batch that had a crowded row, the lane pauses until that row's next intent has come (P19).
+// It waits only for the row with the longest queue. To wait for all would give every row the turn of the slowest.
 
 const (
 	// crowdedFrom is how many seals must wait for a row. With two, the next intent has one behind it, and so names the row too.
@@ -20,9 +23,9 @@ const (
 	maxMisses, restAfterMisses = 4, 500 * time.Millisecond
 )
 
-// successors is the intents that a lane expects.
+// successors is the intent that a lane expects, and how its last pauses ended.
 type successors struct {
-	rows    map[string]bool
+	row     string
 	arrived context.CancelFunc // ends the pause
 
 	// Only the goroutine that dispatches uses these.
@@ -31,30 +34,22 @@ type successors struct {
 }
 
 func (s *successors) note(intent *wire.Intent) {
-	if !s.rows[intent.CrowdedRow] {
-		return
-	}
-	delete(s.rows, intent.CrowdedRow)
-	if len(s.rows) == 0 {
+	if s.row != "" && intent.CrowdedRow == s.row {
 		s.arrived()
 	}
 }
 
 // awaitSuccessors follows a batch, whose verdicts have been reported.
 func (p *Pool) awaitSuccessors(l *lane, batch []*wire.Intent, took time.Duration) {
-	s, clock, rows := &l.successors, p.relay.config.Clock, map[string]bool{}
-	for _, intent := range batch {
-		if intent.SealsBehind >= crowdedFrom {
-			rows[intent.CrowdedRow] = true
-		}
-	}
-	if len(rows) == 0 || clock.Now().Before(s.restUntil) {
+	s, clock := &l.successors, p.relay.config.Clock
+	busiest := slices.MaxFunc(batch, func(a, b *wire.Intent) int { return cmp.Compare(a.SealsBehind, b.SealsBehind) })
+	if busiest.SealsBehind < crowdedFrom || clock.Now().Before(s.restUntil) {
 		return
 	}
 	pause, arrived := context.WithCancel(l.life)
 	defer arrived()
 	p.mu.Lock()
-	s.rows, s.arrived = rows, arrived
+	s.row, s.arrived = busiest.CrowdedRow, arrived
 	for _, intent := range l.intents {
 		s.note(intent)
 	}

@@ -20,7 +20,7 @@ func TestALanePausesOnlyForACrowdedRowsNextIntent(t *testing.T) {
 			})
 			defer arrival.Stop()
 			began := time.Now()
-			p.awaitSuccessors(l, []*wire.Intent{{}, {CrowdedRow: "db/x", SealsBehind: behind}}, batch)
+			p.awaitSuccessors(l, []*wire.Intent{{}, {CrowdedRow: "db/z", SealsBehind: behind - 1}, {CrowdedRow: "db/x", SealsBehind: behind}}, batch)
 			return time.Since(began)
 		}
 		want := func(what string, got, want time.Duration) {
@@ -31,6 +31,7 @@ func TestALanePausesOnlyForACrowdedRowsNextIntent(t *testing.T) {
 		successor, other := &wire.Intent{CrowdedRow: "db/x", SealsBehind: 1}, &wire.Intent{CrowdedRow: "db/y"}
 		want("for a row that is not crowded", pause(1, successor), 0)
 		want("for a successor that comes", pause(2, successor), 4*time.Millisecond)
+		want("beside a less crowded row, whose successor is late", pause(9, successor), 4*time.Millisecond)
 		for range maxMisses {
 			want("for one that is late", pause(2, other), 2*batch)
 		}
