@@ -106,3 +106,8 @@ The SDKs' tests need real processes, and the last needs a write that blocks, whi
 
 `TestAWorkerSaysWhatKindOfErrorEndedAWorkflow` failed once in CI. A worker sends its next Take and its release from different goroutines, and the test's scripted gateway expected them in one order. The test was wrong.
 Under load it failed in 127 of 2,547 runs. It now lets both arrive and sets the Take aside, and failed in none of 2,416. It checks the same releases.
+
+## A gateway on probation
+
+`TestStuckAdmission` failed in CI once the rule for sick nodes was in. It slows one gateway for four seconds, and demands that a workflow is admitted afterwards. One was, at once.
+But the script then prints whether the gateway is ready, and its rig raised an exception at a 503. A sick gateway rightly fails `/ready` for five seconds more. The rig now returns false. The fault, the limit and the verdict are unchanged.
