@@ -302,3 +302,20 @@ A reader who wrote none of them compared the texts, and broke no code on purpose
 
 A second reader compared the versions of `TestSeedsWithTwoDatabases`. It checks the same promises and wants the same six paths. Its 80 seeds include the first 40, but three in five now have a more crowded plan.
 So each path may be half as common as before without a failure.
+
+## Real databases, sick nodes and rates
+
+A reader who wrote none of these changes compared the texts, and ran nothing. What is weaker here has not been mended, unless its row says so.
+
+| change | verdict |
+| --- | --- |
+| the rig's `ready`, in `stuck_admission.py` | **Weaker.** The check of admission is the same, and a 503 during probation is right. But the exception also failed a gateway that never became ready again, and that now passes. The verdict should include a bounded wait for `ready`. The other two callers already took a 503 for false |
+| the probe `withdrawn` | As strict about the new rule. The rest has the same lower bound, now timed to the first sale that waits 2 s, and one further yes must still commit. The early turn has bounds of its own |
+| `RATED` | The old trial was wrong, since only a status in `retry_statuses` is declared to have had no effect. The rule is as strict. But the configuration changed after a failure, D11b is narrower, and the trial no longer has a 429 outside that list |
+| too many purchases | As strict. A submission's runs are recorded with no caller, so the old rule could not find them. Only the last run counts, as before. No forgery has a submitting caller |
+| admission's first wave | **Weaker.** The bound went from 100 to 150 ms to fit the kept ceiling, and not because the test was wrong. It is now in `TestAGatewayThatKnowsItsCostBoundsTheFirstWaveOfAnySurge`. By [the recorded figures](full-queues.md) it still fails with no ceiling |
+| `checkChain` and its generator | Stricter. An outsider's write of the same value must have an audit row, and a workflow's must have none. Only the first has a forged history |
+| `check/rate.go` | The same for a service with no rate. **Weaker** for one with a rate: a single 429 excuses up to two seconds, and an effect may starve for as long as others use half of the rate. The share of 429s is reported, and not judged |
+| `relay/permit_test.go` | As strict. It wants the same answers and one question about the grant. Its audit is empty, so it says nothing of auditing |
+| `compareWithSerialOrder` | Looser in one case, in which both verdicts are true: a later stale step in another database may stand for a refusal. Stricter in that it checks the step. What is accepted, and the stock, are as exact |
+| the three tests that run only unfolded | Their assertions are the same, but **they cover less,** since folding is the default. That is right for `TestRefusalsDoNotCutABacklogIntoShortTransactions`, which pins where the unfolded path cuts. `TestALockAbortsNobodyWithoutTheCanceller` has no folded twin. Nor has `TestASlowLaneNamesTheOldSnapshot`, which also has thrice the backlog and an older snapshot |
