@@ -319,3 +319,14 @@ A reader who wrote none of these changes compared the texts, and ran nothing. Wh
 | `relay/permit_test.go` | As strict. It wants the same answers and one question about the grant. Its audit is empty, so it says nothing of auditing |
 | `compareWithSerialOrder` | Looser in one case, in which both verdicts are true: a later stale step in another database may stand for a refusal. Stricter in that it checks the step. What is accepted, and the stock, are as exact |
 | the three tests that run only unfolded | Their assertions are the same, but **they cover less,** since folding is the default. That is right for `TestRefusalsDoNotCutABacklogIntoShortTransactions`, which pins where the unfolded path cuts. `TestALockAbortsNobodyWithoutTheCanceller` has no folded twin. Nor has `TestASlowLaneNamesTheOldSnapshot`, which also has thrice the backlog and an older snapshot |
+
+`stuck_admission.py` has since been given a wait of 30 s for the gateway to be ready again. The other weaker ones stand.
+
+That reading also found four faults in the code.
+
+| fault | what was done |
+| --- | --- |
+| A verdict that was held behind a joint one was answered as committed, though a failover had lost it | Mended: the relay checks the lane's last number, and not only the joint one's. An early form of `TestAVerdictThatIsHeldBehindAnotherAndLostCommitsNothing` showed it in one run of three |
+| Under row security, a row that another program replaced during both locking reads was taken from an unlocked read, which could lose an update | Mended by a second unlocked read, which must find the same version. It was not reproduced, and has no test |
+| A coordinator that returns alone during a joint commit holds up its own workflows | Open. The manual says so |
+| Purchases are admitted by a service's rate, and not by a lower one that was learned for their key, so they may outlive their holds | Open, and not reproduced |

@@ -521,3 +521,8 @@ Four trials ran one at a time on four cores, with the same seed, and passed. The
 
 Of the 51 probes, all ran but `poisoned` and the eight with `_begin`, mostly four at a time on two cores. Besides `withdrawn`, only `agents` failed: it had ended 65 of its 105 workflows when its time was up.
 Its program took 30 s to start, and not 2, so it was starved too. Alone on those cores it passed in 24 s, as did `operations` in 33 s. The other 22 load trials were not run.
+
+## Whole, with two databases, rates and sick nodes
+
+All 85 trials and probes ran once at 9fe8a248, with the fresh seed 83818 and `--minutes 1`, seven at a time on 32 cores, in 16 minutes. **The check passed:** 616,425 workflows, 696 faults and no violation.
+It has no rule for B4, D10a, D11c, D14g, D14h, D17b, D30a, D32a to D32c, D35a, D38a, D38b, D40a, D44b and D62. [Two fixes](changed-tests.md) came after it, for faults that a reader had found and it had not.

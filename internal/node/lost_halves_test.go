@@ -105,6 +105,49 @@ func TestAHeldVerdictThatItsCoordinatorHasLostCommitsNothing(t *testing.T) {
 	c.wantCounts(west.primary, "a,4;b,0")
 }
 
+// The coordinator keeps the joint commit, and loses a later one of its own, whose verdict waits behind that.
+func TestAVerdictThatIsHeldBehindAnotherAndLostCommitsNothing(t *testing.T) {
+	var armed, westDown, eastDown atomic.Bool
+	laterIsInTheLane := make(chan struct{})
+	c, east, west := startHalves(t, func(server, data string, _ bool) bool {
+		if strings.Contains(data, "COMMIT PREPARED") && armed.Swap(false) {
+			westDown.Store(true)
+			<-laterIsInTheLane
+		}
+		return !(server == "west" && westDown.Load() || server == "east" && eastDown.Load())
+	})
+	count := func(server *pgtest.Database) string {
+		return server.Text(t, "SELECT sum(decided)::text FROM sluice_progress")
+	}
+	later := c.begin("later")
+	later.call("east_add", "{'key':'a','n':10}")
+	armed.Store(true)
+	moved := commitAside(c.beginMove())
+	c.await("west goes down", westDown.Load)
+	joint := count(east.primary)
+	eastDown.Store(true)
+	answered := commitAside(later)
+	c.await("both await a verdict", func() bool { return strings.Count(c.curl("ListWorkflows", "{}").Raw, "(verdict of") >= 2 })
+	close(laterIsInTheLane)
+	c.await("the standby has the joint commit", func() bool { return count(east.standby) == joint })
+	east.detach()
+	eastDown.Store(false)
+	c.await("the primary has the later commit", func() bool { return count(east.primary) != joint })
+	c.commitAll("follows its verdict", "east_add", "{'key':'b','n':1}")
+	eastDown.Store(true)
+	east.promote()
+	westDown.Store(false)
+
+	c.awaitParkedAndUnanswered(answered)
+	c.awaitLost("['follows its verdict']")
+	c.replay("east").has("replayed", "1", "in_doubt", "1")
+	c.resolveListed(c.curl("ListParked", "{}"), 0, "DONE").has("code", "")
+	(<-answered).has("outcome.state", "ABORTED", "outcome.error.retryable", "true")
+	(<-moved).has("outcome.state", "COMMITTED")
+	c.wantCounts(east.standby, "a,6;b,1")
+	c.wantCounts(west.primary, "a,4;b,0")
+}
+
 func TestAHalfWhoseVerdictIsLostIsNotAppliedAgain(t *testing.T) {
 	var armed, failedOver, westDown, reached atomic.Bool
 	var knocks atomic.Int32

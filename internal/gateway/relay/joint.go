@@ -55,6 +55,12 @@ func (p *Pool) finish(l *lane, participant string) {
 		mark := l.finishing[participant] // before the request, whose answer says nothing of later numbers
 		p.mu.Unlock()
 		answer := e.askParticipant(l, mark)
+		if replicated, ok := e.joiner(l.service).(driver.Replicated); ok && answer.Kind == driver.Done {
+			p.mu.Lock()
+			last := max(mark.Number, l.last) // later verdicts may be held behind the marked one
+			p.mu.Unlock()
+			answer = e.checkDecided(l, replicated, last)
+		}
 		if answer.Kind == driver.Done || answer.Kind == driver.Mismatch {
 			p.reportFinished(l, mark, answer)
 			p.relay.audited.Clear() // the verdicts that were held reach the tail only now
@@ -92,11 +98,7 @@ func (e *retryLoop) askParticipant(l *lane, mark *wire.ParticipantMark) driver.A
 		return noSuchDatabase(mark.Service)
 	}
 	e.aim(e.config.Catalog.Services[l.service])
-	answer := coordinator.Finish(l.life, e.deadline(), e.laneName(l.service, l.incarnation), participant)
-	if replicated, ok := coordinator.(driver.Replicated); ok && answer.Kind == driver.Done {
-		return e.checkDecided(l, replicated, mark.Number)
-	}
-	return answer
+	return coordinator.Finish(l.life, e.deadline(), e.laneName(l.service, l.incarnation), participant)
 }
 
 // checkDecided answers Done if a coordinator still has its lane's verdicts up to a number. Otherwise:

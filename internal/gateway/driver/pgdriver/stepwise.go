@@ -333,9 +333,12 @@ func (s *stepper) noteRead(ctx context.Context, u *usage) (err error) {
 	}
 	if r.value == nil && u.RowSecurity {
 		// A locking read skips the rows that a policy lets the role see but not update.
-		var visible stored
-		if _, err := s.executor.readRows(ctx, rowRead{u, noLock, &visible}, rowRead{u, u.lock(), &r.stored}); err != nil {
+		var visible, afterwards stored
+		if _, err := s.executor.readRows(ctx, rowRead{u, noLock, &visible}, rowRead{u, u.lock(), &r.stored}, rowRead{u, noLock, &afterwards}); err != nil {
 			return err
+		}
+		if r.value == nil && afterwards.address != visible.address {
+			return lockError{} // Another program has replaced it, and no policy need have hidden it.
 		}
 		if r.value == nil {
 			r.stored = visible
