@@ -67,3 +67,7 @@ The first happens with PgBouncer's default order and the second with `server_rou
 
 pgx sends a parameter that it does not know to the server, as a setting. Eleven of libpq's failed in that way. Those that change something now do so. To ignore `sslcrl` would have
 accepted a revoked certificate, so the list is checked. A wrong value fails each connection, and not the driver's creation, since a gateway stops if it cannot open a configuration's drivers.
+
+## At full size
+
+`real-faults.toml` ran whole at 88dd23e7, on 32 cores, with three seeds. The slowest recovery took 0.8, 2.6 and 2.5 s, and the calm p99 was 187, 124 and 119 ms. None failed, and there was no violation.

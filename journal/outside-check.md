@@ -526,3 +526,10 @@ Its program took 30 s to start, and not 2, so it was starved too. Alone on those
 
 All 85 trials and probes ran once at 9fe8a248, with the fresh seed 83818 and `--minutes 1`, seven at a time on 32 cores, in 16 minutes. **The check passed:** 616,425 workflows, 696 faults and no violation.
 It has no rule for B4, D10a, D11c, D14g, D14h, D17b, D30a, D32a to D32c, D35a, D38a, D38b, D40a, D44b and D62. [Two fixes](changed-tests.md) came after it, for faults that a reader had found and it had not.
+
+## A lost write
+
+The check was repeated at 88dd23e7 with the seed 397969, and stopped after 56 of its 85 trials. **It failed,** and neither cause is known.
+
+- In `power`, w38146 swapped t3604t from 19 to 10. That call still stood when a later run of the workflow swapped it again, 11 s afterwards, and was told 10. The first call was undone a second later, at about the time of the commit. So the record ended as 19, and the committed swap was lost.
+- `rates` did not drain. 29 attempts were open, and 300 effects were held.

@@ -77,3 +77,5 @@ so at 3,000 a second a turn is (10 + 12) / (1 − 3,000 × 0.000135), or 37 ms. 
 | report the verdicts while the participants commit, and have the log hold back only the answers | 4 ms less |
 
 Apart from that queue, a `ship` makes six loads, and waits for two round trips in each. Two of them look for the ledger's new entries, and serve only to vet a put that needs no value.
+
+Three whole runs at 6bc43b09 had a p99 of 60, 50 and 37 s, with none failed.

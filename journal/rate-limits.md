@@ -94,3 +94,7 @@ We did not give a purchase a firm permit at any distance. In a quota's pause tho
 To count from the first request, the log would have to know that no other gateway had sent one earlier. That was not built.
 
 **The second reader** found `TestACopyOfADiskSharesNoKeyWithItsOriginal` as strict as before, and the checker's lateness unchanged for a service with no rate.
+
+## At full size
+
+`throttled.toml` ran whole at 88dd23e7, on 16 cores, with three seeds each way. With the rate configured no 429 was reported. With it learned, 429s were 0.25 to 0.32% of what each service took. None failed, and each run drained within 3.5 s.
