@@ -529,7 +529,26 @@ It has no rule for B4, D10a, D11c, D14g, D14h, D17b, D30a, D32a to D32c, D35a, D
 
 ## A lost write
 
-The check was repeated at 88dd23e7 with the seed 397969, and stopped after 56 of its 85 trials. **It failed,** and neither cause is known.
+The check was repeated at 88dd23e7 with the seed 397969, and stopped after 56 of its 85 trials. **It failed.**
 
 - In `power`, w38146 swapped t3604t from 19 to 10. That call still stood when a later run of the workflow swapped it again, 11 s afterwards, and was told 10. The first call was undone a second later, at about the time of the commit. So the record ended as 19, and the committed swap was lost.
 - `rates` did not drain. 29 attempts were open, and 300 effects were held.
+
+### Its cause
+
+The repair began in the very millisecond in which every replica lost its power, and made a debit and the swap side by side.
+
+1. The debit's new memo made it replace the old debit. So its gateway forgot that call and the swap after it, and sent an Undo, which waited for a leader.
+2. The worker left for another gateway. That cancelled the Undo, and a cancelled command is not sent to the next leader.
+3. The new swap now had its turn, saw nothing in its way, and sent a LogCall. That command outlives its worker on purpose, so it was logged, and the swap was made over the old one.
+4. The next gateway heard of all the calls. It found the new swap answered, and the commit undid the old one beneath it.
+
+The service's log agrees: the new swap came before either undo. The steps themselves are inferred, since the trial keeps no commands. A story with them makes the same request, in code that this round had not changed.
+We had suspected this round's changes, wrongly. The simulator missed it, and we think that is because a worker there must give up during an election, in a repair with fresh arguments and calls side by side.
+
+| option | verdict |
+| --- | --- |
+| forget the calls only when the Undo is answered | then a gateway may answer from a call that has been undone, which is the same doubt the other way round |
+| let the Undo outlive its worker, as a LogCall does | **taken.** Commands enter the log in order, so no later call can pass it. It needs no new level |
+| have each LogCall list the calls that its gateway knows | it costs bytes in every workflow, and still trusts the gateway to choose well |
+| have the log refuse to undo a call beneath one that stays | **taken too.** It needs nothing from the gateway, and it found a second way in: an attempt that is begun twice and then resumed committed the same loss |

@@ -133,7 +133,7 @@ func (t *Attempt) review(ctx context.Context, reliedOn []*api.Tool) (repair *api
 		if repair, err = t.answerAgain(ctx, told); err != nil {
 			return nil, err
 		}
-		if err := t.undoBeforeRepair(ctx, repair.Changes); err != nil {
+		if err := t.undoBeforeRepair(repair.Changes); err != nil {
 			return nil, err
 		}
 	}

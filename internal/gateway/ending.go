@@ -116,7 +116,7 @@ func (t *Attempt) decide(ctx context.Context, r *api.CommitRequest) error {
 func (t *Attempt) runPhase(ctx context.Context, e *ending) (event, error) {
 	switch e.phase {
 	case clearing:
-		return t.clearTheWay(ctx, e)
+		return t.clearTheWay(e)
 	case preparing:
 		return t.prepare(ctx, e)
 	case askingDecider:
@@ -130,7 +130,7 @@ func (t *Attempt) runPhase(ctx context.Context, e *ending) (event, error) {
 	case rereading:
 		return passed, t.reread(ctx, e.seal, e.reply.Stale)
 	case withdrawing:
-		return t.withdrawLostCalls(ctx, e.seal, e.reply.Stale)
+		return t.withdrawLostCalls(e.seal, e.reply.Stale)
 	default:
 		return t.reviewRun(ctx, e)
 	}
@@ -175,13 +175,13 @@ func (t *Attempt) reviewRun(ctx context.Context, e *ending) (_ event, err error)
 	return passed, nil
 }
 
-func (t *Attempt) clearTheWay(ctx context.Context, e *ending) (event, error) {
+func (t *Attempt) clearTheWay(e *ending) (event, error) {
 	e.seal, e.reads = t.footprint()
 	if e.decline != nil {
 		decline(e.seal, e.decline)
 	}
 	if unwanted := inTheWay(e.seal); slices.ContainsFunc(t.pendingCalls.list, unwanted) {
-		return factsChanged, t.withdraw(ctx, t.wanted(len(t.calls)), unwanted)
+		return factsChanged, t.withdraw(t.wanted(len(t.calls)), unwanted)
 	}
 	return passed, nil
 }

@@ -190,7 +190,7 @@ func (t *Attempt) keepOpaqueRead(name callName, l *opaqueRead) {
 }
 
 func (t *Attempt) awaitQuiet(ctx context.Context, c *Call) (position uint64, err error) {
-	if err := t.undoConflicting(ctx, c); err != nil {
+	if err := t.undoConflicting(c); err != nil {
 		return 0, err
 	}
 	var reply *wire.Reply
@@ -237,7 +237,7 @@ func (t *Attempt) logCall(ctx context.Context, c *Call) error {
 	if t.hasProvisionalRead() {
 		return cmp.Or(t.giveUp(ctx, api.Errorf(api.Error_SERVICE_FAILED, startsAfresh)), errDecided)
 	}
-	if err := t.undoConflicting(ctx, c); err != nil {
+	if err := t.undoConflicting(c); err != nil {
 		return err
 	}
 	refused := t.pendingCall(c)
@@ -246,7 +246,7 @@ func (t *Attempt) logCall(ctx context.Context, c *Call) error {
 		if b := t.bases[c.reversible.Resources[0]]; b != nil {
 			b.confirmed = false // its refusal must be held against the balance of that time
 		}
-		if err := t.withdraw(ctx, nil, func(p *wire.PendingCall) bool { return p == refused }); err != nil {
+		if err := t.withdraw(nil, func(p *wire.PendingCall) bool { return p == refused }); err != nil {
 			return err
 		}
 	}

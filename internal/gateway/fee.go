@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"maps"
 	"slices"
 
@@ -19,12 +18,12 @@ import (
 
 // undoBeforeRepair follows a pass of the review, and has it make another. No seal need have shown the new balance,
 // since a refused entry has it loaded too.
-func (t *Attempt) undoBeforeRepair(ctx context.Context, changes []*api.Change) error {
+func (t *Attempt) undoBeforeRepair(changes []*api.Change) error {
 	byOwnFee := func(change *api.Change) bool { return t.mayBeStaleByOwnFee(t.calls[change.Index]) }
 	if t.ending.phase == remaking || !t.futileRepairs.lostFees || !slices.ContainsFunc(changes, byOwnFee) {
 		return nil
 	}
-	err := t.withdraw(ctx, nil, func(*wire.PendingCall) bool { return true })
+	err := t.withdraw(nil, func(*wire.PendingCall) bool { return true })
 	maps.DeleteFunc(t.bases, func(resource string, _ *base) bool { return slices.Contains(t.undoneAccounts, resource) })
 	t.undoneAccounts = nil
 	t.fetches++

@@ -224,7 +224,7 @@ func (t *Attempt) tagOf(c *Call, result *wire.Result) tag {
 func (t *Attempt) makeAnew(ctx context.Context, c *Call) (tag, error) {
 	if name := t.name(c); c.reversible == nil {
 		delete(t.opaqueReads, name)
-	} else if err := t.withdraw(ctx, nil, func(p *wire.PendingCall) bool { return bytes.Equal(p.Name, name[:]) }); err != nil {
+	} else if err := t.withdraw(nil, func(p *wire.PendingCall) bool { return bytes.Equal(p.Name, name[:]) }); err != nil {
 		return 0, err
 	}
 	answer, err := t.resolve(ctx, c, true)

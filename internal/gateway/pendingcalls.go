@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"maps"
 	"slices"
 
@@ -60,7 +59,7 @@ func (t *Attempt) wanted(calls int) map[*wire.PendingCall]bool {
 //
 // A call that the last run made too replaces nothing. If it did, two calls of one
 // tool could take turns at undoing each other, one repair after another.
-func (t *Attempt) undoConflicting(ctx context.Context, c *Call) error {
+func (t *Attempt) undoConflicting(c *Call) error {
 	if len(t.pendingCalls.list) == 0 {
 		return nil
 	}
@@ -78,11 +77,11 @@ func (t *Attempt) undoConflicting(ctx context.Context, c *Call) error {
 	case !t.alone():
 		return errNeedsExclusiveLatch
 	case slices.ContainsFunc(t.pendingCalls.list, func(p *wire.PendingCall) bool { return inRun[p] && conflicts(p) }):
-		return t.withdraw(ctx, upToC, conflicts) // the run's later calls may rest on that one
+		return t.withdraw(upToC, conflicts) // the run's later calls may rest on that one
 	}
 	// Later calls that were made side by side with c may have their answers already. To undo
 	// those would cost another run, in which a c with a fresh request id would undo them again.
-	return t.withdraw(ctx, inRun, conflicts)
+	return t.withdraw(inRun, conflicts)
 }
 
 // placed counts the run's calls before the first one that has not arrived.
@@ -99,7 +98,7 @@ func (t *Attempt) placed() int {
 // id that opening the order returned, and the service refuses to cancel an order that has lines.
 // Only the pending calls in remade stay, if they share no resource with one that goes. The present run has
 // asked for those again without the chosen ones, so they do not rest on them.
-func (t *Attempt) withdraw(ctx context.Context, remade map[*wire.PendingCall]bool, chosen func(*wire.PendingCall) bool) error {
+func (t *Attempt) withdraw(remade map[*wire.PendingCall]bool, chosen func(*wire.PendingCall) bool) error {
 	var effects []uint64
 	var touched []string
 	tookEffect := false
@@ -121,7 +120,8 @@ func (t *Attempt) withdraw(ctx context.Context, remade map[*wire.PendingCall]boo
 	// The undo makes these stale. Were that left to the next seal, repeating one would undo
 	// what the run has logged again by then, which makes another stale, and so on for ever.
 	maps.DeleteFunc(t.opaqueReads, func(_ callName, l *opaqueRead) bool { return overlap.Any(l.Resources, touched) })
-	_, err := t.log(ctx, &wire.Command{Body: &wire.Command_Undo{Undo: &wire.Undo{Effects: effects}}})
+	// These calls are forgotten here, so the log must hear of that before any later call, even if the worker has left.
+	_, err := t.log(t.gateway.life, &wire.Command{Body: &wire.Command_Undo{Undo: &wire.Undo{Effects: effects}}})
 	return err
 }
 

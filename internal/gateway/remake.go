@@ -22,8 +22,8 @@ import (
 
 // withdrawLostCalls drops the calls for which a seal was sent back. A hold that has aged is left to a
 // repair, since repairs are counted, and the next hold may be too old as well.
-func (t *Attempt) withdrawLostCalls(ctx context.Context, seal *wire.Seal, stale *wire.Stale) (event, error) {
-	err := t.withdraw(ctx, nil, func(p *wire.PendingCall) bool { return stale.Undone || slices.Contains(stale.Aged, p.Effect) })
+func (t *Attempt) withdrawLostCalls(seal *wire.Seal, stale *wire.Stale) (event, error) {
+	err := t.withdraw(nil, func(p *wire.PendingCall) bool { return stale.Undone || slices.Contains(stale.Aged, p.Effect) })
 	if stale.Undone || slices.ContainsFunc(stale.Aged, func(effect uint64) bool { return slices.Contains(seal.Refusals, effect) }) {
 		return callsLost, err
 	}

@@ -89,6 +89,13 @@ func (m *Machine) unknownCall(t *attempts.Attempt, seal *wire.Seal) *api.Error {
 			return wire.BegunTwice(t.Id)
 		}
 	}
+	dropped := func(c *attempts.Call) bool { return slices.Contains(seal.Dropped, c.Effect) }
+	kept := func(c *attempts.Call) bool {
+		return slices.Contains(seal.PendingCalls, c.Effect) || slices.Contains(seal.Refusals, c.Effect)
+	}
+	if m.undermines(t, dropped, kept) {
+		return wire.BegunTwice(t.Id)
+	}
 	return nil
 }
 

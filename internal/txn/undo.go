@@ -9,17 +9,45 @@ import (
 	"sluice/internal/txn/attempts"
 	"sluice/internal/txn/claims"
 	"sluice/internal/txn/dispatch"
+	"sluice/internal/txn/overlap"
 	"sluice/internal/txn/resources"
 )
 
 // withdraw compensates pending calls that a repair no longer wants, and answers when the services have done so.
 func (m *Machine) withdraw(t *attempts.Attempt, effects []uint64) (*wire.Reply, *claims.Blocker) {
-	m.undo(t, func(c *attempts.Call) bool { return slices.Contains(effects, c.Effect) })
+	chosen := func(c *attempts.Call) bool { return slices.Contains(effects, c.Effect) }
+	if m.undermines(t, chosen, func(c *attempts.Call) bool { return !chosen(c) && mayStand(c) }) {
+		m.abort(t, wire.BegunTwice(t.Id))
+		return nil, nil
+	}
+	m.undo(t, chosen)
 	if t.Undoing > 0 {
 		return nil, &claims.Blocker{Resource: "its compensations", Holder: t}
 	}
 	return &wire.Reply{}, nil
 }
+
+// undermines reports whether a call that goes lies beneath one that stays (I13). Only a gateway that has not known of
+// all the attempt's calls can ask for that, and the attempt must then abort, which undoes the newest first. Otherwise:
+//
+//	a field is swapped from 19 to 10     a run that does not know of that swaps it from 10 to 10
+//	the run commits                      the first call's undo restores 19, and the committed swap is lost
+func (m *Machine) undermines(t *attempts.Attempt, goes, stays func(*attempts.Call) bool) bool {
+	for i, lower := range t.PendingCalls {
+		if lower.Account || !mayStand(lower) || !goes(lower) {
+			continue
+		}
+		for _, upper := range t.PendingCalls[i+1:] {
+			if stays(upper) && !slices.Contains(upper.Commutes, lower.Tool) && overlap.Any(upper.Resources, lower.Resources) {
+				return m.guardsUndoOrder()
+			}
+		}
+	}
+	return false
+}
+
+// mayStand reports whether a call has taken effect, or may yet.
+func mayStand(c *attempts.Call) bool { return c.Result == nil || c.Result.Kind == wire.Result_DONE }
 
 func (m *Machine) undoAll(t *attempts.Attempt) { m.undo(t, func(*attempts.Call) bool { return true }) }
 
@@ -30,7 +58,7 @@ func (m *Machine) undo(t *attempts.Attempt, chosen func(*attempts.Call) bool) {
 		if !chosen(c) {
 			continue
 		}
-		if c.Result == nil || c.Result.Kind == wire.Result_DONE {
+		if mayStand(c) {
 			t.LastUndo = m.compensate(t, c, t.LastUndo)
 		}
 		if c.Result == nil {

@@ -185,7 +185,7 @@ var mutants = []mutant{
 		{"kept := wire.Copy(w)", "kept := &wire.Wait{Gateway: w.Gateway, Command: w.Command, SinceUs: w.SinceUs}"},
 	}},
 	{name: "no-compensation", file: "internal/txn/undo.go", bench: true, edits: []edit{
-		{"if c.Result == nil || c.Result.Kind == wire.Result_DONE {", "if m.handToOutbox(c); !t.Decided && (c.Result == nil || c.Result.Kind == wire.Result_DONE) {"},
+		{"if mayStand(c) {", "if m.handToOutbox(c); !t.Decided && (c.Result == nil || c.Result.Kind == wire.Result_DONE) {"},
 	}},
 	{name: "compensate-oldest-first", file: "internal/txn/undo.go", edits: []edit{
 		{"slices.Backward(slices.Clone(t.PendingCalls))", "slices.Clone(t.PendingCalls)"},

@@ -1,0 +1,87 @@
+package gateway
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"sluice/api"
+	"sluice/internal/transport/wire"
+)
+
+// leaderless holds commands until there is a leader. As the real client does, it never sends one whose context has ended by then.
+type leaderless struct {
+	LeaderClient
+	elected chan struct{}
+}
+
+func (l leaderless) Do(ctx context.Context, c *wire.Command) (*wire.Reply, error) {
+	select {
+	case <-l.elected:
+		return l.LeaderClient.Do(ctx, c)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// A repair makes two calls side by side. The first undoes both of the last run's, and the worker leaves while no leader can hear that.
+func TestAnUndoIsLoggedThoughItsWorkerHasLeft(t *testing.T) {
+	onRig(t, "", func(r *rig) {
+		a := r.begin("a")
+		a.call("add_line", "x", 1)
+		a.call("add_line", "y", 1)
+		elected := make(chan struct{})
+		r.gateway.LeaderClient = leaderless{r.gateway.LeaderClient, elected}
+		stream, leave := context.WithCancel(r.Context())
+		for i, key := range []string{"x", "y"} {
+			left := a.attempt
+			c, err := left.Accept(&api.CallRequest{Run: 2, Index: uint32(i), Tool: "add_line", ArgumentsJson: arguments(key, 2)})
+			r.must(err)
+			start(r, func() error { _, err := left.Answer(stream, c); return err })
+		}
+		leave()
+		r.pass(time.Second)
+		close(elected)
+		r.pass(time.Second)
+
+		a.rerun()
+		a.resume()
+		a.call("add_line", "x", 2)
+		a.call("add_line", "y", 2)
+		r.want("the commit", a.commit(), "COMMITTED")
+		r.want("the requests before the repair's own", r.requests[2:4], []string{"undo add_line y 1", "undo add_line x 1"})
+		r.want("the requests in all", len(r.requests), 6)
+	})
+}
+
+// The second Begin makes its call on top of the first's, unknown to it. The third hears of both, and wants only the upper one.
+func TestNoCallIsUndoneBeneathOneThatStays(t *testing.T) {
+	for name, end := range map[string]func(*agent) string{
+		"by the commit":     (*agent).commit,
+		"by a call's undos": func(a *agent) string { return a.undo(a.attempt.pendingCalls.list[0].Effect) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onRig(t, "", func(r *rig) {
+				first, second := r.begin("a"), r.begin("a")
+				first.call("add_line", "x", 1)
+				second.call("add_line", "x", 2)
+				second.resume()
+				r.want("the end", end(second), "ABORTED INVALID")
+				r.want("retryable", second.attempt.outcome.Error.Retryable, true)
+				r.want("the undos", r.requests[2:], []string{"undo add_line x 2", "undo add_line x 1"})
+			})
+		})
+	}
+}
+
+func (a *agent) undo(effect uint64) string {
+	return start(a.rig, func() string {
+		a.attempt.mu.Lock()
+		defer a.attempt.mu.Unlock()
+		_, _ = a.attempt.log(a.Context(), &wire.Command{Body: &wire.Command_Undo{Undo: &wire.Undo{Effects: []uint64{effect}}}})
+		if a.attempt.outcome == nil {
+			return "undone"
+		}
+		return describe(a.attempt.outcome, nil)
+	}).result()
+}
