@@ -56,6 +56,7 @@ func benchCommand() *cobra.Command {
 	flags.IntVar(&options.Homes, "homes", 0, "how many homes to add, each of three more replicas")
 	flags.StringVar((*string)(&options.FaultsOn), "faults-on", "both", "with --homes, whose replicas the file's faults hit: orderer, homes or both")
 	flags.IntVar(&options.LocalGateways, "local-gateways", 0, "put the workers on this many machines, each with a gateway of its own")
+	flags.IntVar(&options.Synthetic, "synthetic", 0, "add this many workflows a second from synthetic gateways, in whole thousands, and check them too")
 	flags.StringVar(&options.Aged, "aged", "", "start the replicas on the disk that sluice age made in this `directory`, on the run's file system")
 	flags.StringVar(&options.UpgradeFrom, "upgrade-from", "", "start the cluster on this older `binary`, and upgrade it node by node under the load")
 	// Front ends keep the gateways on HTTP/1.1, at half the CPU a request, at rates for which one stub has too few sockets. They are

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"sluice/internal/lab/figures"
@@ -75,5 +76,12 @@ func TestDurableBenchLosesNothingWithAWorker(t *testing.T) {
 	// Without recorded steps the share is 1. How near to 0 it is depends on the machine's speed.
 	if report.PausesOnKilledWorkers == 0 || *report.RepeatedSteps > 0.5 {
 		t.Errorf("%v of the %d pauses on the killed worker were repeated", *report.RepeatedSteps, report.PausesOnKilledWorkers)
+	}
+}
+
+func TestSyntheticWorkflowsKeepTheirPromisesBesideRealOnes(t *testing.T) {
+	bench := exec.CommandContext(t.Context(), testbuild.Sluice(t), "bench", "testdata/leader-kill.toml", "--seed", "1", "--homes", "1", "--synthetic", "1000")
+	if output, err := bench.CombinedOutput(); err != nil || !regexp.MustCompile(`synthetic: .* [1-9]\d* commits/s.* 0 violations`).Match(output) {
+		t.Fatalf("%v: %v\n%s", bench, err, output)
 	}
 }

@@ -4,11 +4,9 @@ package txn
 
 import (
 	"hash/crc32"
-	"math"
-	"math/rand/v2"
 	"testing"
 
-	"sluice/api"
+	"sluice/internal/lab/rig"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/home"
 	"sluice/internal/txn/table"
@@ -41,41 +39,11 @@ type moment struct {
 	Checksum uint32 // of the replies to all commands so far
 }
 
-// network takes commands and queries to a group: 0 for the orderer, and otherwise that home.
-// A handler, which may be nil, only plans what comes next.
-type network interface {
-	log(group int, gateway uint64, command *wire.Command, handle func(*wire.Reply))
-	ask(group int, q *wire.Query, handle func(*wire.Reply))
-	refused(reason *api.Error)
-}
-
-// traffic plays gateways, workers and services, a millisecond at a time.
-type traffic struct {
-	pace
-	network
-	now     int   // in milliseconds
-	clockUs int64 // the orderer's, as last seen
-	rand    *rand.Rand
-	due     map[int][]func() // by millisecond
-	leases  []uint64
-	ledger  *fakeLedger
-	repairs int
-}
-
-func newTraffic(p pace, n network, ledger *fakeLedger, seed uint64) *traffic {
-	return &traffic{pace: p, network: n, ledger: ledger, rand: rand.New(rand.NewPCG(seed, 2)), due: map[int][]func(){}}
-}
-
-func (r *traffic) runDue() {
-	for _, event := range r.due[r.now] {
-		event()
-	}
-	delete(r.due, r.now)
-}
-
 // recorder plays traffic and copiers against an orderer and its homes, and keeps what it sent to one of them.
 type recorder struct {
-	*traffic
+	*rig.Traffic
+	pace
+	world    *rig.World
 	machine  *Machine
 	groups   []*recordedGroup
 	moments  []moment
@@ -95,24 +63,38 @@ type recordedGroup struct {
 func TestAStreamsWorkflowsAreSeldomRepaired(t *testing.T) {
 	t.Parallel()
 	const ms = 40_000
-	if each := float64(recordStream(pace{scale: 1, warmUpMs: ms}).repairs) / (ms * startsPerMs); each == 0 || each > 0.2 {
+	r := recordStream(pace{scale: 1, warmUpMs: ms})
+	if each := float64(r.world.Repairs()) / (ms * startsPerMs); each == 0 || each > 0.2 {
 		t.Errorf("there are %.2f repairs for each workflow", each)
+	}
+	for r.Now < ms+20_000 { // until every workflow has ended
+		r.step()
+	}
+	if err := r.world.Check(); err != nil {
+		t.Error(err)
 	}
 }
 
 func recordStream(p pace) *recorder {
 	r := &recorder{machine: Load(table.Memory{}), handlers: map[uint64]func(*wire.Reply){}, followed: map[uint64]uint64{}}
-	r.traffic = newTraffic(p, r, newFakeLedger(), 1)
+	shape := rig.Shape{Scale: p.scale, Homes: p.homes, Opaque: p.opaque, Holds: p.holds}
+	r.pace, r.world = p, rig.NewWorld(shape, (p.warmUpMs+p.measuredMs)*startsPerMs*p.scale)
+	r.Traffic = rig.NewTraffic(r, r.world, 1)
 	r.setUp()
-	for r.now < p.warmUpMs+p.measuredMs {
+	for r.Now < p.warmUpMs+p.measuredMs {
 		for i := range startsPerMs * p.scale {
-			r.start(r.now*startsPerMs*p.scale + i)
+			n := r.Now*startsPerMs*p.scale + i
+			r.Start(n, uint64(1+n%(streamGateways*p.scale)))
 		}
-		r.runDue()
-		r.tendGateway(r.now % 100)
-		r.endMoment()
+		r.step()
 	}
 	return r
+}
+
+func (r *recorder) step() {
+	r.RunDue()
+	r.tendGateway(r.Now % 100)
+	r.endMoment()
 }
 
 func (p pace) join() *wire.Command {
@@ -123,7 +105,7 @@ func (p pace) join() *wire.Command {
 	for _, name := range []string{"carrier", "email", "inventory", "ledger"} {
 		settings.Services = append(settings.Services, &wire.ServiceLimits{Name: name, Concurrency: uint32(6144 * p.scale), MaxBacklog: 1 << 20})
 	}
-	return &wire.Command{Body: &wire.Command_Join{Join: &wire.Join{Settings: settings}}}
+	return &wire.Command{Body: &wire.Command_Join{Join: &wire.Join{Settings: settings, Level: wire.Level}}}
 }
 
 func addHome(n int) *wire.Command {
@@ -133,18 +115,17 @@ func addHome(n int) *wire.Command {
 
 func (r *recorder) setUp() {
 	r.groups = []*recordedGroup{{machine: r.machine}}
-	r.log(0, 1, r.join(), nil)
+	r.Log(0, 1, r.join(), func(reply *wire.Reply) { r.ConfigurationVersion = reply.Configuration.Version })
 	for range streamWorkers * r.scale {
 		grant := &wire.Command{Body: &wire.Command_Grant{Grant: &wire.Grant{}}}
-		r.log(0, 1, grant, func(reply *wire.Reply) { r.leases = append(r.leases, reply.Lease) })
+		r.Log(0, 1, grant, func(reply *wire.Reply) { r.Leases = append(r.Leases, reply.Lease) })
 	}
 	for n := 1; n <= r.homes; n++ {
 		r.groups = append(r.groups, &recordedGroup{machine: home.Load(table.Memory{})})
-		r.log(0, 1, addHome(n), nil)
+		r.Log(0, 1, addHome(n), nil)
 	}
-	for r.now < 200 { // until the homes are in use, and every gateway has its leases
-		r.tendGateway(r.now % 100)
-		r.endMoment()
+	for r.Now < 200 { // until the homes are in use, and every gateway has its leases
+		r.step()
 	}
 }
 
@@ -154,29 +135,29 @@ func groupOf(group int) uint64 { return 0x5151_0000_0000_0000 + uint64(group) }
 // tendGateway does what a gateway does ten times a second.
 func (r *recorder) tendGateway(n int) {
 	gateways := streamGateways * r.scale
-	if n >= gateways || r.now == 0 {
+	if n >= gateways || r.Now == 0 {
 		return
 	}
-	gateway, heartbeats := uint64(1+n), &wire.HeartbeatBatch{}
-	for i := n + r.now/100%5*gateways; i < len(r.leases); i += 5 * gateways {
-		heartbeats.Leases, heartbeats.ClocksUs = append(heartbeats.Leases, r.leases[i]), append(heartbeats.ClocksUs, r.machine.log.ClockUs)
+	gateway, heartbeats := uint64(1+n), &wire.HeartbeatBatch{Level: wire.Level}
+	for i := n + r.Now/100%5*gateways; i < len(r.Leases); i += 5 * gateways {
+		heartbeats.Leases, heartbeats.ClocksUs = append(heartbeats.Leases, r.Leases[i]), append(heartbeats.ClocksUs, r.machine.log.ClockUs)
 	}
-	r.log(0, gateway, &wire.Command{Body: &wire.Command_HeartbeatBatch{HeartbeatBatch: heartbeats}}, nil)
+	r.Log(0, gateway, &wire.Command{Body: &wire.Command_HeartbeatBatch{HeartbeatBatch: heartbeats}}, nil)
 	for group := 1; group <= r.homes; group++ {
-		renew := &wire.Command_HeartbeatBatch{HeartbeatBatch: &wire.HeartbeatBatch{}}
-		r.log(group, gateway, &wire.Command{Lookup: &wire.Lookup{Group: groupOf(group)}, Body: renew}, nil)
+		renew := &wire.Command_HeartbeatBatch{HeartbeatBatch: &wire.HeartbeatBatch{Level: wire.Level}}
+		r.Log(group, gateway, &wire.Command{Lookup: &wire.Lookup{Group: groupOf(group)}, Body: renew}, nil)
 	}
 	r.followed[gateway] = r.query(0, &wire.Query{Body: &wire.Query_WrittenAfter{WrittenAfter: r.followed[gateway]}}).Position
 }
 
 func (r *recorder) endMoment() {
-	for n := 1; n <= r.homes && r.now > 0; n++ {
+	for n := 1; n <= r.homes && r.Now > 0; n++ {
 		r.copyChunks(n, 0, n, &r.groups[n].fed)
 		r.copyChunks(n, n, 0, &r.groups[n].returned)
 	}
 	for n, g := range r.groups {
-		entry := &wire.Entry{ElapsedUs: 1000, WallMs: 1.8e12 + int64(r.now), Batches: g.batches}
-		if r.now == 0 {
+		entry := &wire.Entry{ElapsedUs: 1000, WallMs: 1.8e12 + int64(r.Now), Batches: g.batches}
+		if r.Now == 0 {
 			entry.Leadership = groupOf(n)
 		}
 		g.next.Entry, _ = entry.MarshalVT()
@@ -189,7 +170,7 @@ func (r *recorder) endMoment() {
 				delete(r.handlers, reply.Id)
 				handle(reply)
 			} else if reply.Id == 0 {
-				r.deliver(gateway, reply.Jobs[0], &wire.Result{}, func() {})
+				r.Deliver(gateway, reply.Jobs[0])
 			}
 		})
 		if n == r.measured {
@@ -197,7 +178,7 @@ func (r *recorder) endMoment() {
 		}
 		g.next, g.batches = moment{Checksum: g.next.Checksum}, nil
 	}
-	r.now, r.clockUs = r.now+1, r.machine.log.ClockUs
+	r.Now, r.ClockUs = r.Now+1, r.machine.log.ClockUs
 }
 
 func (r *recorder) copyChunks(number, from, to int, after *uint64) {
@@ -205,12 +186,12 @@ func (r *recorder) copyChunks(number, from, to int, after *uint64) {
 	pulled := r.query(from, &wire.Query{Body: &wire.Query_Pull{Pull: pull}}).Chunks
 	if n := len(pulled.Chunks); n > 0 {
 		*after = pulled.Chunks[n-1].Number
-		r.log(to, 1000, &wire.Command{Body: &wire.Command_Chunks{Chunks: wire.Copy(pulled)}}, nil)
+		r.Log(to, 1000, &wire.Command{Body: &wire.Command_Chunks{Chunks: wire.Copy(pulled)}}, nil)
 	}
 }
 
-// log adds a command to a group's next entry. handle runs inside Apply, so it may only plan.
-func (r *recorder) log(group int, gateway uint64, command *wire.Command, handle func(*wire.Reply)) {
+// Log adds a command to a group's next entry. handle runs inside Apply, so it may only plan.
+func (r *recorder) Log(group int, gateway uint64, command *wire.Command, handle func(*wire.Reply)) {
 	r.commands++
 	command.Id = r.commands
 	if handle != nil {
@@ -226,9 +207,7 @@ func (r *recorder) log(group int, gateway uint64, command *wire.Command, handle 
 	g.batches = append(g.batches, &wire.Batch{Gateway: gateway, Commands: []*wire.Command{command}})
 }
 
-func (r *recorder) refused(reason *api.Error) { panic(reason.String()) }
-
-func (r *recorder) ask(group int, q *wire.Query, handle func(*wire.Reply)) { handle(r.query(group, q)) }
+func (r *recorder) Ask(group int, q *wire.Query, handle func(*wire.Reply)) { handle(r.query(group, q)) }
 
 func (r *recorder) query(group int, q *wire.Query) *wire.Reply {
 	g := r.groups[group]
@@ -237,25 +216,6 @@ func (r *recorder) query(group int, q *wire.Query) *wire.Reply {
 		g.next.Queries = append(g.next.Queries, encoded)
 	}
 	return g.machine.Query(q)
-}
-
-func (r *traffic) after(ms int, event func()) {
-	r.due[r.now+ms] = append(r.due[r.now+ms], event)
-}
-
-func (r *traffic) think() int { return 100 + r.rand.IntN(1400) }
-
-func (r *traffic) latency() int { return int(50 * math.Pow(40, r.rand.Float64())) }
-
-func (r *traffic) deliver(gateway uint64, job *wire.Job, result *wire.Result, then func()) {
-	if e := job.Effects[0]; e.Undo && e.Service == "ledger" && !r.opaque {
-		result = r.ledger.undo(e.References[0].Result)
-	}
-	report := &wire.Report{Effect: job.Effects[0].Id, Grant: job.Grant, Result: result, Home: job.Home}
-	r.after(r.latency(), func() {
-		r.log(int(report.Home), gateway, &wire.Command{Body: &wire.Command_Report{Report: report}}, nil)
-		then()
-	})
 }
 
 func decoded[T any, M table.Row[T]](encoded []byte) M {

@@ -23,6 +23,7 @@ import (
 	"sluice/internal/lab/history"
 	"sluice/internal/lab/outsider"
 	"sluice/internal/lab/postgres"
+	"sluice/internal/lab/rig"
 	"sluice/internal/lab/stub"
 	"sluice/internal/lab/workload"
 )
@@ -48,6 +49,8 @@ type Options struct {
 	Pins        map[string]string // see cluster.Group
 	// LocalGateways is how many machines the workers are on, each with a gateway of its own. With 0 there are none.
 	LocalGateways int
+	// Synthetic is how many more workflows a second package rig adds.
+	Synthetic int
 	// Progress is told how the run goes, and Results what it came to.
 	Progress, Results io.Writer
 }
@@ -89,6 +92,7 @@ type run struct {
 	exposed   map[int]*cluster.Process // the workers that have a process of their own
 	start     time.Time                // of the load
 	config    []byte
+	rig       *rig.Rig // nil without Synthetic
 }
 
 // inDirectory calls do with a run whose directory holds its workload.
@@ -173,6 +177,12 @@ func (r *run) record(ctx context.Context) (manifest history.Manifest, err error)
 	r.group.Pins, r.group.OldBinary = r.Pins, r.UpgradeFrom
 	r.network = cluster.NewNetwork(r.workload.RTT)
 	defer r.network.Close()
+	if r.Synthetic != 0 {
+		if r.rig, err = r.newRig(); err != nil {
+			return manifest, err
+		}
+		defer r.rig.Close()
+	}
 
 	if err = r.startServers(ctx); err == nil {
 		defer r.admin.Close()
@@ -229,6 +239,9 @@ func (r *run) startStubs(ctx context.Context) (path string, err error) {
 		told = stub.WithoutRates(told)
 	}
 	r.config = configure(told, urls, r.Claims)
+	if r.rig != nil {
+		r.config = append(r.config, r.rig.Tools()...)
+	}
 	if r.UpgradeFrom != "" {
 		return path, os.WriteFile(path, stub.ForLevel3(r.config), 0o644)
 	}
@@ -237,6 +250,9 @@ func (r *run) startStubs(ctx context.Context) (path string, err error) {
 
 func (r *run) play(ctx context.Context) (history.Manifest, error) {
 	if err := r.startWorkers(); err != nil {
+		return history.Manifest{}, err
+	}
+	if err := r.startRig(ctx); err != nil {
 		return history.Manifest{}, err
 	}
 	manifest := newManifest(r.Setup, r.workload, r.Claims, r.start)
@@ -260,6 +276,9 @@ func (r *run) play(ctx context.Context) (history.Manifest, error) {
 	r.display.say("")
 	manifest.Samples, manifest.Counters = samples, counters
 	manifest.Notes = append(manifest.Notes, probed...)
+	if err == nil && r.rig != nil {
+		err = r.rig.Stop(ctx)
+	}
 	if err == nil {
 		err = r.stubs.Finish(ctx)
 	}
@@ -290,6 +309,9 @@ func (r *run) loadAndSettle(ctx context.Context, manifest *history.Manifest) err
 	if err := r.awaitWorkers(ctx); err != nil {
 		return err
 	}
+	if err := r.awaitRig(ctx); err != nil {
+		return err
+	}
 	r.announce("every workflow has ended; waiting for the last effects")
 	return settle(ctx, r.admin, r.stubs, r.dir, r.Seed, manifest)
 }
@@ -310,6 +332,9 @@ func (r *run) judge() (*figures.Report, error) {
 	}
 	if r.HTML != "" {
 		err = errors.Join(err, report.WriteHTML(r.HTML))
+	}
+	if r.rig != nil {
+		err = errors.Join(err, r.rig.Judge(r.Results))
 	}
 	return report, errors.Join(report.Err(), err)
 }

@@ -39,6 +39,9 @@ type Options struct {
 	Aged string
 }
 
+// Name is that of every Cluster.
+const Name = "lab"
+
 // Cluster is three replicas and their gateways. The [Group] that it was started in ends it.
 type Cluster struct {
 	Replicas, Gateways []*Process   // the replicas are the orderer's
@@ -184,7 +187,7 @@ func (c *Cluster) add(name string, role Role, addr string, args ...string) (*Pro
 	if c.certs != "" {
 		args = append(args, "--certs", c.certs)
 	}
-	p := c.group.Add(name, role, append([]string{"serve", "--cluster", "lab", "--replicas", replicas, "--debug-listen", debugAddr}, args...)...)
+	p := c.group.Add(name, role, append([]string{"serve", "--cluster", Name, "--replicas", replicas, "--debug-listen", debugAddr}, args...)...)
 	p.Addr, p.DebugAddr, p.secure = addr, debugAddr, c.Secure
 	return p, nil
 }
