@@ -14,7 +14,7 @@ func play(slip string) error {
 	traffic := NewTraffic(nil, w, 1)
 	deliver := func(e *wire.Effect) *wire.Result { return w.deliver(&wire.Job{Effects: []*wire.Effect{e}}) }
 	charge := func(id uint64, workflow string) *wire.Result {
-		return deliver(&wire.Effect{Id: id, Workflow: workflow, Service: "ledger", Payload: traffic.payload("enter", []byte(`"account":"a","amount":-7,`)...)})
+		return deliver(&wire.Effect{Id: id, Workflow: workflow, Service: "ledger", Payload: traffic.payload("enter", []byte(`"account":"a","delta":-7,`)...)})
 	}
 	committed, aborted := w.start(0, 0), w.start(1, 0)
 	charge(1, committed)
