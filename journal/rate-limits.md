@@ -95,6 +95,29 @@ To count from the first request, the log would have to know that no other gatewa
 
 **The second reader** found `TestACopyOfADiskSharesNoKeyWithItsOriginal` as strict as before, and the checker's lateness unchanged for a service with no rate.
 
+## Short quotas left a low rate low for minutes
+
+The outside trial `rates` did not drain at seed 397969. We first suspected purchases that outlived their holds, but those holds last ten minutes. The service's own record showed the cause.
+The last quota ended at 58 s. Four of the venue's twelve keys then got 0.2 to 0.7 requests a second in place of 3, for up to 320 s, with no 429 at all. There were two faults:
+
+1. At 3 a second a short quota draws too few 429s for a pause, so it was measured as a rate. And a low rate rose ten times more slowly than a high one, to spare a real low limit its 429s.
+   **Now a new ceiling lingers for 4 s, and twice as long for each cut that confirms it,** up to the old length.
+2. A key's deliveries were told to return up to five minutes ahead, at the pace of the moment. A rate rises only as its permits are used, so that pace outlived its cause.
+   **Now they return at the pace of the configured rate,** which also bounds how often they ask in vain.
+
+Four quotas of 2 to 12 s met a key with a rate of 3 a second, in eleven runs on a fake clock. The best possible in the first column is 30.
+
+| rule | requests from 60 to 70 s after the last quota | 429s under a real limit of 2 a second | of 0.3 |
+| --- | --- | --- | --- |
+| before | 3 to 20 | 3.5% | 9.2% |
+| a ceiling lingers for as long as it was measured | 4 to 26 | 4.7% | 10.0% |
+| the first fix alone | 13 to 21, but two runs had 27 or more | 4.9% | 11.1% |
+| the second alone | 4 to 13 | 4.1% | 9.2% |
+| **both** | 27 or more in all | 6.1% | 11.1% |
+
+With both, the trial drained in 91 s at that seed, in its one run.
+The price: a real low limit that is not configured draws more 429s in its first thousand requests. The five limiters of 100 a second drew 1.0 to 1.4%, as before.
+
 ## At full size
 
 `throttled.toml` ran whole at 88dd23e7, on 16 cores, with three seeds each way. With the rate configured no 429 was reported. With it learned, 429s were 0.25 to 0.32% of what each service took. None failed, and each run drained within 3.5 s.

@@ -140,6 +140,39 @@ func TestAQuotaPausesItsServiceAndParksNothing(t *testing.T) {
 	})
 }
 
+// A low rate draws too few 429s in a short quota to be paused, so the quota is taken for a lower rate.
+func TestALowRateIsBackAMinuteAfterShortQuotas(t *testing.T) {
+	for quota := 2 * time.Second; quota <= 12*time.Second; quota += time.Second {
+		t.Run(quota.String(), func(t *testing.T) {
+			inRatedWorld(t, "rate = { per_second = 3, key = '{carrier}' }", func(t *testing.T, w *ratedWorld) {
+				period := quota + 5*time.Second
+				end := 3*period + quota
+				w.locked(func() {
+					w.limit = func(string) (bool, time.Duration) { return w.now() > end || w.now()%period > quota, time.Second }
+				})
+				for w.now() < end+70*time.Second {
+					w.owe(3, "ups")
+					time.Sleep(time.Second)
+				}
+				if late := w.count(func(r ratedRequest) bool { return r.at > end+time.Minute }); late < 27 {
+					t.Errorf("%d requests were sent in 10 s", late)
+				}
+			})
+		})
+	}
+}
+
+func TestALowLimitThatIsRealIsSoonBelieved(t *testing.T) {
+	inRatedWorld(t, "rate = 3", func(t *testing.T, w *ratedWorld) {
+		w.locked(func() { w.limit = tokenBucket(2, 3, time.Second) })
+		w.owe(1000, "")
+		w.drainsBy(575 * time.Second)
+		if share := w.shareThrottled(0); share > 0.1 {
+			t.Errorf("the share of 429s is %.3f", share)
+		}
+	})
+}
+
 func Test429sForSingleObjectsDoNotHoldTheOthersUp(t *testing.T) {
 	inRatedWorld(t, "retry_for = '10s'", func(t *testing.T, w *ratedWorld) {
 		w.locked(func() {

@@ -4887,6 +4887,7 @@ type RateRow struct {
 	WaitedUs       int64                  `protobuf:"varint,7,opt,name=waited_us,json=waitedUs,proto3" json:"waited_us,omitempty"`                     // when a request last had to wait
 	Ceiling        float64                `protobuf:"fixed64,8,opt,name=ceiling,proto3" json:"ceiling,omitempty"`                                      // the requests a second at which the service is thought to object, or 0 if it has not
 	EarlierCeiling float64                `protobuf:"fixed64,14,opt,name=earlier_ceiling,json=earlierCeiling,proto3" json:"earlier_ceiling,omitempty"` // before the latest run of quick cuts
+	Confirmed      uint32                 `protobuf:"varint,1440,opt,name=confirmed,proto3" json:"confirmed,omitempty"`                                // the cuts in a row that have found about the same ceiling as the one before
 	ProbeUs        int64                  `protobuf:"varint,9,opt,name=probe_us,json=probeUs,proto3" json:"probe_us,omitempty"`                        // the time between two requests while it is paused, and otherwise 0
 	SlowedUs       int64                  `protobuf:"varint,10,opt,name=slowed_us,json=slowedUs,proto3" json:"slowed_us,omitempty"`                    // when it was last slowed, paused or resumed, or 0. Since then:
 	Taken          uint64                 `protobuf:"varint,11,opt,name=taken,proto3" json:"taken,omitempty"`                                          // the requests that it has answered,
@@ -4986,6 +4987,13 @@ func (x *RateRow) GetCeiling() float64 {
 func (x *RateRow) GetEarlierCeiling() float64 {
 	if x != nil {
 		return x.EarlierCeiling
+	}
+	return 0
+}
+
+func (x *RateRow) GetConfirmed() uint32 {
+	if x != nil {
+		return x.Confirmed
 	}
 	return 0
 }
@@ -5525,7 +5533,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"GivenUpRow\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x1a\n" +
 	"\bservices\x18\x02 \x03(\tR\bservices\x12\x19\n" +
-	"\bsince_us\x18\x03 \x01(\x03R\asinceUs\"\xb1\x03\n" +
+	"\bsince_us\x18\x03 \x01(\x03R\asinceUs\"\xd0\x03\n" +
 	"\aRateRow\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x1e\n" +
@@ -5538,7 +5546,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x0furgent_in_a_row\x18\x06 \x01(\rR\furgentInARow\x12\x1b\n" +
 	"\twaited_us\x18\a \x01(\x03R\bwaitedUs\x12\x18\n" +
 	"\aceiling\x18\b \x01(\x01R\aceiling\x12'\n" +
-	"\x0fearlier_ceiling\x18\x0e \x01(\x01R\x0eearlierCeiling\x12\x19\n" +
+	"\x0fearlier_ceiling\x18\x0e \x01(\x01R\x0eearlierCeiling\x12\x1d\n" +
+	"\tconfirmed\x18\xa0\v \x01(\rR\tconfirmed\x12\x19\n" +
 	"\bprobe_us\x18\t \x01(\x03R\aprobeUs\x12\x1b\n" +
 	"\tslowed_us\x18\n" +
 	" \x01(\x03R\bslowedUs\x12\x14\n" +

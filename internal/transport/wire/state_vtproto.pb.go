@@ -4585,6 +4585,13 @@ func (m *RateRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Confirmed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Confirmed))
+		i--
+		dAtA[i] = 0x5a
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Probes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Probes))
 		i--
@@ -6566,6 +6573,9 @@ func (m *RateRow) SizeVT() (n int) {
 	}
 	if m.Probes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Probes))
+	}
+	if m.Confirmed != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Confirmed))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18423,6 +18433,25 @@ func (m *RateRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Probes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1440:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Confirmed", wireType)
+			}
+			m.Confirmed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Confirmed |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

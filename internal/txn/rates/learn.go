@@ -19,8 +19,10 @@ import (
 
 const (
 	lingerUs = 8 * secondUs // when a rate that is fully used is back at its ceiling
-	// slowStepUs makes a low rate rise more slowly, so that its few requests do not draw a large share of 429s.
-	slowStepUs = secondUs / 10
+	// A low rate may linger for so many requests, or so long, so that its few requests do not draw a large share of 429s.
+	lingerRequests, longestLingerUs = 80, 10 * lingerUs
+	// Two ceilings agree if they are within this factor.
+	agreement, mostConfirmed = 1.5, 5
 
 	leastFirstCeiling, leastCeiling, mostPerSecond = 5, 0.1, 1e6
 	deepestCut                                     = 8 // the answers to its latest requests may still be on their way
@@ -76,14 +78,19 @@ func (l limit) cut() {
 		l.ProbeUs = min(2*l.ProbeUs, maxProbeUs)
 	case l.Taken == 0: // so the cuts just before were for a quota too, and say little of the rate
 		l.ProbeUs, l.EarlierCeiling = firstProbeUs, l.EarlierCeiling/2
-		l.Ceiling = max(l.Ceiling, l.EarlierCeiling)
+		l.Ceiling, l.Confirmed = max(l.Ceiling, l.EarlierCeiling), 0
 	default:
 		if l.EarlierCeiling == 0 || l.RisenUs > lingerUs/2 {
 			l.EarlierCeiling = l.Ceiling
 		}
 		// The service had no room left at the last cut, and has none now. So what it took in between is its rate.
 		took := float64(l.Taken) * secondUs / float64(max(min(l.BusyUs, l.nowUs-l.SlowedUs), 1))
+		before := l.Ceiling
 		l.Ceiling = max(min(took, l.perSecond()), l.perSecond()/deepestCut, leastCeiling)
+		l.Confirmed = min(l.Confirmed+1, mostConfirmed)
+		if max(before, l.Ceiling) > agreement*min(before, l.Ceiling) {
+			l.Confirmed = 0
+		}
 	}
 }
 
@@ -99,6 +106,13 @@ func (l limit) countPermit() {
 	if l.paused() {
 		l.Probes++
 	} else if l.learned() {
-		l.RisenUs += min(intervalUs, max(slowStepUs, intervalUs/10))
+		l.RisenUs += intervalUs * lingerUs / l.lingersUs()
 	}
+}
+
+// lingersUs believes a ceiling twice as long for each cut that has confirmed it. Otherwise:
+//
+//	a quota of five seconds turns six requests away     3 a second are cut to 0.3, and take seven minutes to return
+func (l limit) lingersUs() int64 {
+	return min(lingerUs/2<<l.Confirmed, max(lingerUs, lingerRequests*l.intervalUs()), longestLingerUs)
 }

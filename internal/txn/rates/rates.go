@@ -94,8 +94,20 @@ func (l limit) configure(perSecond float64) {
 }
 
 func (l limit) intervalUs() int64 {
-	return max(l.ProbeUs, int64(secondUs/l.perSecond()+0.999))
+	return max(l.ProbeUs, intervalUsOf(l.perSecond()))
 }
+
+// shortestIntervalUs spaces the deliveries that are told to come back. A key's deliveries stay away for minutes, so otherwise:
+//
+//	a quota cuts 3 a second to 0.3, and the backlog is told to return at that pace     it still does when the rate is back
+func (l limit) shortestIntervalUs() int64 {
+	if l.Configured == 0 {
+		return l.intervalUs()
+	}
+	return intervalUsOf(l.Configured)
+}
+
+func intervalUsOf(perSecond float64) int64 { return int64(secondUs/perSecond + 0.999) }
 
 // aheadUs is how far ahead the permits have been given out.
 func (l limit) aheadUs() int64 { return max(l.NextUs-l.nowUs, 0) }
@@ -113,7 +125,7 @@ func (l limit) permitUrgent(maxWaitUs int64) *wire.Permit {
 		return &wire.Permit{WaitUs: max(waitUs-maxWaitUs, maxWaitUs/4)}
 	}
 	if l.QueueEndUs > l.nowUs { // so that deliveries are told to come back at the rate that urgent requests leave them
-		l.QueueEndUs = min(l.QueueEndUs+l.intervalUs(), max(l.QueueEndUs, l.nowUs+maxWaitUs))
+		l.QueueEndUs = min(l.QueueEndUs+l.shortestIntervalUs(), max(l.QueueEndUs, l.nowUs+maxWaitUs))
 	}
 	l.UrgentInARow = min(l.UrgentInARow+1, urgentPerDelivery*maxSavedPermits)
 	return l.grant(waitUs)
@@ -136,7 +148,7 @@ func (l limit) permitDelivery(ask *wire.AskPermit) *wire.Permit {
 		l.UrgentInARow -= urgentPerDelivery
 		return l.grant(l.aheadUs())
 	}
-	l.QueueEndUs = min(max(l.QueueEndUs+l.intervalUs(), l.NextUs), l.nowUs+ask.MaxWaitUs)
+	l.QueueEndUs = min(max(l.QueueEndUs+l.shortestIntervalUs(), l.NextUs), l.nowUs+ask.MaxWaitUs)
 	return &wire.Permit{WaitUs: l.QueueEndUs - l.nowUs}
 }
 
@@ -164,7 +176,7 @@ func (t *Table) IntervalUs(service string, configured float64) int64 {
 	if configured == 0 {
 		return 0
 	}
-	return limit{RateRow: &wire.RateRow{Configured: configured}}.intervalUs()
+	return intervalUsOf(configured)
 }
 
 // Describe says which of the services have been slowed as a whole. From that, gateways know to ask for permits.
