@@ -27,6 +27,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// While submissions of all three wait for workers, they are started in the ratio 16:4:1.
+type Priority int32
+
+const (
+	Priority_PRIORITY_UNSPECIFIED Priority = 0 // counts as NORMAL
+	Priority_HIGH                 Priority = 1
+	Priority_NORMAL               Priority = 2
+	Priority_LOW                  Priority = 3
+)
+
+// Enum value maps for Priority.
+var (
+	Priority_name = map[int32]string{
+		0: "PRIORITY_UNSPECIFIED",
+		1: "HIGH",
+		2: "NORMAL",
+		3: "LOW",
+	}
+	Priority_value = map[string]int32{
+		"PRIORITY_UNSPECIFIED": 0,
+		"HIGH":                 1,
+		"NORMAL":               2,
+		"LOW":                  3,
+	}
+)
+
+func (x Priority) Enum() *Priority {
+	p := new(Priority)
+	*p = x
+	return p
+}
+
+func (x Priority) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Priority) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_sluice_proto_enumTypes[0].Descriptor()
+}
+
+func (Priority) Type() protoreflect.EnumType {
+	return &file_api_sluice_proto_enumTypes[0]
+}
+
+func (x Priority) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Priority.Descriptor instead.
+func (Priority) EnumDescriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{0}
+}
+
 type Return_Kind int32
 
 const (
@@ -63,11 +116,11 @@ func (x Return_Kind) String() string {
 }
 
 func (Return_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[0].Descriptor()
+	return file_api_sluice_proto_enumTypes[1].Descriptor()
 }
 
 func (Return_Kind) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[0]
+	return &file_api_sluice_proto_enumTypes[1]
 }
 
 func (x Return_Kind) Number() protoreflect.EnumNumber {
@@ -124,11 +177,11 @@ func (x Answer_Kind) String() string {
 }
 
 func (Answer_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[1].Descriptor()
+	return file_api_sluice_proto_enumTypes[2].Descriptor()
 }
 
 func (Answer_Kind) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[1]
+	return &file_api_sluice_proto_enumTypes[2]
 }
 
 func (x Answer_Kind) Number() protoreflect.EnumNumber {
@@ -174,11 +227,11 @@ func (x Answer_ToolKind) String() string {
 }
 
 func (Answer_ToolKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[2].Descriptor()
+	return file_api_sluice_proto_enumTypes[3].Descriptor()
 }
 
 func (Answer_ToolKind) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[2]
+	return &file_api_sluice_proto_enumTypes[3]
 }
 
 func (x Answer_ToolKind) Number() protoreflect.EnumNumber {
@@ -228,11 +281,11 @@ func (x Outcome_State) String() string {
 }
 
 func (Outcome_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[3].Descriptor()
+	return file_api_sluice_proto_enumTypes[4].Descriptor()
 }
 
 func (Outcome_State) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[3]
+	return &file_api_sluice_proto_enumTypes[4]
 }
 
 func (x Outcome_State) Number() protoreflect.EnumNumber {
@@ -297,11 +350,11 @@ func (x Submission_State) String() string {
 }
 
 func (Submission_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[4].Descriptor()
+	return file_api_sluice_proto_enumTypes[5].Descriptor()
 }
 
 func (Submission_State) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[4]
+	return &file_api_sluice_proto_enumTypes[5]
 }
 
 func (x Submission_State) Number() protoreflect.EnumNumber {
@@ -349,11 +402,11 @@ func (x SteerRequest_Action) String() string {
 }
 
 func (SteerRequest_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[5].Descriptor()
+	return file_api_sluice_proto_enumTypes[6].Descriptor()
 }
 
 func (SteerRequest_Action) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[5]
+	return &file_api_sluice_proto_enumTypes[6]
 }
 
 func (x SteerRequest_Action) Number() protoreflect.EnumNumber {
@@ -418,11 +471,11 @@ func (x Release_Kind) String() string {
 }
 
 func (Release_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[6].Descriptor()
+	return file_api_sluice_proto_enumTypes[7].Descriptor()
 }
 
 func (Release_Kind) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[6]
+	return &file_api_sluice_proto_enumTypes[7]
 }
 
 func (x Release_Kind) Number() protoreflect.EnumNumber {
@@ -522,11 +575,11 @@ func (x Error_Code) String() string {
 }
 
 func (Error_Code) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[7].Descriptor()
+	return file_api_sluice_proto_enumTypes[8].Descriptor()
 }
 
 func (Error_Code) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[7]
+	return &file_api_sluice_proto_enumTypes[8]
 }
 
 func (x Error_Code) Number() protoreflect.EnumNumber {
@@ -577,11 +630,11 @@ func (x Replica_State) String() string {
 }
 
 func (Replica_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[8].Descriptor()
+	return file_api_sluice_proto_enumTypes[9].Descriptor()
 }
 
 func (Replica_State) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[8]
+	return &file_api_sluice_proto_enumTypes[9]
 }
 
 func (x Replica_State) Number() protoreflect.EnumNumber {
@@ -644,11 +697,11 @@ func (x Event_Kind) String() string {
 }
 
 func (Event_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[9].Descriptor()
+	return file_api_sluice_proto_enumTypes[10].Descriptor()
 }
 
 func (Event_Kind) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[9]
+	return &file_api_sluice_proto_enumTypes[10]
 }
 
 func (x Event_Kind) Number() protoreflect.EnumNumber {
@@ -699,11 +752,11 @@ func (x Owed_State) String() string {
 }
 
 func (Owed_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[10].Descriptor()
+	return file_api_sluice_proto_enumTypes[11].Descriptor()
 }
 
 func (Owed_State) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[10]
+	return &file_api_sluice_proto_enumTypes[11]
 }
 
 func (x Owed_State) Number() protoreflect.EnumNumber {
@@ -768,11 +821,11 @@ func (x ResolveRequest_Action) String() string {
 }
 
 func (ResolveRequest_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[11].Descriptor()
+	return file_api_sluice_proto_enumTypes[12].Descriptor()
 }
 
 func (ResolveRequest_Action) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[11]
+	return &file_api_sluice_proto_enumTypes[12]
 }
 
 func (x ResolveRequest_Action) Number() protoreflect.EnumNumber {
@@ -817,11 +870,11 @@ func (x ApprovalDecision_Kind) String() string {
 }
 
 func (ApprovalDecision_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[12].Descriptor()
+	return file_api_sluice_proto_enumTypes[13].Descriptor()
 }
 
 func (ApprovalDecision_Kind) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[12]
+	return &file_api_sluice_proto_enumTypes[13]
 }
 
 func (x ApprovalDecision_Kind) Number() protoreflect.EnumNumber {
@@ -872,11 +925,11 @@ func (x ListHistoryRequest_State) String() string {
 }
 
 func (ListHistoryRequest_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[13].Descriptor()
+	return file_api_sluice_proto_enumTypes[14].Descriptor()
 }
 
 func (ListHistoryRequest_State) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[13]
+	return &file_api_sluice_proto_enumTypes[14]
 }
 
 func (x ListHistoryRequest_State) Number() protoreflect.EnumNumber {
@@ -927,11 +980,11 @@ func (x HistoryDelivery_Result) String() string {
 }
 
 func (HistoryDelivery_Result) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[14].Descriptor()
+	return file_api_sluice_proto_enumTypes[15].Descriptor()
 }
 
 func (HistoryDelivery_Result) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[14]
+	return &file_api_sluice_proto_enumTypes[15]
 }
 
 func (x HistoryDelivery_Result) Number() protoreflect.EnumNumber {
@@ -4174,8 +4227,12 @@ type SubmitRequest struct {
 	DelayMs   int64                  `protobuf:"varint,5,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"` // or than this long from now. Either wait is longer by any time for which the cluster is down meanwhile
 	// Unless 0, the Unix time before which nobody submitted this id. If that is over half of outcome_memory
 	// ago and the id is not known, the request is FORGOTTEN, since the id may have run.
-	FirstTriedMs  int64  `protobuf:"varint,6,opt,name=first_tried_ms,json=firstTriedMs,proto3" json:"first_tried_ms,omitempty"`
-	UnsetJson     string `protobuf:"bytes,1040,opt,name=unset_json,json=unsetJson,proto3" json:"unset_json,omitempty"` // of input_json: see "Unset fields"
+	FirstTriedMs int64 `protobuf:"varint,6,opt,name=first_tried_ms,json=firstTriedMs,proto3" json:"first_tried_ms,omitempty"`
+	// Whose work it is, such as a customer's id. Keys take turns, and workflows.NAME.concurrency bounds each.
+	// A child that has no key or no priority gets its parent's. To submit an id again changes neither.
+	Key           string   `protobuf:"bytes,1400,opt,name=key,proto3" json:"key,omitempty"`
+	Priority      Priority `protobuf:"varint,1401,opt,name=priority,proto3,enum=sluice.v1.Priority" json:"priority,omitempty"`
+	UnsetJson     string   `protobuf:"bytes,1040,opt,name=unset_json,json=unsetJson,proto3" json:"unset_json,omitempty"` // of input_json: see "Unset fields"
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4252,6 +4309,20 @@ func (x *SubmitRequest) GetFirstTriedMs() int64 {
 	return 0
 }
 
+func (x *SubmitRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *SubmitRequest) GetPriority() Priority {
+	if x != nil {
+		return x.Priority
+	}
+	return Priority_PRIORITY_UNSPECIFIED
+}
+
 func (x *SubmitRequest) GetUnsetJson() string {
 	if x != nil {
 		return x.UnsetJson
@@ -4326,7 +4397,9 @@ type Submission struct {
 	Steps    uint32                 `protobuf:"varint,10,opt,name=steps,proto3" json:"steps,omitempty"`             // that are recorded
 	Reason   string                 `protobuf:"bytes,11,opt,name=reason,proto3" json:"reason,omitempty"`            // why its last attempt did not finish it
 	Question *Question              `protobuf:"bytes,12,opt,name=question,proto3" json:"question,omitempty"`        // while it is PAUSED
-	Raised   uint32                 `protobuf:"varint,1040,opt,name=raised,proto3" json:"raised,omitempty"`         // how many of its tries it has used: see Offer.tries
+	Key      string                 `protobuf:"bytes,1400,opt,name=key,proto3" json:"key,omitempty"`                // as in its request, like
+	Priority Priority               `protobuf:"varint,1401,opt,name=priority,proto3,enum=sluice.v1.Priority" json:"priority,omitempty"`
+	Raised   uint32                 `protobuf:"varint,1040,opt,name=raised,proto3" json:"raised,omitempty"` // how many of its tries it has used: see Offer.tries
 	// It is PARKED because no live worker can parse its input. It also goes on by itself, once one offers another schema.
 	Unfit         bool `protobuf:"varint,1041,opt,name=unfit,proto3" json:"unfit,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4445,6 +4518,20 @@ func (x *Submission) GetQuestion() *Question {
 		return x.Question
 	}
 	return nil
+}
+
+func (x *Submission) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Submission) GetPriority() Priority {
+	if x != nil {
+		return x.Priority
+	}
+	return Priority_PRIORITY_UNSPECIFIED
 }
 
 func (x *Submission) GetRaised() uint32 {
@@ -10059,7 +10146,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x04OPEN\x10\x01\x12\r\n" +
 	"\tCOMMITTED\x10\x02\x12\v\n" +
 	"\aABORTED\x10\x03B\x0f\n" +
-	"\r_input_digest\"\xd4\x01\n" +
+	"\r_input_digest\"\x99\x02\n" +
 	"\rSubmitRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -10067,12 +10154,16 @@ const file_api_sluice_proto_rawDesc = "" +
 	"input_json\x18\x03 \x01(\tR\tinputJson\x12\x13\n" +
 	"\x05at_ms\x18\x04 \x01(\x03R\x04atMs\x12\x19\n" +
 	"\bdelay_ms\x18\x05 \x01(\x03R\adelayMs\x12$\n" +
-	"\x0efirst_tried_ms\x18\x06 \x01(\x03R\ffirstTriedMs\x12\x1e\n" +
+	"\x0efirst_tried_ms\x18\x06 \x01(\x03R\ffirstTriedMs\x12\x11\n" +
+	"\x03key\x18\xf8\n" +
+	" \x01(\tR\x03key\x120\n" +
+	"\bpriority\x18\xf9\n" +
+	" \x01(\x0e2\x13.sluice.v1.PriorityR\bpriority\x12\x1e\n" +
 	"\n" +
 	"unset_json\x18\x90\b \x01(\tR\tunsetJson\"K\n" +
 	"\x14GetSubmissionRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\xb6\x04\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\xfb\x04\n" +
 	"\n" +
 	"Submission\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x121\n" +
@@ -10087,7 +10178,11 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x05steps\x18\n" +
 	" \x01(\rR\x05steps\x12\x16\n" +
 	"\x06reason\x18\v \x01(\tR\x06reason\x12/\n" +
-	"\bquestion\x18\f \x01(\v2\x13.sluice.v1.QuestionR\bquestion\x12\x17\n" +
+	"\bquestion\x18\f \x01(\v2\x13.sluice.v1.QuestionR\bquestion\x12\x11\n" +
+	"\x03key\x18\xf8\n" +
+	" \x01(\tR\x03key\x120\n" +
+	"\bpriority\x18\xf9\n" +
+	" \x01(\x0e2\x13.sluice.v1.PriorityR\bpriority\x12\x17\n" +
 	"\x06raised\x18\x90\b \x01(\rR\x06raised\x12\x15\n" +
 	"\x05unfit\x18\x91\b \x01(\bR\x05unfit\"\x90\x01\n" +
 	"\x05State\x12\x15\n" +
@@ -10633,7 +10728,13 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x04DONE\x10\x01\x12\v\n" +
 	"\aREFUSED\x10\x02\x12\f\n" +
 	"\bIN_DOUBT\x10\x03\x12\x12\n" +
-	"\x0eEXTERNAL_WRITE\x10\x042\xb7\x04\n" +
+	"\x0eEXTERNAL_WRITE\x10\x04*C\n" +
+	"\bPriority\x12\x18\n" +
+	"\x14PRIORITY_UNSPECIFIED\x10\x00\x12\b\n" +
+	"\x04HIGH\x10\x01\x12\n" +
+	"\n" +
+	"\x06NORMAL\x10\x02\x12\a\n" +
+	"\x03LOW\x10\x032\xb7\x04\n" +
 	"\x06Sluice\x12:\n" +
 	"\x05Begin\x12\x17.sluice.v1.BeginRequest\x1a\x18.sluice.v1.BeginResponse\x127\n" +
 	"\x04Call\x12\x16.sluice.v1.CallRequest\x1a\x17.sluice.v1.CallResponse\x12=\n" +
@@ -10683,314 +10784,317 @@ func file_api_sluice_proto_rawDescGZIP() []byte {
 	return file_api_sluice_proto_rawDescData
 }
 
-var file_api_sluice_proto_enumTypes = make([]protoimpl.EnumInfo, 15)
+var file_api_sluice_proto_enumTypes = make([]protoimpl.EnumInfo, 16)
 var file_api_sluice_proto_msgTypes = make([]protoimpl.MessageInfo, 108)
 var file_api_sluice_proto_goTypes = []any{
-	(Return_Kind)(0),                // 0: sluice.v1.Return.Kind
-	(Answer_Kind)(0),                // 1: sluice.v1.Answer.Kind
-	(Answer_ToolKind)(0),            // 2: sluice.v1.Answer.ToolKind
-	(Outcome_State)(0),              // 3: sluice.v1.Outcome.State
-	(Submission_State)(0),           // 4: sluice.v1.Submission.State
-	(SteerRequest_Action)(0),        // 5: sluice.v1.SteerRequest.Action
-	(Release_Kind)(0),               // 6: sluice.v1.Release.Kind
-	(Error_Code)(0),                 // 7: sluice.v1.Error.Code
-	(Replica_State)(0),              // 8: sluice.v1.Replica.State
-	(Event_Kind)(0),                 // 9: sluice.v1.Event.Kind
-	(Owed_State)(0),                 // 10: sluice.v1.Owed.State
-	(ResolveRequest_Action)(0),      // 11: sluice.v1.ResolveRequest.Action
-	(ApprovalDecision_Kind)(0),      // 12: sluice.v1.ApprovalDecision.Kind
-	(ListHistoryRequest_State)(0),   // 13: sluice.v1.ListHistoryRequest.State
-	(HistoryDelivery_Result)(0),     // 14: sluice.v1.HistoryDelivery.Result
-	(*Welcome)(nil),                 // 15: sluice.v1.Welcome
-	(*Shortcut)(nil),                // 16: sluice.v1.Shortcut
-	(*ArgumentRule)(nil),            // 17: sluice.v1.ArgumentRule
-	(*WorkRequest)(nil),             // 18: sluice.v1.WorkRequest
-	(*WorkResponse)(nil),            // 19: sluice.v1.WorkResponse
-	(*Request)(nil),                 // 20: sluice.v1.Request
-	(*Response)(nil),                // 21: sluice.v1.Response
-	(*Heartbeat)(nil),               // 22: sluice.v1.Heartbeat
-	(*Lease)(nil),                   // 23: sluice.v1.Lease
-	(*Register)(nil),                // 24: sluice.v1.Register
-	(*Declaration)(nil),             // 25: sluice.v1.Declaration
-	(*CollectionDeclaration)(nil),   // 26: sluice.v1.CollectionDeclaration
-	(*ToolDeclaration)(nil),         // 27: sluice.v1.ToolDeclaration
-	(*Invocation)(nil),              // 28: sluice.v1.Invocation
-	(*Return)(nil),                  // 29: sluice.v1.Return
-	(*Returned)(nil),                // 30: sluice.v1.Returned
-	(*BeginRequest)(nil),            // 31: sluice.v1.BeginRequest
-	(*BeginResponse)(nil),           // 32: sluice.v1.BeginResponse
-	(*CallRequest)(nil),             // 33: sluice.v1.CallRequest
-	(*Note)(nil),                    // 34: sluice.v1.Note
-	(*MadeCall)(nil),                // 35: sluice.v1.MadeCall
-	(*CallResponse)(nil),            // 36: sluice.v1.CallResponse
-	(*Answer)(nil),                  // 37: sluice.v1.Answer
-	(*Headroom)(nil),                // 38: sluice.v1.Headroom
-	(*ServiceWait)(nil),             // 39: sluice.v1.ServiceWait
-	(*CommitRequest)(nil),           // 40: sluice.v1.CommitRequest
-	(*CommitResponse)(nil),          // 41: sluice.v1.CommitResponse
-	(*Repair)(nil),                  // 42: sluice.v1.Repair
-	(*Change)(nil),                  // 43: sluice.v1.Change
-	(*AbortRequest)(nil),            // 44: sluice.v1.AbortRequest
-	(*GetOutcomeRequest)(nil),       // 45: sluice.v1.GetOutcomeRequest
-	(*Outcome)(nil),                 // 46: sluice.v1.Outcome
-	(*SubmitRequest)(nil),           // 47: sluice.v1.SubmitRequest
-	(*GetSubmissionRequest)(nil),    // 48: sluice.v1.GetSubmissionRequest
-	(*Submission)(nil),              // 49: sluice.v1.Submission
-	(*Question)(nil),                // 50: sluice.v1.Question
-	(*SteerRequest)(nil),            // 51: sluice.v1.SteerRequest
-	(*Take)(nil),                    // 52: sluice.v1.Take
-	(*Offer)(nil),                   // 53: sluice.v1.Offer
-	(*Assignments)(nil),             // 54: sluice.v1.Assignments
-	(*Assignment)(nil),              // 55: sluice.v1.Assignment
-	(*RecordedStep)(nil),            // 56: sluice.v1.RecordedStep
-	(*RecordSteps)(nil),             // 57: sluice.v1.RecordSteps
-	(*Release)(nil),                 // 58: sluice.v1.Release
-	(*Acknowledgement)(nil),         // 59: sluice.v1.Acknowledgement
-	(*ListSubmissionsRequest)(nil),  // 60: sluice.v1.ListSubmissionsRequest
-	(*ListSubmissionsResponse)(nil), // 61: sluice.v1.ListSubmissionsResponse
-	(*Error)(nil),                   // 62: sluice.v1.Error
-	(*ListToolsRequest)(nil),        // 63: sluice.v1.ListToolsRequest
-	(*ListToolsResponse)(nil),       // 64: sluice.v1.ListToolsResponse
-	(*Tool)(nil),                    // 65: sluice.v1.Tool
-	(*GetStatusRequest)(nil),        // 66: sluice.v1.GetStatusRequest
-	(*Status)(nil),                  // 67: sluice.v1.Status
-	(*PreparedTransaction)(nil),     // 68: sluice.v1.PreparedTransaction
-	(*Home)(nil),                    // 69: sluice.v1.Home
-	(*AddHomeRequest)(nil),          // 70: sluice.v1.AddHomeRequest
-	(*AddHomeResponse)(nil),         // 71: sluice.v1.AddHomeResponse
-	(*Replica)(nil),                 // 72: sluice.v1.Replica
-	(*ReplicaHealth)(nil),           // 73: sluice.v1.ReplicaHealth
-	(*UpgradeRequest)(nil),          // 74: sluice.v1.UpgradeRequest
-	(*UpgradeResponse)(nil),         // 75: sluice.v1.UpgradeResponse
-	(*Gateway)(nil),                 // 76: sluice.v1.Gateway
-	(*ServiceStatus)(nil),           // 77: sluice.v1.ServiceStatus
-	(*GetActivityRequest)(nil),      // 78: sluice.v1.GetActivityRequest
-	(*Activity)(nil),                // 79: sluice.v1.Activity
-	(*HotResource)(nil),             // 80: sluice.v1.HotResource
-	(*GetTimelineRequest)(nil),      // 81: sluice.v1.GetTimelineRequest
-	(*Timeline)(nil),                // 82: sluice.v1.Timeline
-	(*Event)(nil),                   // 83: sluice.v1.Event
-	(*ListLeasesRequest)(nil),       // 84: sluice.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),      // 85: sluice.v1.ListLeasesResponse
-	(*ListWorkflowsRequest)(nil),    // 86: sluice.v1.ListWorkflowsRequest
-	(*ListWorkflowsResponse)(nil),   // 87: sluice.v1.ListWorkflowsResponse
-	(*Workflow)(nil),                // 88: sluice.v1.Workflow
-	(*Wait)(nil),                    // 89: sluice.v1.Wait
-	(*ListOwedRequest)(nil),         // 90: sluice.v1.ListOwedRequest
-	(*ListOwedResponse)(nil),        // 91: sluice.v1.ListOwedResponse
-	(*Owed)(nil),                    // 92: sluice.v1.Owed
-	(*ListParkedRequest)(nil),       // 93: sluice.v1.ListParkedRequest
-	(*ListParkedResponse)(nil),      // 94: sluice.v1.ListParkedResponse
-	(*Parked)(nil),                  // 95: sluice.v1.Parked
-	(*ResolveRequest)(nil),          // 96: sluice.v1.ResolveRequest
-	(*ResolveResponse)(nil),         // 97: sluice.v1.ResolveResponse
-	(*GetConfigurationRequest)(nil), // 98: sluice.v1.GetConfigurationRequest
-	(*Configuration)(nil),           // 99: sluice.v1.Configuration
-	(*ForgetRequest)(nil),           // 100: sluice.v1.ForgetRequest
-	(*Revision)(nil),                // 101: sluice.v1.Revision
-	(*ConfigureRequest)(nil),        // 102: sluice.v1.ConfigureRequest
-	(*ListResolutionsRequest)(nil),  // 103: sluice.v1.ListResolutionsRequest
-	(*ListResolutionsResponse)(nil), // 104: sluice.v1.ListResolutionsResponse
-	(*Resolution)(nil),              // 105: sluice.v1.Resolution
-	(*ListApprovalsRequest)(nil),    // 106: sluice.v1.ListApprovalsRequest
-	(*ListApprovalsResponse)(nil),   // 107: sluice.v1.ListApprovalsResponse
-	(*Approval)(nil),                // 108: sluice.v1.Approval
-	(*Preview)(nil),                 // 109: sluice.v1.Preview
-	(*Effect)(nil),                  // 110: sluice.v1.Effect
-	(*ApprovalDecision)(nil),        // 111: sluice.v1.ApprovalDecision
-	(*JudgeResponse)(nil),           // 112: sluice.v1.JudgeResponse
-	(*ListHistoryRequest)(nil),      // 113: sluice.v1.ListHistoryRequest
-	(*ListHistoryResponse)(nil),     // 114: sluice.v1.ListHistoryResponse
-	(*Finished)(nil),                // 115: sluice.v1.Finished
-	(*GetHistoryRequest)(nil),       // 116: sluice.v1.GetHistoryRequest
-	(*History)(nil),                 // 117: sluice.v1.History
-	(*HistoryRun)(nil),              // 118: sluice.v1.HistoryRun
-	(*HistoryCall)(nil),             // 119: sluice.v1.HistoryCall
-	(*HistoryStep)(nil),             // 120: sluice.v1.HistoryStep
-	(*HistoryDelivery)(nil),         // 121: sluice.v1.HistoryDelivery
-	nil,                             // 122: sluice.v1.Welcome.ShortcutsEntry
+	(Priority)(0),                   // 0: sluice.v1.Priority
+	(Return_Kind)(0),                // 1: sluice.v1.Return.Kind
+	(Answer_Kind)(0),                // 2: sluice.v1.Answer.Kind
+	(Answer_ToolKind)(0),            // 3: sluice.v1.Answer.ToolKind
+	(Outcome_State)(0),              // 4: sluice.v1.Outcome.State
+	(Submission_State)(0),           // 5: sluice.v1.Submission.State
+	(SteerRequest_Action)(0),        // 6: sluice.v1.SteerRequest.Action
+	(Release_Kind)(0),               // 7: sluice.v1.Release.Kind
+	(Error_Code)(0),                 // 8: sluice.v1.Error.Code
+	(Replica_State)(0),              // 9: sluice.v1.Replica.State
+	(Event_Kind)(0),                 // 10: sluice.v1.Event.Kind
+	(Owed_State)(0),                 // 11: sluice.v1.Owed.State
+	(ResolveRequest_Action)(0),      // 12: sluice.v1.ResolveRequest.Action
+	(ApprovalDecision_Kind)(0),      // 13: sluice.v1.ApprovalDecision.Kind
+	(ListHistoryRequest_State)(0),   // 14: sluice.v1.ListHistoryRequest.State
+	(HistoryDelivery_Result)(0),     // 15: sluice.v1.HistoryDelivery.Result
+	(*Welcome)(nil),                 // 16: sluice.v1.Welcome
+	(*Shortcut)(nil),                // 17: sluice.v1.Shortcut
+	(*ArgumentRule)(nil),            // 18: sluice.v1.ArgumentRule
+	(*WorkRequest)(nil),             // 19: sluice.v1.WorkRequest
+	(*WorkResponse)(nil),            // 20: sluice.v1.WorkResponse
+	(*Request)(nil),                 // 21: sluice.v1.Request
+	(*Response)(nil),                // 22: sluice.v1.Response
+	(*Heartbeat)(nil),               // 23: sluice.v1.Heartbeat
+	(*Lease)(nil),                   // 24: sluice.v1.Lease
+	(*Register)(nil),                // 25: sluice.v1.Register
+	(*Declaration)(nil),             // 26: sluice.v1.Declaration
+	(*CollectionDeclaration)(nil),   // 27: sluice.v1.CollectionDeclaration
+	(*ToolDeclaration)(nil),         // 28: sluice.v1.ToolDeclaration
+	(*Invocation)(nil),              // 29: sluice.v1.Invocation
+	(*Return)(nil),                  // 30: sluice.v1.Return
+	(*Returned)(nil),                // 31: sluice.v1.Returned
+	(*BeginRequest)(nil),            // 32: sluice.v1.BeginRequest
+	(*BeginResponse)(nil),           // 33: sluice.v1.BeginResponse
+	(*CallRequest)(nil),             // 34: sluice.v1.CallRequest
+	(*Note)(nil),                    // 35: sluice.v1.Note
+	(*MadeCall)(nil),                // 36: sluice.v1.MadeCall
+	(*CallResponse)(nil),            // 37: sluice.v1.CallResponse
+	(*Answer)(nil),                  // 38: sluice.v1.Answer
+	(*Headroom)(nil),                // 39: sluice.v1.Headroom
+	(*ServiceWait)(nil),             // 40: sluice.v1.ServiceWait
+	(*CommitRequest)(nil),           // 41: sluice.v1.CommitRequest
+	(*CommitResponse)(nil),          // 42: sluice.v1.CommitResponse
+	(*Repair)(nil),                  // 43: sluice.v1.Repair
+	(*Change)(nil),                  // 44: sluice.v1.Change
+	(*AbortRequest)(nil),            // 45: sluice.v1.AbortRequest
+	(*GetOutcomeRequest)(nil),       // 46: sluice.v1.GetOutcomeRequest
+	(*Outcome)(nil),                 // 47: sluice.v1.Outcome
+	(*SubmitRequest)(nil),           // 48: sluice.v1.SubmitRequest
+	(*GetSubmissionRequest)(nil),    // 49: sluice.v1.GetSubmissionRequest
+	(*Submission)(nil),              // 50: sluice.v1.Submission
+	(*Question)(nil),                // 51: sluice.v1.Question
+	(*SteerRequest)(nil),            // 52: sluice.v1.SteerRequest
+	(*Take)(nil),                    // 53: sluice.v1.Take
+	(*Offer)(nil),                   // 54: sluice.v1.Offer
+	(*Assignments)(nil),             // 55: sluice.v1.Assignments
+	(*Assignment)(nil),              // 56: sluice.v1.Assignment
+	(*RecordedStep)(nil),            // 57: sluice.v1.RecordedStep
+	(*RecordSteps)(nil),             // 58: sluice.v1.RecordSteps
+	(*Release)(nil),                 // 59: sluice.v1.Release
+	(*Acknowledgement)(nil),         // 60: sluice.v1.Acknowledgement
+	(*ListSubmissionsRequest)(nil),  // 61: sluice.v1.ListSubmissionsRequest
+	(*ListSubmissionsResponse)(nil), // 62: sluice.v1.ListSubmissionsResponse
+	(*Error)(nil),                   // 63: sluice.v1.Error
+	(*ListToolsRequest)(nil),        // 64: sluice.v1.ListToolsRequest
+	(*ListToolsResponse)(nil),       // 65: sluice.v1.ListToolsResponse
+	(*Tool)(nil),                    // 66: sluice.v1.Tool
+	(*GetStatusRequest)(nil),        // 67: sluice.v1.GetStatusRequest
+	(*Status)(nil),                  // 68: sluice.v1.Status
+	(*PreparedTransaction)(nil),     // 69: sluice.v1.PreparedTransaction
+	(*Home)(nil),                    // 70: sluice.v1.Home
+	(*AddHomeRequest)(nil),          // 71: sluice.v1.AddHomeRequest
+	(*AddHomeResponse)(nil),         // 72: sluice.v1.AddHomeResponse
+	(*Replica)(nil),                 // 73: sluice.v1.Replica
+	(*ReplicaHealth)(nil),           // 74: sluice.v1.ReplicaHealth
+	(*UpgradeRequest)(nil),          // 75: sluice.v1.UpgradeRequest
+	(*UpgradeResponse)(nil),         // 76: sluice.v1.UpgradeResponse
+	(*Gateway)(nil),                 // 77: sluice.v1.Gateway
+	(*ServiceStatus)(nil),           // 78: sluice.v1.ServiceStatus
+	(*GetActivityRequest)(nil),      // 79: sluice.v1.GetActivityRequest
+	(*Activity)(nil),                // 80: sluice.v1.Activity
+	(*HotResource)(nil),             // 81: sluice.v1.HotResource
+	(*GetTimelineRequest)(nil),      // 82: sluice.v1.GetTimelineRequest
+	(*Timeline)(nil),                // 83: sluice.v1.Timeline
+	(*Event)(nil),                   // 84: sluice.v1.Event
+	(*ListLeasesRequest)(nil),       // 85: sluice.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),      // 86: sluice.v1.ListLeasesResponse
+	(*ListWorkflowsRequest)(nil),    // 87: sluice.v1.ListWorkflowsRequest
+	(*ListWorkflowsResponse)(nil),   // 88: sluice.v1.ListWorkflowsResponse
+	(*Workflow)(nil),                // 89: sluice.v1.Workflow
+	(*Wait)(nil),                    // 90: sluice.v1.Wait
+	(*ListOwedRequest)(nil),         // 91: sluice.v1.ListOwedRequest
+	(*ListOwedResponse)(nil),        // 92: sluice.v1.ListOwedResponse
+	(*Owed)(nil),                    // 93: sluice.v1.Owed
+	(*ListParkedRequest)(nil),       // 94: sluice.v1.ListParkedRequest
+	(*ListParkedResponse)(nil),      // 95: sluice.v1.ListParkedResponse
+	(*Parked)(nil),                  // 96: sluice.v1.Parked
+	(*ResolveRequest)(nil),          // 97: sluice.v1.ResolveRequest
+	(*ResolveResponse)(nil),         // 98: sluice.v1.ResolveResponse
+	(*GetConfigurationRequest)(nil), // 99: sluice.v1.GetConfigurationRequest
+	(*Configuration)(nil),           // 100: sluice.v1.Configuration
+	(*ForgetRequest)(nil),           // 101: sluice.v1.ForgetRequest
+	(*Revision)(nil),                // 102: sluice.v1.Revision
+	(*ConfigureRequest)(nil),        // 103: sluice.v1.ConfigureRequest
+	(*ListResolutionsRequest)(nil),  // 104: sluice.v1.ListResolutionsRequest
+	(*ListResolutionsResponse)(nil), // 105: sluice.v1.ListResolutionsResponse
+	(*Resolution)(nil),              // 106: sluice.v1.Resolution
+	(*ListApprovalsRequest)(nil),    // 107: sluice.v1.ListApprovalsRequest
+	(*ListApprovalsResponse)(nil),   // 108: sluice.v1.ListApprovalsResponse
+	(*Approval)(nil),                // 109: sluice.v1.Approval
+	(*Preview)(nil),                 // 110: sluice.v1.Preview
+	(*Effect)(nil),                  // 111: sluice.v1.Effect
+	(*ApprovalDecision)(nil),        // 112: sluice.v1.ApprovalDecision
+	(*JudgeResponse)(nil),           // 113: sluice.v1.JudgeResponse
+	(*ListHistoryRequest)(nil),      // 114: sluice.v1.ListHistoryRequest
+	(*ListHistoryResponse)(nil),     // 115: sluice.v1.ListHistoryResponse
+	(*Finished)(nil),                // 116: sluice.v1.Finished
+	(*GetHistoryRequest)(nil),       // 117: sluice.v1.GetHistoryRequest
+	(*History)(nil),                 // 118: sluice.v1.History
+	(*HistoryRun)(nil),              // 119: sluice.v1.HistoryRun
+	(*HistoryCall)(nil),             // 120: sluice.v1.HistoryCall
+	(*HistoryStep)(nil),             // 121: sluice.v1.HistoryStep
+	(*HistoryDelivery)(nil),         // 122: sluice.v1.HistoryDelivery
+	nil,                             // 123: sluice.v1.Welcome.ShortcutsEntry
 }
 var file_api_sluice_proto_depIdxs = []int32{
-	65,  // 0: sluice.v1.Welcome.tools:type_name -> sluice.v1.Tool
-	122, // 1: sluice.v1.Welcome.shortcuts:type_name -> sluice.v1.Welcome.ShortcutsEntry
-	17,  // 2: sluice.v1.Shortcut.arguments:type_name -> sluice.v1.ArgumentRule
-	20,  // 3: sluice.v1.WorkRequest.requests:type_name -> sluice.v1.Request
-	21,  // 4: sluice.v1.WorkResponse.responses:type_name -> sluice.v1.Response
-	22,  // 5: sluice.v1.Request.heartbeat:type_name -> sluice.v1.Heartbeat
-	31,  // 6: sluice.v1.Request.begin:type_name -> sluice.v1.BeginRequest
-	33,  // 7: sluice.v1.Request.call:type_name -> sluice.v1.CallRequest
-	40,  // 8: sluice.v1.Request.commit:type_name -> sluice.v1.CommitRequest
-	44,  // 9: sluice.v1.Request.abort:type_name -> sluice.v1.AbortRequest
-	47,  // 10: sluice.v1.Request.submit:type_name -> sluice.v1.SubmitRequest
-	48,  // 11: sluice.v1.Request.submission:type_name -> sluice.v1.GetSubmissionRequest
-	51,  // 12: sluice.v1.Request.steer:type_name -> sluice.v1.SteerRequest
-	52,  // 13: sluice.v1.Request.take:type_name -> sluice.v1.Take
-	57,  // 14: sluice.v1.Request.record_steps:type_name -> sluice.v1.RecordSteps
-	58,  // 15: sluice.v1.Request.release:type_name -> sluice.v1.Release
-	45,  // 16: sluice.v1.Request.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	34,  // 17: sluice.v1.Request.note:type_name -> sluice.v1.Note
-	24,  // 18: sluice.v1.Request.register:type_name -> sluice.v1.Register
-	29,  // 19: sluice.v1.Request.return:type_name -> sluice.v1.Return
-	23,  // 20: sluice.v1.Response.lease:type_name -> sluice.v1.Lease
-	32,  // 21: sluice.v1.Response.begin:type_name -> sluice.v1.BeginResponse
-	36,  // 22: sluice.v1.Response.call:type_name -> sluice.v1.CallResponse
-	41,  // 23: sluice.v1.Response.commit:type_name -> sluice.v1.CommitResponse
-	46,  // 24: sluice.v1.Response.abort:type_name -> sluice.v1.Outcome
-	49,  // 25: sluice.v1.Response.submission:type_name -> sluice.v1.Submission
-	54,  // 26: sluice.v1.Response.assignments:type_name -> sluice.v1.Assignments
-	59,  // 27: sluice.v1.Response.acknowledgement:type_name -> sluice.v1.Acknowledgement
-	62,  // 28: sluice.v1.Response.error:type_name -> sluice.v1.Error
-	46,  // 29: sluice.v1.Response.outcome:type_name -> sluice.v1.Outcome
-	15,  // 30: sluice.v1.Response.registered:type_name -> sluice.v1.Welcome
-	30,  // 31: sluice.v1.Response.returned:type_name -> sluice.v1.Returned
-	28,  // 32: sluice.v1.Response.invoke:type_name -> sluice.v1.Invocation
-	25,  // 33: sluice.v1.Register.declarations:type_name -> sluice.v1.Declaration
-	27,  // 34: sluice.v1.Declaration.tool:type_name -> sluice.v1.ToolDeclaration
-	26,  // 35: sluice.v1.Declaration.collection:type_name -> sluice.v1.CollectionDeclaration
-	0,   // 36: sluice.v1.Return.kind:type_name -> sluice.v1.Return.Kind
-	46,  // 37: sluice.v1.BeginResponse.outcome:type_name -> sluice.v1.Outcome
-	35,  // 38: sluice.v1.CallRequest.made:type_name -> sluice.v1.MadeCall
-	35,  // 39: sluice.v1.Note.made:type_name -> sluice.v1.MadeCall
-	37,  // 40: sluice.v1.CallResponse.answer:type_name -> sluice.v1.Answer
-	46,  // 41: sluice.v1.CallResponse.outcome:type_name -> sluice.v1.Outcome
-	1,   // 42: sluice.v1.Answer.kind:type_name -> sluice.v1.Answer.Kind
-	62,  // 43: sluice.v1.Answer.error:type_name -> sluice.v1.Error
-	39,  // 44: sluice.v1.Answer.waits:type_name -> sluice.v1.ServiceWait
-	2,   // 45: sluice.v1.Answer.tool_kind:type_name -> sluice.v1.Answer.ToolKind
-	38,  // 46: sluice.v1.Answer.headroom:type_name -> sluice.v1.Headroom
-	35,  // 47: sluice.v1.CommitRequest.made:type_name -> sluice.v1.MadeCall
-	47,  // 48: sluice.v1.CommitRequest.submissions:type_name -> sluice.v1.SubmitRequest
-	120, // 49: sluice.v1.CommitRequest.steps:type_name -> sluice.v1.HistoryStep
-	65,  // 50: sluice.v1.CommitRequest.relied_on:type_name -> sluice.v1.Tool
-	46,  // 51: sluice.v1.CommitResponse.outcome:type_name -> sluice.v1.Outcome
-	42,  // 52: sluice.v1.CommitResponse.repair:type_name -> sluice.v1.Repair
-	37,  // 53: sluice.v1.Repair.answers:type_name -> sluice.v1.Answer
-	43,  // 54: sluice.v1.Repair.changes:type_name -> sluice.v1.Change
-	65,  // 55: sluice.v1.Repair.tools:type_name -> sluice.v1.Tool
-	3,   // 56: sluice.v1.Outcome.state:type_name -> sluice.v1.Outcome.State
-	62,  // 57: sluice.v1.Outcome.error:type_name -> sluice.v1.Error
-	4,   // 58: sluice.v1.Submission.state:type_name -> sluice.v1.Submission.State
-	46,  // 59: sluice.v1.Submission.outcome:type_name -> sluice.v1.Outcome
-	50,  // 60: sluice.v1.Submission.question:type_name -> sluice.v1.Question
-	5,   // 61: sluice.v1.SteerRequest.action:type_name -> sluice.v1.SteerRequest.Action
-	53,  // 62: sluice.v1.Take.offers:type_name -> sluice.v1.Offer
-	55,  // 63: sluice.v1.Assignments.assignments:type_name -> sluice.v1.Assignment
-	56,  // 64: sluice.v1.Assignment.steps:type_name -> sluice.v1.RecordedStep
-	56,  // 65: sluice.v1.RecordSteps.steps:type_name -> sluice.v1.RecordedStep
-	6,   // 66: sluice.v1.Release.kind:type_name -> sluice.v1.Release.Kind
-	50,  // 67: sluice.v1.Release.question:type_name -> sluice.v1.Question
-	4,   // 68: sluice.v1.ListSubmissionsRequest.state:type_name -> sluice.v1.Submission.State
-	49,  // 69: sluice.v1.ListSubmissionsResponse.submissions:type_name -> sluice.v1.Submission
-	7,   // 70: sluice.v1.Error.code:type_name -> sluice.v1.Error.Code
-	65,  // 71: sluice.v1.ListToolsResponse.tools:type_name -> sluice.v1.Tool
-	77,  // 72: sluice.v1.Status.services:type_name -> sluice.v1.ServiceStatus
-	72,  // 73: sluice.v1.Status.replicas:type_name -> sluice.v1.Replica
-	76,  // 74: sluice.v1.Status.connected:type_name -> sluice.v1.Gateway
-	69,  // 75: sluice.v1.Status.homes:type_name -> sluice.v1.Home
-	68,  // 76: sluice.v1.Status.prepared:type_name -> sluice.v1.PreparedTransaction
-	72,  // 77: sluice.v1.Home.replicas:type_name -> sluice.v1.Replica
-	77,  // 78: sluice.v1.Home.services:type_name -> sluice.v1.ServiceStatus
-	8,   // 79: sluice.v1.Replica.state:type_name -> sluice.v1.Replica.State
-	73,  // 80: sluice.v1.Replica.health:type_name -> sluice.v1.ReplicaHealth
-	80,  // 81: sluice.v1.Activity.resources:type_name -> sluice.v1.HotResource
-	83,  // 82: sluice.v1.Timeline.events:type_name -> sluice.v1.Event
-	9,   // 83: sluice.v1.Event.kind:type_name -> sluice.v1.Event.Kind
-	23,  // 84: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
-	88,  // 85: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
-	89,  // 86: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
-	108, // 87: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
-	92,  // 88: sluice.v1.ListOwedResponse.owed:type_name -> sluice.v1.Owed
-	77,  // 89: sluice.v1.ListOwedResponse.services:type_name -> sluice.v1.ServiceStatus
-	10,  // 90: sluice.v1.Owed.state:type_name -> sluice.v1.Owed.State
-	95,  // 91: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
-	11,  // 92: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
-	101, // 93: sluice.v1.Configuration.history:type_name -> sluice.v1.Revision
-	25,  // 94: sluice.v1.Configuration.declarations:type_name -> sluice.v1.Declaration
-	105, // 95: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
-	11,  // 96: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
-	108, // 97: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
-	111, // 98: sluice.v1.ListApprovalsResponse.decisions:type_name -> sluice.v1.ApprovalDecision
-	109, // 99: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
-	110, // 100: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
-	12,  // 101: sluice.v1.ApprovalDecision.kind:type_name -> sluice.v1.ApprovalDecision.Kind
-	13,  // 102: sluice.v1.ListHistoryRequest.state:type_name -> sluice.v1.ListHistoryRequest.State
-	115, // 103: sluice.v1.ListHistoryResponse.finished:type_name -> sluice.v1.Finished
-	46,  // 104: sluice.v1.Finished.outcome:type_name -> sluice.v1.Outcome
-	46,  // 105: sluice.v1.History.outcome:type_name -> sluice.v1.Outcome
-	118, // 106: sluice.v1.History.runs:type_name -> sluice.v1.HistoryRun
-	121, // 107: sluice.v1.History.deliveries:type_name -> sluice.v1.HistoryDelivery
-	95,  // 108: sluice.v1.History.parked:type_name -> sluice.v1.Parked
-	105, // 109: sluice.v1.History.resolutions:type_name -> sluice.v1.Resolution
-	91,  // 110: sluice.v1.History.late:type_name -> sluice.v1.ListOwedResponse
-	119, // 111: sluice.v1.HistoryRun.calls:type_name -> sluice.v1.HistoryCall
-	120, // 112: sluice.v1.HistoryRun.steps:type_name -> sluice.v1.HistoryStep
-	119, // 113: sluice.v1.HistoryRun.changes:type_name -> sluice.v1.HistoryCall
-	46,  // 114: sluice.v1.HistoryRun.outcome:type_name -> sluice.v1.Outcome
-	1,   // 115: sluice.v1.HistoryCall.kind:type_name -> sluice.v1.Answer.Kind
-	62,  // 116: sluice.v1.HistoryCall.error:type_name -> sluice.v1.Error
-	14,  // 117: sluice.v1.HistoryDelivery.result:type_name -> sluice.v1.HistoryDelivery.Result
-	16,  // 118: sluice.v1.Welcome.ShortcutsEntry.value:type_name -> sluice.v1.Shortcut
-	31,  // 119: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
-	33,  // 120: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
-	40,  // 121: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
-	44,  // 122: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
-	47,  // 123: sluice.v1.Sluice.Submit:input_type -> sluice.v1.SubmitRequest
-	48,  // 124: sluice.v1.Sluice.GetSubmission:input_type -> sluice.v1.GetSubmissionRequest
-	51,  // 125: sluice.v1.Sluice.Steer:input_type -> sluice.v1.SteerRequest
-	45,  // 126: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
-	63,  // 127: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
-	66,  // 128: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
-	78,  // 129: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
-	81,  // 130: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
-	84,  // 131: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
-	86,  // 132: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
-	113, // 133: sluice.v1.Admin.ListHistory:input_type -> sluice.v1.ListHistoryRequest
-	116, // 134: sluice.v1.Admin.GetHistory:input_type -> sluice.v1.GetHistoryRequest
-	60,  // 135: sluice.v1.Admin.ListSubmissions:input_type -> sluice.v1.ListSubmissionsRequest
-	93,  // 136: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
-	90,  // 137: sluice.v1.Admin.ListOwed:input_type -> sluice.v1.ListOwedRequest
-	96,  // 138: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
-	103, // 139: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
-	106, // 140: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
-	111, // 141: sluice.v1.Admin.Judge:input_type -> sluice.v1.ApprovalDecision
-	98,  // 142: sluice.v1.Admin.GetConfiguration:input_type -> sluice.v1.GetConfigurationRequest
-	102, // 143: sluice.v1.Admin.Configure:input_type -> sluice.v1.ConfigureRequest
-	100, // 144: sluice.v1.Admin.Forget:input_type -> sluice.v1.ForgetRequest
-	70,  // 145: sluice.v1.Admin.AddHome:input_type -> sluice.v1.AddHomeRequest
-	74,  // 146: sluice.v1.Admin.Upgrade:input_type -> sluice.v1.UpgradeRequest
-	32,  // 147: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
-	36,  // 148: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
-	41,  // 149: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
-	46,  // 150: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
-	49,  // 151: sluice.v1.Sluice.Submit:output_type -> sluice.v1.Submission
-	49,  // 152: sluice.v1.Sluice.GetSubmission:output_type -> sluice.v1.Submission
-	49,  // 153: sluice.v1.Sluice.Steer:output_type -> sluice.v1.Submission
-	46,  // 154: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
-	64,  // 155: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
-	67,  // 156: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
-	79,  // 157: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
-	82,  // 158: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
-	85,  // 159: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
-	87,  // 160: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
-	114, // 161: sluice.v1.Admin.ListHistory:output_type -> sluice.v1.ListHistoryResponse
-	117, // 162: sluice.v1.Admin.GetHistory:output_type -> sluice.v1.History
-	61,  // 163: sluice.v1.Admin.ListSubmissions:output_type -> sluice.v1.ListSubmissionsResponse
-	94,  // 164: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
-	91,  // 165: sluice.v1.Admin.ListOwed:output_type -> sluice.v1.ListOwedResponse
-	97,  // 166: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
-	104, // 167: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
-	107, // 168: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
-	112, // 169: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
-	99,  // 170: sluice.v1.Admin.GetConfiguration:output_type -> sluice.v1.Configuration
-	99,  // 171: sluice.v1.Admin.Configure:output_type -> sluice.v1.Configuration
-	99,  // 172: sluice.v1.Admin.Forget:output_type -> sluice.v1.Configuration
-	71,  // 173: sluice.v1.Admin.AddHome:output_type -> sluice.v1.AddHomeResponse
-	75,  // 174: sluice.v1.Admin.Upgrade:output_type -> sluice.v1.UpgradeResponse
-	147, // [147:175] is the sub-list for method output_type
-	119, // [119:147] is the sub-list for method input_type
-	119, // [119:119] is the sub-list for extension type_name
-	119, // [119:119] is the sub-list for extension extendee
-	0,   // [0:119] is the sub-list for field type_name
+	66,  // 0: sluice.v1.Welcome.tools:type_name -> sluice.v1.Tool
+	123, // 1: sluice.v1.Welcome.shortcuts:type_name -> sluice.v1.Welcome.ShortcutsEntry
+	18,  // 2: sluice.v1.Shortcut.arguments:type_name -> sluice.v1.ArgumentRule
+	21,  // 3: sluice.v1.WorkRequest.requests:type_name -> sluice.v1.Request
+	22,  // 4: sluice.v1.WorkResponse.responses:type_name -> sluice.v1.Response
+	23,  // 5: sluice.v1.Request.heartbeat:type_name -> sluice.v1.Heartbeat
+	32,  // 6: sluice.v1.Request.begin:type_name -> sluice.v1.BeginRequest
+	34,  // 7: sluice.v1.Request.call:type_name -> sluice.v1.CallRequest
+	41,  // 8: sluice.v1.Request.commit:type_name -> sluice.v1.CommitRequest
+	45,  // 9: sluice.v1.Request.abort:type_name -> sluice.v1.AbortRequest
+	48,  // 10: sluice.v1.Request.submit:type_name -> sluice.v1.SubmitRequest
+	49,  // 11: sluice.v1.Request.submission:type_name -> sluice.v1.GetSubmissionRequest
+	52,  // 12: sluice.v1.Request.steer:type_name -> sluice.v1.SteerRequest
+	53,  // 13: sluice.v1.Request.take:type_name -> sluice.v1.Take
+	58,  // 14: sluice.v1.Request.record_steps:type_name -> sluice.v1.RecordSteps
+	59,  // 15: sluice.v1.Request.release:type_name -> sluice.v1.Release
+	46,  // 16: sluice.v1.Request.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	35,  // 17: sluice.v1.Request.note:type_name -> sluice.v1.Note
+	25,  // 18: sluice.v1.Request.register:type_name -> sluice.v1.Register
+	30,  // 19: sluice.v1.Request.return:type_name -> sluice.v1.Return
+	24,  // 20: sluice.v1.Response.lease:type_name -> sluice.v1.Lease
+	33,  // 21: sluice.v1.Response.begin:type_name -> sluice.v1.BeginResponse
+	37,  // 22: sluice.v1.Response.call:type_name -> sluice.v1.CallResponse
+	42,  // 23: sluice.v1.Response.commit:type_name -> sluice.v1.CommitResponse
+	47,  // 24: sluice.v1.Response.abort:type_name -> sluice.v1.Outcome
+	50,  // 25: sluice.v1.Response.submission:type_name -> sluice.v1.Submission
+	55,  // 26: sluice.v1.Response.assignments:type_name -> sluice.v1.Assignments
+	60,  // 27: sluice.v1.Response.acknowledgement:type_name -> sluice.v1.Acknowledgement
+	63,  // 28: sluice.v1.Response.error:type_name -> sluice.v1.Error
+	47,  // 29: sluice.v1.Response.outcome:type_name -> sluice.v1.Outcome
+	16,  // 30: sluice.v1.Response.registered:type_name -> sluice.v1.Welcome
+	31,  // 31: sluice.v1.Response.returned:type_name -> sluice.v1.Returned
+	29,  // 32: sluice.v1.Response.invoke:type_name -> sluice.v1.Invocation
+	26,  // 33: sluice.v1.Register.declarations:type_name -> sluice.v1.Declaration
+	28,  // 34: sluice.v1.Declaration.tool:type_name -> sluice.v1.ToolDeclaration
+	27,  // 35: sluice.v1.Declaration.collection:type_name -> sluice.v1.CollectionDeclaration
+	1,   // 36: sluice.v1.Return.kind:type_name -> sluice.v1.Return.Kind
+	47,  // 37: sluice.v1.BeginResponse.outcome:type_name -> sluice.v1.Outcome
+	36,  // 38: sluice.v1.CallRequest.made:type_name -> sluice.v1.MadeCall
+	36,  // 39: sluice.v1.Note.made:type_name -> sluice.v1.MadeCall
+	38,  // 40: sluice.v1.CallResponse.answer:type_name -> sluice.v1.Answer
+	47,  // 41: sluice.v1.CallResponse.outcome:type_name -> sluice.v1.Outcome
+	2,   // 42: sluice.v1.Answer.kind:type_name -> sluice.v1.Answer.Kind
+	63,  // 43: sluice.v1.Answer.error:type_name -> sluice.v1.Error
+	40,  // 44: sluice.v1.Answer.waits:type_name -> sluice.v1.ServiceWait
+	3,   // 45: sluice.v1.Answer.tool_kind:type_name -> sluice.v1.Answer.ToolKind
+	39,  // 46: sluice.v1.Answer.headroom:type_name -> sluice.v1.Headroom
+	36,  // 47: sluice.v1.CommitRequest.made:type_name -> sluice.v1.MadeCall
+	48,  // 48: sluice.v1.CommitRequest.submissions:type_name -> sluice.v1.SubmitRequest
+	121, // 49: sluice.v1.CommitRequest.steps:type_name -> sluice.v1.HistoryStep
+	66,  // 50: sluice.v1.CommitRequest.relied_on:type_name -> sluice.v1.Tool
+	47,  // 51: sluice.v1.CommitResponse.outcome:type_name -> sluice.v1.Outcome
+	43,  // 52: sluice.v1.CommitResponse.repair:type_name -> sluice.v1.Repair
+	38,  // 53: sluice.v1.Repair.answers:type_name -> sluice.v1.Answer
+	44,  // 54: sluice.v1.Repair.changes:type_name -> sluice.v1.Change
+	66,  // 55: sluice.v1.Repair.tools:type_name -> sluice.v1.Tool
+	4,   // 56: sluice.v1.Outcome.state:type_name -> sluice.v1.Outcome.State
+	63,  // 57: sluice.v1.Outcome.error:type_name -> sluice.v1.Error
+	0,   // 58: sluice.v1.SubmitRequest.priority:type_name -> sluice.v1.Priority
+	5,   // 59: sluice.v1.Submission.state:type_name -> sluice.v1.Submission.State
+	47,  // 60: sluice.v1.Submission.outcome:type_name -> sluice.v1.Outcome
+	51,  // 61: sluice.v1.Submission.question:type_name -> sluice.v1.Question
+	0,   // 62: sluice.v1.Submission.priority:type_name -> sluice.v1.Priority
+	6,   // 63: sluice.v1.SteerRequest.action:type_name -> sluice.v1.SteerRequest.Action
+	54,  // 64: sluice.v1.Take.offers:type_name -> sluice.v1.Offer
+	56,  // 65: sluice.v1.Assignments.assignments:type_name -> sluice.v1.Assignment
+	57,  // 66: sluice.v1.Assignment.steps:type_name -> sluice.v1.RecordedStep
+	57,  // 67: sluice.v1.RecordSteps.steps:type_name -> sluice.v1.RecordedStep
+	7,   // 68: sluice.v1.Release.kind:type_name -> sluice.v1.Release.Kind
+	51,  // 69: sluice.v1.Release.question:type_name -> sluice.v1.Question
+	5,   // 70: sluice.v1.ListSubmissionsRequest.state:type_name -> sluice.v1.Submission.State
+	50,  // 71: sluice.v1.ListSubmissionsResponse.submissions:type_name -> sluice.v1.Submission
+	8,   // 72: sluice.v1.Error.code:type_name -> sluice.v1.Error.Code
+	66,  // 73: sluice.v1.ListToolsResponse.tools:type_name -> sluice.v1.Tool
+	78,  // 74: sluice.v1.Status.services:type_name -> sluice.v1.ServiceStatus
+	73,  // 75: sluice.v1.Status.replicas:type_name -> sluice.v1.Replica
+	77,  // 76: sluice.v1.Status.connected:type_name -> sluice.v1.Gateway
+	70,  // 77: sluice.v1.Status.homes:type_name -> sluice.v1.Home
+	69,  // 78: sluice.v1.Status.prepared:type_name -> sluice.v1.PreparedTransaction
+	73,  // 79: sluice.v1.Home.replicas:type_name -> sluice.v1.Replica
+	78,  // 80: sluice.v1.Home.services:type_name -> sluice.v1.ServiceStatus
+	9,   // 81: sluice.v1.Replica.state:type_name -> sluice.v1.Replica.State
+	74,  // 82: sluice.v1.Replica.health:type_name -> sluice.v1.ReplicaHealth
+	81,  // 83: sluice.v1.Activity.resources:type_name -> sluice.v1.HotResource
+	84,  // 84: sluice.v1.Timeline.events:type_name -> sluice.v1.Event
+	10,  // 85: sluice.v1.Event.kind:type_name -> sluice.v1.Event.Kind
+	24,  // 86: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
+	89,  // 87: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
+	90,  // 88: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
+	109, // 89: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
+	93,  // 90: sluice.v1.ListOwedResponse.owed:type_name -> sluice.v1.Owed
+	78,  // 91: sluice.v1.ListOwedResponse.services:type_name -> sluice.v1.ServiceStatus
+	11,  // 92: sluice.v1.Owed.state:type_name -> sluice.v1.Owed.State
+	96,  // 93: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
+	12,  // 94: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
+	102, // 95: sluice.v1.Configuration.history:type_name -> sluice.v1.Revision
+	26,  // 96: sluice.v1.Configuration.declarations:type_name -> sluice.v1.Declaration
+	106, // 97: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
+	12,  // 98: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
+	109, // 99: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
+	112, // 100: sluice.v1.ListApprovalsResponse.decisions:type_name -> sluice.v1.ApprovalDecision
+	110, // 101: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
+	111, // 102: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
+	13,  // 103: sluice.v1.ApprovalDecision.kind:type_name -> sluice.v1.ApprovalDecision.Kind
+	14,  // 104: sluice.v1.ListHistoryRequest.state:type_name -> sluice.v1.ListHistoryRequest.State
+	116, // 105: sluice.v1.ListHistoryResponse.finished:type_name -> sluice.v1.Finished
+	47,  // 106: sluice.v1.Finished.outcome:type_name -> sluice.v1.Outcome
+	47,  // 107: sluice.v1.History.outcome:type_name -> sluice.v1.Outcome
+	119, // 108: sluice.v1.History.runs:type_name -> sluice.v1.HistoryRun
+	122, // 109: sluice.v1.History.deliveries:type_name -> sluice.v1.HistoryDelivery
+	96,  // 110: sluice.v1.History.parked:type_name -> sluice.v1.Parked
+	106, // 111: sluice.v1.History.resolutions:type_name -> sluice.v1.Resolution
+	92,  // 112: sluice.v1.History.late:type_name -> sluice.v1.ListOwedResponse
+	120, // 113: sluice.v1.HistoryRun.calls:type_name -> sluice.v1.HistoryCall
+	121, // 114: sluice.v1.HistoryRun.steps:type_name -> sluice.v1.HistoryStep
+	120, // 115: sluice.v1.HistoryRun.changes:type_name -> sluice.v1.HistoryCall
+	47,  // 116: sluice.v1.HistoryRun.outcome:type_name -> sluice.v1.Outcome
+	2,   // 117: sluice.v1.HistoryCall.kind:type_name -> sluice.v1.Answer.Kind
+	63,  // 118: sluice.v1.HistoryCall.error:type_name -> sluice.v1.Error
+	15,  // 119: sluice.v1.HistoryDelivery.result:type_name -> sluice.v1.HistoryDelivery.Result
+	17,  // 120: sluice.v1.Welcome.ShortcutsEntry.value:type_name -> sluice.v1.Shortcut
+	32,  // 121: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
+	34,  // 122: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
+	41,  // 123: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
+	45,  // 124: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
+	48,  // 125: sluice.v1.Sluice.Submit:input_type -> sluice.v1.SubmitRequest
+	49,  // 126: sluice.v1.Sluice.GetSubmission:input_type -> sluice.v1.GetSubmissionRequest
+	52,  // 127: sluice.v1.Sluice.Steer:input_type -> sluice.v1.SteerRequest
+	46,  // 128: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
+	64,  // 129: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
+	67,  // 130: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
+	79,  // 131: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
+	82,  // 132: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
+	85,  // 133: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
+	87,  // 134: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
+	114, // 135: sluice.v1.Admin.ListHistory:input_type -> sluice.v1.ListHistoryRequest
+	117, // 136: sluice.v1.Admin.GetHistory:input_type -> sluice.v1.GetHistoryRequest
+	61,  // 137: sluice.v1.Admin.ListSubmissions:input_type -> sluice.v1.ListSubmissionsRequest
+	94,  // 138: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
+	91,  // 139: sluice.v1.Admin.ListOwed:input_type -> sluice.v1.ListOwedRequest
+	97,  // 140: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
+	104, // 141: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
+	107, // 142: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
+	112, // 143: sluice.v1.Admin.Judge:input_type -> sluice.v1.ApprovalDecision
+	99,  // 144: sluice.v1.Admin.GetConfiguration:input_type -> sluice.v1.GetConfigurationRequest
+	103, // 145: sluice.v1.Admin.Configure:input_type -> sluice.v1.ConfigureRequest
+	101, // 146: sluice.v1.Admin.Forget:input_type -> sluice.v1.ForgetRequest
+	71,  // 147: sluice.v1.Admin.AddHome:input_type -> sluice.v1.AddHomeRequest
+	75,  // 148: sluice.v1.Admin.Upgrade:input_type -> sluice.v1.UpgradeRequest
+	33,  // 149: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
+	37,  // 150: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
+	42,  // 151: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
+	47,  // 152: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
+	50,  // 153: sluice.v1.Sluice.Submit:output_type -> sluice.v1.Submission
+	50,  // 154: sluice.v1.Sluice.GetSubmission:output_type -> sluice.v1.Submission
+	50,  // 155: sluice.v1.Sluice.Steer:output_type -> sluice.v1.Submission
+	47,  // 156: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
+	65,  // 157: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
+	68,  // 158: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
+	80,  // 159: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
+	83,  // 160: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
+	86,  // 161: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
+	88,  // 162: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
+	115, // 163: sluice.v1.Admin.ListHistory:output_type -> sluice.v1.ListHistoryResponse
+	118, // 164: sluice.v1.Admin.GetHistory:output_type -> sluice.v1.History
+	62,  // 165: sluice.v1.Admin.ListSubmissions:output_type -> sluice.v1.ListSubmissionsResponse
+	95,  // 166: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
+	92,  // 167: sluice.v1.Admin.ListOwed:output_type -> sluice.v1.ListOwedResponse
+	98,  // 168: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
+	105, // 169: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
+	108, // 170: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
+	113, // 171: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
+	100, // 172: sluice.v1.Admin.GetConfiguration:output_type -> sluice.v1.Configuration
+	100, // 173: sluice.v1.Admin.Configure:output_type -> sluice.v1.Configuration
+	100, // 174: sluice.v1.Admin.Forget:output_type -> sluice.v1.Configuration
+	72,  // 175: sluice.v1.Admin.AddHome:output_type -> sluice.v1.AddHomeResponse
+	76,  // 176: sluice.v1.Admin.Upgrade:output_type -> sluice.v1.UpgradeResponse
+	149, // [149:177] is the sub-list for method output_type
+	121, // [121:149] is the sub-list for method input_type
+	121, // [121:121] is the sub-list for extension type_name
+	121, // [121:121] is the sub-list for extension extendee
+	0,   // [0:121] is the sub-list for field type_name
 }
 
 func init() { file_api_sluice_proto_init() }
@@ -11046,7 +11150,7 @@ func file_api_sluice_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_sluice_proto_rawDesc), len(file_api_sluice_proto_rawDesc)),
-			NumEnums:      15,
+			NumEnums:      16,
 			NumMessages:   108,
 			NumExtensions: 0,
 			NumServices:   2,

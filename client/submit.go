@@ -33,10 +33,15 @@ type Submission struct {
 	// FirstTried is a time before which nobody submitted ID. Give it if you may try again for longer than outcomes
 	// are kept. A submission whose outcome may have been forgotten is then refused as FORGOTTEN, and does not run twice.
 	FirstTried time.Time
+	// Key says whose work it is, such as a customer's id. When workers are busy, keys take turns, and a higher Priority gets more.
+	// A workflow that another submits has that one's by default.
+	Key      string
+	Priority api.Priority
 }
 
 func (s Submission) request() (*api.SubmitRequest, error) {
 	r := &api.SubmitRequest{Workflow: s.ID, Name: s.Name, DelayMs: s.Delay.Milliseconds(), AtMs: unixMs(s.At), FirstTriedMs: unixMs(s.FirstTried)}
+	r.Key, r.Priority = s.Key, s.Priority
 	if s.Input == nil {
 		return r, nil
 	}

@@ -883,6 +883,10 @@ type SubmissionRow struct {
 	DueOnceBelievedMs int64                  `protobuf:"varint,860,opt,name=due_once_believed_ms,json=dueOnceBelievedMs,proto3" json:"due_once_believed_ms,omitempty"` // unless 0, due_ms as it was before a step forward of the time of day put it off
 	DueSetMs          int64                  `protobuf:"varint,840,opt,name=due_set_ms,json=dueSetMs,proto3" json:"due_set_ms,omitempty"`                              // the time of day from which due_ms was counted; 0 below level 3
 	AtMs              int64                  `protobuf:"varint,841,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`                                            // as in its request
+	Key               string                 `protobuf:"bytes,1400,opt,name=key,proto3" json:"key,omitempty"`                                                          // likewise, or its parent's, and so is
+	Priority          api.Priority           `protobuf:"varint,1401,opt,name=priority,proto3,enum=sluice.v1.Priority" json:"priority,omitempty"`
+	TurnMs            int64                  `protobuf:"varint,1402,opt,name=turn_ms,json=turnMs,proto3" json:"turn_ms,omitempty"` // when the row before it in its lane was granted, by the clock of due_ms, and
+	Turn              uint64                 `protobuf:"varint,1403,opt,name=turn,proto3" json:"turn,omitempty"`                   // that grant
 	Name              string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Digest            uint64                 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	Born              uint64                 `protobuf:"varint,4,opt,name=born,proto3" json:"born,omitempty"`
@@ -987,6 +991,34 @@ func (x *SubmissionRow) GetDueSetMs() int64 {
 func (x *SubmissionRow) GetAtMs() int64 {
 	if x != nil {
 		return x.AtMs
+	}
+	return 0
+}
+
+func (x *SubmissionRow) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *SubmissionRow) GetPriority() api.Priority {
+	if x != nil {
+		return x.Priority
+	}
+	return api.Priority(0)
+}
+
+func (x *SubmissionRow) GetTurnMs() int64 {
+	if x != nil {
+		return x.TurnMs
+	}
+	return 0
+}
+
+func (x *SubmissionRow) GetTurn() uint64 {
+	if x != nil {
+		return x.Turn
 	}
 	return 0
 }
@@ -5127,15 +5159,22 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\x122\n" +
 	"\bstanding\x18\xdf\x16 \x01(\v2\x15.sluice.wire.StandingR\bstanding\x12\x19\n" +
 	"\ayielded\x18\xae\x03 \x01(\tR\ayielded\x120\n" +
-	"\x14stands_back_until_us\x18\xaf\x03 \x01(\x03R\x11standsBackUntilUs\"\xff\n" +
-	"\n" +
+	"\x14stands_back_until_us\x18\xaf\x03 \x01(\x03R\x11standsBackUntilUs\"\xf3\v\n" +
 	"\rSubmissionRow\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12#\n" +
 	"\rdue_before_ms\x18\xcd\x06 \x01(\x03R\vdueBeforeMs\x120\n" +
 	"\x14due_once_believed_ms\x18\xdc\x06 \x01(\x03R\x11dueOnceBelievedMs\x12\x1d\n" +
 	"\n" +
 	"due_set_ms\x18\xc8\x06 \x01(\x03R\bdueSetMs\x12\x14\n" +
-	"\x05at_ms\x18\xc9\x06 \x01(\x03R\x04atMs\x12\x12\n" +
+	"\x05at_ms\x18\xc9\x06 \x01(\x03R\x04atMs\x12\x11\n" +
+	"\x03key\x18\xf8\n" +
+	" \x01(\tR\x03key\x120\n" +
+	"\bpriority\x18\xf9\n" +
+	" \x01(\x0e2\x13.sluice.v1.PriorityR\bpriority\x12\x18\n" +
+	"\aturn_ms\x18\xfa\n" +
+	" \x01(\x03R\x06turnMs\x12\x13\n" +
+	"\x04turn\x18\xfb\n" +
+	" \x01(\x04R\x04turn\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x12\n" +
 	"\x04born\x18\x04 \x01(\x04R\x04born\x121\n" +
@@ -5633,24 +5672,25 @@ var file_internal_transport_wire_state_proto_goTypes = []any{
 	(*Digest)(nil),               // 59: sluice.wire.Digest
 	(*Attempt)(nil),              // 60: sluice.wire.Attempt
 	(*Standing)(nil),             // 61: sluice.wire.Standing
-	(api.Submission_State)(0),    // 62: sluice.v1.Submission.State
-	(*api.Question)(nil),         // 63: sluice.v1.Question
-	(*api.Offer)(nil),            // 64: sluice.v1.Offer
-	(*Told)(nil),                 // 65: sluice.wire.Told
-	(*BuriedRead)(nil),           // 66: sluice.wire.BuriedRead
-	(*api.ApprovalDecision)(nil), // 67: sluice.v1.ApprovalDecision
-	(*Payload)(nil),              // 68: sluice.wire.Payload
-	(*Base)(nil),                 // 69: sluice.wire.Base
-	(*Watched)(nil),              // 70: sluice.wire.Watched
-	(*api.Error)(nil),            // 71: sluice.v1.Error
-	(*Verdict)(nil),              // 72: sluice.wire.Verdict
-	(*Ask)(nil),                  // 73: sluice.wire.Ask
-	(*Op)(nil),                   // 74: sluice.wire.Op
-	(*Command)(nil),              // 75: sluice.wire.Command
-	(*api.Outcome)(nil),          // 76: sluice.v1.Outcome
-	(*Effect)(nil),               // 77: sluice.wire.Effect
-	(Result_Kind)(0),             // 78: sluice.wire.Result.Kind
-	(*Offers)(nil),               // 79: sluice.wire.Offers
+	(api.Priority)(0),            // 62: sluice.v1.Priority
+	(api.Submission_State)(0),    // 63: sluice.v1.Submission.State
+	(*api.Question)(nil),         // 64: sluice.v1.Question
+	(*api.Offer)(nil),            // 65: sluice.v1.Offer
+	(*Told)(nil),                 // 66: sluice.wire.Told
+	(*BuriedRead)(nil),           // 67: sluice.wire.BuriedRead
+	(*api.ApprovalDecision)(nil), // 68: sluice.v1.ApprovalDecision
+	(*Payload)(nil),              // 69: sluice.wire.Payload
+	(*Base)(nil),                 // 70: sluice.wire.Base
+	(*Watched)(nil),              // 71: sluice.wire.Watched
+	(*api.Error)(nil),            // 72: sluice.v1.Error
+	(*Verdict)(nil),              // 73: sluice.wire.Verdict
+	(*Ask)(nil),                  // 74: sluice.wire.Ask
+	(*Op)(nil),                   // 75: sluice.wire.Op
+	(*Command)(nil),              // 76: sluice.wire.Command
+	(*api.Outcome)(nil),          // 77: sluice.v1.Outcome
+	(*Effect)(nil),               // 78: sluice.wire.Effect
+	(Result_Kind)(0),             // 79: sluice.wire.Result.Kind
+	(*Offers)(nil),               // 80: sluice.wire.Offers
 }
 var file_internal_transport_wire_state_proto_depIdxs = []int32{
 	54, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
@@ -5664,49 +5704,50 @@ var file_internal_transport_wire_state_proto_depIdxs = []int32{
 	60, // 8: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
 	33, // 9: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
 	61, // 10: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
-	62, // 11: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
-	23, // 12: sluice.wire.SubmissionRow.obstacle:type_name -> sluice.wire.Obstacle
-	63, // 13: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
-	10, // 14: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
-	10, // 15: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
-	64, // 16: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
-	65, // 17: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
-	66, // 18: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
-	32, // 19: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
-	32, // 20: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
-	41, // 21: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
-	31, // 22: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
-	67, // 23: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
-	41, // 24: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
-	19, // 25: sluice.wire.ApprovalRow.turn:type_name -> sluice.wire.Turn
-	0,  // 26: sluice.wire.Turn.phase:type_name -> sluice.wire.Turn.Phase
-	22, // 27: sluice.wire.ExpiredRow.requests:type_name -> sluice.wire.ExpiredRequest
-	67, // 28: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
-	68, // 29: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
-	67, // 30: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
-	42, // 31: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
-	69, // 32: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
-	70, // 33: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
-	71, // 34: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
-	33, // 35: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
-	72, // 36: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
-	29, // 37: sluice.wire.LaneRow.awaited:type_name -> sluice.wire.AwaitedParticipant
-	73, // 38: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
-	74, // 39: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	75, // 40: sluice.wire.Wait.command:type_name -> sluice.wire.Command
-	40, // 41: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
-	76, // 42: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
-	30, // 43: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
-	13, // 44: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
-	77, // 45: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
-	78, // 46: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
-	79, // 47: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
-	51, // 48: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	62, // 11: sluice.wire.SubmissionRow.priority:type_name -> sluice.v1.Priority
+	63, // 12: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
+	23, // 13: sluice.wire.SubmissionRow.obstacle:type_name -> sluice.wire.Obstacle
+	64, // 14: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
+	10, // 15: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
+	10, // 16: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
+	65, // 17: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
+	66, // 18: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
+	67, // 19: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
+	32, // 20: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
+	32, // 21: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
+	41, // 22: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
+	31, // 23: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
+	68, // 24: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
+	41, // 25: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
+	19, // 26: sluice.wire.ApprovalRow.turn:type_name -> sluice.wire.Turn
+	0,  // 27: sluice.wire.Turn.phase:type_name -> sluice.wire.Turn.Phase
+	22, // 28: sluice.wire.ExpiredRow.requests:type_name -> sluice.wire.ExpiredRequest
+	68, // 29: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
+	69, // 30: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
+	68, // 31: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
+	42, // 32: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
+	70, // 33: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
+	71, // 34: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
+	72, // 35: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
+	33, // 36: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
+	73, // 37: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
+	29, // 38: sluice.wire.LaneRow.awaited:type_name -> sluice.wire.AwaitedParticipant
+	74, // 39: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
+	75, // 40: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	76, // 41: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	40, // 42: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
+	77, // 43: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	30, // 44: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
+	13, // 45: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
+	78, // 46: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
+	79, // 47: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
+	80, // 48: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	51, // 49: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_state_proto_init() }

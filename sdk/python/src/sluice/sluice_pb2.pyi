@@ -6,6 +6,17 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 
 DESCRIPTOR: _descriptor.FileDescriptor
 
+class Priority(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    PRIORITY_UNSPECIFIED: _ClassVar[Priority]
+    HIGH: _ClassVar[Priority]
+    NORMAL: _ClassVar[Priority]
+    LOW: _ClassVar[Priority]
+PRIORITY_UNSPECIFIED: Priority
+HIGH: Priority
+NORMAL: Priority
+LOW: Priority
+
 class Welcome(_message.Message):
     __slots__ = ("tools", "shortcuts", "max_calls", "claims_at_begin", "level")
     class ShortcutsEntry(_message.Message):
@@ -593,13 +604,15 @@ class Outcome(_message.Message):
     def __init__(self, state: _Optional[_Union[Outcome.State, str]] = ..., attempt: _Optional[int] = ..., epoch: _Optional[int] = ..., result_json: _Optional[str] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., declined: bool = ..., unchecked: _Optional[_Iterable[str]] = ..., approved_by: _Optional[str] = ..., input_digest: _Optional[int] = ..., answer_digests: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class SubmitRequest(_message.Message):
-    __slots__ = ("workflow", "name", "input_json", "at_ms", "delay_ms", "first_tried_ms", "unset_json")
+    __slots__ = ("workflow", "name", "input_json", "at_ms", "delay_ms", "first_tried_ms", "key", "priority", "unset_json")
     WORKFLOW_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     INPUT_JSON_FIELD_NUMBER: _ClassVar[int]
     AT_MS_FIELD_NUMBER: _ClassVar[int]
     DELAY_MS_FIELD_NUMBER: _ClassVar[int]
     FIRST_TRIED_MS_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    PRIORITY_FIELD_NUMBER: _ClassVar[int]
     UNSET_JSON_FIELD_NUMBER: _ClassVar[int]
     workflow: str
     name: str
@@ -607,8 +620,10 @@ class SubmitRequest(_message.Message):
     at_ms: int
     delay_ms: int
     first_tried_ms: int
+    key: str
+    priority: Priority
     unset_json: str
-    def __init__(self, workflow: _Optional[str] = ..., name: _Optional[str] = ..., input_json: _Optional[str] = ..., at_ms: _Optional[int] = ..., delay_ms: _Optional[int] = ..., first_tried_ms: _Optional[int] = ..., unset_json: _Optional[str] = ...) -> None: ...
+    def __init__(self, workflow: _Optional[str] = ..., name: _Optional[str] = ..., input_json: _Optional[str] = ..., at_ms: _Optional[int] = ..., delay_ms: _Optional[int] = ..., first_tried_ms: _Optional[int] = ..., key: _Optional[str] = ..., priority: _Optional[_Union[Priority, str]] = ..., unset_json: _Optional[str] = ...) -> None: ...
 
 class GetSubmissionRequest(_message.Message):
     __slots__ = ("workflow", "wait_ms")
@@ -619,7 +634,7 @@ class GetSubmissionRequest(_message.Message):
     def __init__(self, workflow: _Optional[str] = ..., wait_ms: _Optional[int] = ...) -> None: ...
 
 class Submission(_message.Message):
-    __slots__ = ("workflow", "state", "outcome", "name", "position", "due_ms", "worker", "starts", "lost", "steps", "reason", "question", "raised", "unfit")
+    __slots__ = ("workflow", "state", "outcome", "name", "position", "due_ms", "worker", "starts", "lost", "steps", "reason", "question", "key", "priority", "raised", "unfit")
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         STATE_UNSPECIFIED: _ClassVar[Submission.State]
@@ -652,6 +667,8 @@ class Submission(_message.Message):
     STEPS_FIELD_NUMBER: _ClassVar[int]
     REASON_FIELD_NUMBER: _ClassVar[int]
     QUESTION_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    PRIORITY_FIELD_NUMBER: _ClassVar[int]
     RAISED_FIELD_NUMBER: _ClassVar[int]
     UNFIT_FIELD_NUMBER: _ClassVar[int]
     workflow: str
@@ -666,9 +683,11 @@ class Submission(_message.Message):
     steps: int
     reason: str
     question: Question
+    key: str
+    priority: Priority
     raised: int
     unfit: bool
-    def __init__(self, workflow: _Optional[str] = ..., state: _Optional[_Union[Submission.State, str]] = ..., outcome: _Optional[_Union[Outcome, _Mapping]] = ..., name: _Optional[str] = ..., position: _Optional[int] = ..., due_ms: _Optional[int] = ..., worker: _Optional[str] = ..., starts: _Optional[int] = ..., lost: _Optional[int] = ..., steps: _Optional[int] = ..., reason: _Optional[str] = ..., question: _Optional[_Union[Question, _Mapping]] = ..., raised: _Optional[int] = ..., unfit: bool = ...) -> None: ...
+    def __init__(self, workflow: _Optional[str] = ..., state: _Optional[_Union[Submission.State, str]] = ..., outcome: _Optional[_Union[Outcome, _Mapping]] = ..., name: _Optional[str] = ..., position: _Optional[int] = ..., due_ms: _Optional[int] = ..., worker: _Optional[str] = ..., starts: _Optional[int] = ..., lost: _Optional[int] = ..., steps: _Optional[int] = ..., reason: _Optional[str] = ..., question: _Optional[_Union[Question, _Mapping]] = ..., key: _Optional[str] = ..., priority: _Optional[_Union[Priority, str]] = ..., raised: _Optional[int] = ..., unfit: bool = ...) -> None: ...
 
 class Question(_message.Message):
     __slots__ = ("key", "value_json")

@@ -9,11 +9,16 @@ import type { Link } from "./link.js";
 
 const watchMs = 30_000; // how long one request waits
 const pollMs = 500; // how often a workflow that waits for a person is looked at
+const priorities = new Map([[undefined, pb.Priority.PRIORITY_UNSPECIFIED], ["high", pb.Priority.HIGH], ["normal", pb.Priority.NORMAL], ["low", pb.Priority.LOW]]);
 
 /** When a workflow may start: no sooner than `at`, nor than `delayMs` from now. */
 export interface Schedule {
   delayMs?: number;
   at?: Date | number;
+  /** Whose work it is, such as a customer's id. When workers are busy, keys take turns. A child's default is its parent's. */
+  key?: string;
+  /** When workers are busy, the three get turns in the ratio 16:4:1. A child's default is its parent's. */
+  priority?: "high" | "normal" | "low";
 }
 
 /** How to submit a workflow. */
@@ -46,9 +51,11 @@ export interface Status {
   steps: number;
 }
 
-export function submitRequest(workflow: string, name: string, input: unknown, { delayMs, at }: Schedule = {}): pb.SubmitRequest {
+export function submitRequest(workflow: string, name: string, input: unknown, { delayMs, at, key = "", priority }: Schedule = {}): pb.SubmitRequest {
+  if (typeof key !== "string") throw new SluiceError("INVALID", `key must be a string, and not ${String(key)}`);
+  if (!priorities.has(priority)) throw new SluiceError("INVALID", `priority must be "high", "normal" or "low", and not ${String(priority)}`);
   const inputJson = input === undefined ? "" : encode(input, `the input of ${name}`);
-  return create(pb.SubmitRequestSchema, { workflow, name, inputJson, delayMs: milliseconds(delayMs), atMs: milliseconds(at) });
+  return create(pb.SubmitRequestSchema, { workflow, name, inputJson, delayMs: milliseconds(delayMs), atMs: milliseconds(at), key, priority: priorities.get(priority) });
 }
 
 function milliseconds(time: Date | number = 0): bigint {

@@ -11,7 +11,7 @@ from .. import sluice_pb2 as pb
 from .._errors import Code, CommittedError, SluiceError
 from .._runs.assignment import digest
 from .._runs.run import Run
-from .._runs.submissions import Delay, Moment, Status, Submissions
+from .._runs.submissions import Delay, Moment, Priority, Status, Submissions, SubmitOptions
 from .._tx.handle import AsyncTx, BaseTx, Tx, refuse_inside_a_workflow, require_tx
 from .._types import Options, Result
 from .._values.codec import DoesNotFit, plain
@@ -144,10 +144,7 @@ class Workflow(Generic[P, T]):
     function: Callable[Concatenate[Any, P], Any] = field(repr=False)
     """The original. Called with another workflow's `tx`, it is a part of that one."""
     _signature: Signature = field(repr=False)
-    _id: str | None = None
-    _delay: Delay = 0
-    _at: Moment | None = None
-    _first_tried: Moment | None = None
+    _options: SubmitOptions = field(default_factory=SubmitOptions)
 
     def options(
         self,
@@ -156,13 +153,16 @@ class Workflow(Generic[P, T]):
         delay: Delay | None = None,
         at: Moment | None = None,
         first_tried: Moment | None = None,
+        key: str | None = None,
+        priority: Priority | None = None,
     ) -> Self:
         """Returns this workflow with the options of `Client.submit`, for the next `start` or `submit`.
 
         An option that is not given stays as an earlier call has set it.
         """
-        given: dict[str, Any] = {"_id": id, "_delay": delay, "_at": at, "_first_tried": first_tried}
-        return replace(self, **{name: value for name, value in given.items() if value is not None})
+        named: dict[str, Any] = dict(id=id, delay=delay, at=at, first_tried=first_tried, key=key, priority=priority)
+        given = {name: value for name, value in named.items() if value is not None}
+        return replace(self, _options=replace(self._options, **given))
 
     def start(self, *args: P.args, **kwargs: P.kwargs) -> "Handle[T]":
         """Submits the workflow on its own, and returns once that is on a majority. Some worker then runs it.
@@ -182,10 +182,10 @@ class Workflow(Generic[P, T]):
     def submit(self, tx: Any = None, /, *args: Any, **kwargs: Any) -> Any:
         """Submits the workflow as a part of another: it takes effect only if that one commits."""
         tx = require_tx(tx, f"{self.function.__name__}.submit", ". Outside a workflow, use start")
-        if self._id is not None:
+        if self._options.id is not None:
             raise SluiceError("the id of a workflow that another submits cannot be chosen", Code.INVALID)
         input = self._input(args, kwargs)
-        return tx._submit(self.name, input, self._delay, self._at, lambda id: Handle(id, self, tx._run))
+        return tx._submit(self.name, input, self._options, lambda id: Handle(id, self, tx._run))
 
     def __getattr__(self, name: str) -> NoReturn:
         advice = f": use await {self.name}.submit(tx, ...)" if name == "submit_async" else ""
@@ -217,11 +217,11 @@ class Workflow(Generic[P, T]):
     async def _start(self, style: Style, args: Sequence[Any], kwargs: dict[str, Any]) -> "Handle[T]":
         input = self._input(args, kwargs)
         refuse_inside_a_workflow(f"{self.function.__name__}.start", f"use {self.function.__name__}.submit(tx, ...)")
-        if (outer := current_invocation.get(None)) and self._id is None:
+        if (outer := current_invocation.get(None)) and self._options.id is None:
             message = f"{outer.name} would submit {self.name} each time that it is run: give an id, such as its key"
             raise SluiceError(message, Code.INVALID)
         submissions = Submissions(self._app.client._link, style)
-        id = await submissions.submit(self.name, input, self._id, self._delay, self._at, self._first_tried)
+        id = await submissions.submit(self.name, input, self._options)
         return Handle(id, self)
 
     def _dump_result(self, value: Any) -> Any:

@@ -5,7 +5,7 @@ import time
 import uuid
 from dataclasses import dataclass, field
 from datetime import datetime, timedelta
-from typing import Any, Literal, cast
+from typing import Any, Literal, cast, get_args
 
 from .. import sluice_pb2 as pb
 from .._errors import Code, FailedError, ParkedError, SluiceError, from_wire
@@ -21,6 +21,7 @@ Delay = float | timedelta
 """In seconds."""
 Moment = float | datetime
 """As `time.time()` gives it."""
+Priority = Literal["high", "normal", "low"]
 State = Literal["WAITING", "RUNNING", "AWAITING_APPROVAL", "APPROVED", "PAUSED", "PARKED", "COMMITTED", "FAILED"]
 
 WATCH_SECONDS = 30  # how long one request waits
@@ -46,14 +47,40 @@ class Status:
     question_key: bytes = field(repr=False)
 
 
-def submit_request(id: str, name: str, input: Any, delay: Delay, at: Moment | None) -> pb.SubmitRequest:
+@dataclass(frozen=True, kw_only=True)
+class SubmitOptions:
+    """As `Client.submit` describes them."""
+
+    id: str | None = None
+    delay: Delay = 0
+    at: Moment | None = None
+    first_tried: Moment | None = None
+    key: str = ""
+    priority: Priority | None = None
+
+    def __post_init__(self) -> None:
+        if not isinstance(self.key, str):
+            raise TypeError(f"key must be a str, and not {self.key!r}")
+        if self.priority not in (None, *get_args(Priority)):
+            raise ValueError(f'priority must be "high", "normal" or "low", and not {self.priority!r}')
+
+
+def submit_request(id: str, name: str, input: Any, options: SubmitOptions) -> pb.SubmitRequest:
     input, unset = input if isinstance(input, Sent) else (input, list_unset(input))
-    seconds = delay.total_seconds() if isinstance(delay, timedelta) else delay
-    input_json = "" if input is None else encode(input)
-    delay_ms = math.ceil(seconds * 1000)
     return pb.SubmitRequest(
-        workflow=id, name=name, input_json=input_json, unset_json=unset, delay_ms=delay_ms, at_ms=_unix_ms(at)
+        workflow=id,
+        name=name,
+        input_json="" if input is None else encode(input),
+        unset_json=unset,
+        delay_ms=_ms(options.delay),
+        at_ms=_unix_ms(options.at),
+        key=options.key,
+        priority=options.priority and options.priority.upper(),
     )
+
+
+def _ms(delay: Delay) -> int:
+    return math.ceil((delay.total_seconds() if isinstance(delay, timedelta) else delay) * 1000)
 
 
 def _unix_ms(moment: Moment | None) -> int:
@@ -66,11 +93,9 @@ class Submissions:
     def __init__(self, link: Link, style: Style):
         self._link, self._style = link, style
 
-    async def submit(
-        self, name: str, input: Any, id: str | None, delay: Delay, at: Moment | None, first_tried: Moment | None
-    ) -> str:
-        request = submit_request(id or f"{name}/{uuid.uuid4().hex}", name, input, delay, at)
-        request.first_tried_ms = _unix_ms(first_tried)
+    async def submit(self, name: str, input: Any, options: SubmitOptions) -> str:
+        request = submit_request(options.id or f"{name}/{uuid.uuid4().hex}", name, input, options)
+        request.first_tried_ms = _unix_ms(options.first_tried)
         await ask(self._link, self._style, pb.Request(submit=request))
         return request.workflow
 

@@ -14,7 +14,7 @@ from .._errors import AbortedError, Code, MissingTx, SluiceError
 from .._runs.assignment import digest
 from .._runs.attempt import AttemptState
 from .._runs.run import COLLECTION_TOOLS
-from .._runs.submissions import Delay, Moment, submit_request
+from .._runs.submissions import Delay, Moment, Priority, SubmitOptions, submit_request
 from .._types import Attempt, Change
 from .._values.codec import Codec, plain
 from .._values.json import decode, encode, encode_input, is_plain
@@ -217,8 +217,8 @@ class BaseTx:
         call = ToolCall(self._frame, asked)
         return self._do(f"a call of {asked.tool}", partial(call.result, self._style, load), call.only_reads)
 
-    def _submit(self, name: str, input: Any, delay: Delay, at: Moment | None, wrap: Callable[[str], Any] = str) -> Any:
-        request = submit_request("", name, input, delay, at)
+    def _submit(self, name: str, input: Any, options: SubmitOptions, wrap: Callable[[str], Any] = str) -> Any:
+        request = submit_request("", name, input, options)
 
         async def submit() -> Any:
             with self._frame.lock:
@@ -368,9 +368,18 @@ class Tx(BaseTx):
         value: T = self._step(name, input, body, pure)
         return value
 
-    def submit(self, name: str, input: Any = None, *, delay: Delay = 0, at: Moment | None = None) -> str:
+    def submit(
+        self,
+        name: str,
+        input: Any = None,
+        *,
+        delay: Delay = 0,
+        at: Moment | None = None,
+        key: str = "",
+        priority: Priority | None = None,
+    ) -> str:
         """Submits a workflow if, and only if, this run commits. Returns its id, which follows from the run's own."""
-        id: str = self._submit(name, input, delay, at)
+        id: str = self._submit(name, input, SubmitOptions(delay=delay, at=at, key=key, priority=priority))
         return id
 
     def pause(self, question: Any) -> Any:
@@ -406,9 +415,18 @@ class AsyncTx(BaseTx):
         job: Job[T] = self._step(name, input, body, pure)
         return job
 
-    def submit(self, name: str, input: Any = None, *, delay: Delay = 0, at: Moment | None = None) -> Job[str]:
+    def submit(
+        self,
+        name: str,
+        input: Any = None,
+        *,
+        delay: Delay = 0,
+        at: Moment | None = None,
+        key: str = "",
+        priority: Priority | None = None,
+    ) -> Job[str]:
         """Like `Tx.submit`."""
-        job: Job[str] = self._submit(name, input, delay, at)
+        job: Job[str] = self._submit(name, input, SubmitOptions(delay=delay, at=at, key=key, priority=priority))
         return job
 
     def pause(self, question: Any) -> Job[Any]:

@@ -13,7 +13,7 @@ from typing import Any, Concatenate, ParamSpec, Self, TypeVar, Unpack
 from .. import sluice_pb2 as pb
 from .._errors import Code, SluiceError
 from .._runs.assignment import Assignment
-from .._runs.submissions import Delay, Moment, Status, Submissions
+from .._runs.submissions import Delay, Moment, Priority, Status, Submissions, SubmitOptions
 from .._runs.workflow import Workflow
 from .._tx.handle import AsyncTx, BaseTx, Tx
 from .._types import TLS, Observer, Options, Outcome, Result, Tool, outcome_from_wire
@@ -203,14 +203,19 @@ class Client(BaseClient):
         delay: Delay = 0,
         at: Moment | None = None,
         first_tried: Moment | None = None,
+        key: str = "",
+        priority: Priority | None = None,
     ) -> str:
         """Has some worker run a workflow, and returns its id once that is on a majority.
 
         An `id` that is known is not submitted again. The workflow starts no sooner than `at`, nor than `delay` from
         now. If you may try again for longer than outcomes are kept, give `first_tried`, a time before which nobody
         submitted the id. The submission is then refused as FORGOTTEN, and the workflow is not run a second time.
+
+        When workers are busy, each `key`, such as a customer's id, gets its turn, and a higher `priority` gets more.
         """
-        return finish(Submissions(self._link, Blocking()).submit(name, input, id, delay, at, first_tried))
+        options = SubmitOptions(id=id, delay=delay, at=at, first_tried=first_tried, key=key, priority=priority)
+        return finish(Submissions(self._link, Blocking()).submit(name, input, options))
 
     def result(self, id: str, timeout: float | None = None) -> Any:
         """Waits for a submitted workflow to end, whoever submitted it. Returns its value, or raises a `FailedError`.
@@ -260,9 +265,12 @@ class AsyncClient(BaseClient):
         delay: Delay = 0,
         at: Moment | None = None,
         first_tried: Moment | None = None,
+        key: str = "",
+        priority: Priority | None = None,
     ) -> str:
         """Like `Client.submit`."""
-        return await Submissions(self._link, Awaiting()).submit(name, input, id, delay, at, first_tried)
+        options = SubmitOptions(id=id, delay=delay, at=at, first_tried=first_tried, key=key, priority=priority)
+        return await Submissions(self._link, Awaiting()).submit(name, input, options)
 
     async def result(self, id: str, timeout: float | None = None) -> Any:
         """Like `Client.result`."""
