@@ -42,6 +42,7 @@ nav:
       - Make tools of your functions: functions.md
       - Use an agent framework: frameworks.md
       - Outlive a worker: durable.md
+      - Schedules and fair turns: scheduling.md
       - Connect a service: services.md
       - Serve MCP clients: mcp.md
       - Wait less: waiting.md

@@ -588,7 +588,7 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{47, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{50, 0}
 }
 
 type Replica_State int32
@@ -643,7 +643,7 @@ func (x Replica_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Replica_State.Descriptor instead.
 func (Replica_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{57, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{60, 0}
 }
 
 type Event_Kind int32
@@ -710,7 +710,7 @@ func (x Event_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Kind.Descriptor instead.
 func (Event_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{68, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{71, 0}
 }
 
 type Owed_State int32
@@ -765,7 +765,7 @@ func (x Owed_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Owed_State.Descriptor instead.
 func (Owed_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{77, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{80, 0}
 }
 
 type ResolveRequest_Action int32
@@ -834,7 +834,7 @@ func (x ResolveRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ResolveRequest_Action.Descriptor instead.
 func (ResolveRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{81, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{84, 0}
 }
 
 type ApprovalDecision_Kind int32
@@ -883,7 +883,7 @@ func (x ApprovalDecision_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ApprovalDecision_Kind.Descriptor instead.
 func (ApprovalDecision_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{96, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{99, 0}
 }
 
 type ListHistoryRequest_State int32
@@ -938,7 +938,7 @@ func (x ListHistoryRequest_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ListHistoryRequest_State.Descriptor instead.
 func (ListHistoryRequest_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{98, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{101, 0}
 }
 
 type HistoryDelivery_Result int32
@@ -993,7 +993,7 @@ func (x HistoryDelivery_Result) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HistoryDelivery_Result.Descriptor instead.
 func (HistoryDelivery_Result) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{106, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{109, 0}
 }
 
 // Welcome tells a worker what it may call.
@@ -5301,6 +5301,195 @@ func (x *ListSubmissionsRequest) GetState() Submission_State {
 	return Submission_STATE_UNSPECIFIED
 }
 
+type ListSchedulesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSchedulesRequest) Reset() {
+	*x = ListSchedulesRequest{}
+	mi := &file_api_sluice_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSchedulesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSchedulesRequest) ProtoMessage() {}
+
+func (x *ListSchedulesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_sluice_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSchedulesRequest.ProtoReflect.Descriptor instead.
+func (*ListSchedulesRequest) Descriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{46}
+}
+
+type ListSchedulesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Schedules     []*Schedule            `protobuf:"bytes,1,rep,name=schedules,proto3" json:"schedules,omitempty"` // by name
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSchedulesResponse) Reset() {
+	*x = ListSchedulesResponse{}
+	mi := &file_api_sluice_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSchedulesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSchedulesResponse) ProtoMessage() {}
+
+func (x *ListSchedulesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_sluice_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSchedulesResponse.ProtoReflect.Descriptor instead.
+func (*ListSchedulesResponse) Descriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *ListSchedulesResponse) GetSchedules() []*Schedule {
+	if x != nil {
+		return x.Schedules
+	}
+	return nil
+}
+
+// Schedule is one of the configuration's [schedules], and how it stands.
+type Schedule struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Cron          string                 `protobuf:"bytes,2,opt,name=cron,proto3" json:"cron,omitempty"`
+	Zone          string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	WorkflowName  string                 `protobuf:"bytes,4,opt,name=workflow_name,json=workflowName,proto3" json:"workflow_name,omitempty"` // after its owner's name and a colon, if it has an owner
+	NextMs        int64                  `protobuf:"varint,5,opt,name=next_ms,json=nextMs,proto3" json:"next_ms,omitempty"`                  // the Unix time at which its next run is submitted, if the cluster stays up. It is 0 for a moment after a change
+	LastWorkflow  string                 `protobuf:"bytes,6,opt,name=last_workflow,json=lastWorkflow,proto3" json:"last_workflow,omitempty"` // the id of its latest run
+	Runs          uint64                 `protobuf:"varint,7,opt,name=runs,proto3" json:"runs,omitempty"`                                    // how many it has submitted
+	Skipped       uint64                 `protobuf:"varint,8,opt,name=skipped,proto3" json:"skipped,omitempty"`                              // the ticks at which the run before had not started
+	Offered       bool                   `protobuf:"varint,9,opt,name=offered,proto3" json:"offered,omitempty"`                              // some live worker offers its workflow
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Schedule) Reset() {
+	*x = Schedule{}
+	mi := &file_api_sluice_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Schedule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Schedule) ProtoMessage() {}
+
+func (x *Schedule) ProtoReflect() protoreflect.Message {
+	mi := &file_api_sluice_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
+func (*Schedule) Descriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *Schedule) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Schedule) GetCron() string {
+	if x != nil {
+		return x.Cron
+	}
+	return ""
+}
+
+func (x *Schedule) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *Schedule) GetWorkflowName() string {
+	if x != nil {
+		return x.WorkflowName
+	}
+	return ""
+}
+
+func (x *Schedule) GetNextMs() int64 {
+	if x != nil {
+		return x.NextMs
+	}
+	return 0
+}
+
+func (x *Schedule) GetLastWorkflow() string {
+	if x != nil {
+		return x.LastWorkflow
+	}
+	return ""
+}
+
+func (x *Schedule) GetRuns() uint64 {
+	if x != nil {
+		return x.Runs
+	}
+	return 0
+}
+
+func (x *Schedule) GetSkipped() uint64 {
+	if x != nil {
+		return x.Skipped
+	}
+	return 0
+}
+
+func (x *Schedule) GetOffered() bool {
+	if x != nil {
+		return x.Offered
+	}
+	return false
+}
+
 type ListSubmissionsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Submissions   []*Submission          `protobuf:"bytes,1,rep,name=submissions,proto3" json:"submissions,omitempty"` // those that have not ended, the oldest first
@@ -5310,7 +5499,7 @@ type ListSubmissionsResponse struct {
 
 func (x *ListSubmissionsResponse) Reset() {
 	*x = ListSubmissionsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[46]
+	mi := &file_api_sluice_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5322,7 +5511,7 @@ func (x *ListSubmissionsResponse) String() string {
 func (*ListSubmissionsResponse) ProtoMessage() {}
 
 func (x *ListSubmissionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[46]
+	mi := &file_api_sluice_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5335,7 +5524,7 @@ func (x *ListSubmissionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubmissionsResponse.ProtoReflect.Descriptor instead.
 func (*ListSubmissionsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{46}
+	return file_api_sluice_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListSubmissionsResponse) GetSubmissions() []*Submission {
@@ -5361,7 +5550,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_sluice_proto_msgTypes[47]
+	mi := &file_api_sluice_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5373,7 +5562,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[47]
+	mi := &file_api_sluice_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5386,7 +5575,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{47}
+	return file_api_sluice_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -5432,7 +5621,7 @@ type ListToolsRequest struct {
 
 func (x *ListToolsRequest) Reset() {
 	*x = ListToolsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[48]
+	mi := &file_api_sluice_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5444,7 +5633,7 @@ func (x *ListToolsRequest) String() string {
 func (*ListToolsRequest) ProtoMessage() {}
 
 func (x *ListToolsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[48]
+	mi := &file_api_sluice_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5457,7 +5646,7 @@ func (x *ListToolsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListToolsRequest.ProtoReflect.Descriptor instead.
 func (*ListToolsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{48}
+	return file_api_sluice_proto_rawDescGZIP(), []int{51}
 }
 
 type ListToolsResponse struct {
@@ -5469,7 +5658,7 @@ type ListToolsResponse struct {
 
 func (x *ListToolsResponse) Reset() {
 	*x = ListToolsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[49]
+	mi := &file_api_sluice_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5481,7 +5670,7 @@ func (x *ListToolsResponse) String() string {
 func (*ListToolsResponse) ProtoMessage() {}
 
 func (x *ListToolsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[49]
+	mi := &file_api_sluice_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5494,7 +5683,7 @@ func (x *ListToolsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListToolsResponse.ProtoReflect.Descriptor instead.
 func (*ListToolsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{49}
+	return file_api_sluice_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListToolsResponse) GetTools() []*Tool {
@@ -5526,7 +5715,7 @@ type Tool struct {
 
 func (x *Tool) Reset() {
 	*x = Tool{}
-	mi := &file_api_sluice_proto_msgTypes[50]
+	mi := &file_api_sluice_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5538,7 +5727,7 @@ func (x *Tool) String() string {
 func (*Tool) ProtoMessage() {}
 
 func (x *Tool) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[50]
+	mi := &file_api_sluice_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5551,7 +5740,7 @@ func (x *Tool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tool.ProtoReflect.Descriptor instead.
 func (*Tool) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{50}
+	return file_api_sluice_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Tool) GetName() string {
@@ -5636,7 +5825,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_sluice_proto_msgTypes[51]
+	mi := &file_api_sluice_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5648,7 +5837,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[51]
+	mi := &file_api_sluice_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5661,7 +5850,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{51}
+	return file_api_sluice_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetStatusRequest) GetMembers() bool {
@@ -5715,7 +5904,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_api_sluice_proto_msgTypes[52]
+	mi := &file_api_sluice_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5727,7 +5916,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[52]
+	mi := &file_api_sluice_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5740,7 +5929,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{52}
+	return file_api_sluice_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Status) GetLeader() uint64 {
@@ -5946,7 +6135,7 @@ type PreparedTransaction struct {
 
 func (x *PreparedTransaction) Reset() {
 	*x = PreparedTransaction{}
-	mi := &file_api_sluice_proto_msgTypes[53]
+	mi := &file_api_sluice_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5958,7 +6147,7 @@ func (x *PreparedTransaction) String() string {
 func (*PreparedTransaction) ProtoMessage() {}
 
 func (x *PreparedTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[53]
+	mi := &file_api_sluice_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5971,7 +6160,7 @@ func (x *PreparedTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedTransaction.ProtoReflect.Descriptor instead.
 func (*PreparedTransaction) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{53}
+	return file_api_sluice_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *PreparedTransaction) GetService() string {
@@ -6027,7 +6216,7 @@ type Home struct {
 
 func (x *Home) Reset() {
 	*x = Home{}
-	mi := &file_api_sluice_proto_msgTypes[54]
+	mi := &file_api_sluice_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6039,7 +6228,7 @@ func (x *Home) String() string {
 func (*Home) ProtoMessage() {}
 
 func (x *Home) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[54]
+	mi := &file_api_sluice_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6052,7 +6241,7 @@ func (x *Home) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Home.ProtoReflect.Descriptor instead.
 func (*Home) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{54}
+	return file_api_sluice_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Home) GetNumber() uint32 {
@@ -6128,7 +6317,7 @@ type AddHomeRequest struct {
 
 func (x *AddHomeRequest) Reset() {
 	*x = AddHomeRequest{}
-	mi := &file_api_sluice_proto_msgTypes[55]
+	mi := &file_api_sluice_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6140,7 +6329,7 @@ func (x *AddHomeRequest) String() string {
 func (*AddHomeRequest) ProtoMessage() {}
 
 func (x *AddHomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[55]
+	mi := &file_api_sluice_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6153,7 +6342,7 @@ func (x *AddHomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHomeRequest.ProtoReflect.Descriptor instead.
 func (*AddHomeRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{55}
+	return file_api_sluice_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *AddHomeRequest) GetNumber() uint32 {
@@ -6178,7 +6367,7 @@ type AddHomeResponse struct {
 
 func (x *AddHomeResponse) Reset() {
 	*x = AddHomeResponse{}
-	mi := &file_api_sluice_proto_msgTypes[56]
+	mi := &file_api_sluice_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6190,7 +6379,7 @@ func (x *AddHomeResponse) String() string {
 func (*AddHomeResponse) ProtoMessage() {}
 
 func (x *AddHomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[56]
+	mi := &file_api_sluice_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6203,7 +6392,7 @@ func (x *AddHomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHomeResponse.ProtoReflect.Descriptor instead.
 func (*AddHomeResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{56}
+	return file_api_sluice_proto_rawDescGZIP(), []int{59}
 }
 
 // Replica is what a replica says of itself to the gateway that was asked.
@@ -6223,7 +6412,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_api_sluice_proto_msgTypes[57]
+	mi := &file_api_sluice_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6235,7 +6424,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[57]
+	mi := &file_api_sluice_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6248,7 +6437,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{57}
+	return file_api_sluice_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Replica) GetId() uint64 {
@@ -6323,7 +6512,7 @@ type ReplicaHealth struct {
 
 func (x *ReplicaHealth) Reset() {
 	*x = ReplicaHealth{}
-	mi := &file_api_sluice_proto_msgTypes[58]
+	mi := &file_api_sluice_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6335,7 +6524,7 @@ func (x *ReplicaHealth) String() string {
 func (*ReplicaHealth) ProtoMessage() {}
 
 func (x *ReplicaHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[58]
+	mi := &file_api_sluice_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6348,7 +6537,7 @@ func (x *ReplicaHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaHealth.ProtoReflect.Descriptor instead.
 func (*ReplicaHealth) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{58}
+	return file_api_sluice_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ReplicaHealth) GetSick() bool {
@@ -6408,7 +6597,7 @@ type UpgradeRequest struct {
 
 func (x *UpgradeRequest) Reset() {
 	*x = UpgradeRequest{}
-	mi := &file_api_sluice_proto_msgTypes[59]
+	mi := &file_api_sluice_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6420,7 +6609,7 @@ func (x *UpgradeRequest) String() string {
 func (*UpgradeRequest) ProtoMessage() {}
 
 func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[59]
+	mi := &file_api_sluice_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6433,7 +6622,7 @@ func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeRequest.ProtoReflect.Descriptor instead.
 func (*UpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{59}
+	return file_api_sluice_proto_rawDescGZIP(), []int{62}
 }
 
 type UpgradeResponse struct {
@@ -6445,7 +6634,7 @@ type UpgradeResponse struct {
 
 func (x *UpgradeResponse) Reset() {
 	*x = UpgradeResponse{}
-	mi := &file_api_sluice_proto_msgTypes[60]
+	mi := &file_api_sluice_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6457,7 +6646,7 @@ func (x *UpgradeResponse) String() string {
 func (*UpgradeResponse) ProtoMessage() {}
 
 func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[60]
+	mi := &file_api_sluice_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6470,7 +6659,7 @@ func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeResponse.ProtoReflect.Descriptor instead.
 func (*UpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{60}
+	return file_api_sluice_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *UpgradeResponse) GetLevel() uint32 {
@@ -6493,7 +6682,7 @@ type Gateway struct {
 
 func (x *Gateway) Reset() {
 	*x = Gateway{}
-	mi := &file_api_sluice_proto_msgTypes[61]
+	mi := &file_api_sluice_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6505,7 +6694,7 @@ func (x *Gateway) String() string {
 func (*Gateway) ProtoMessage() {}
 
 func (x *Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[61]
+	mi := &file_api_sluice_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6518,7 +6707,7 @@ func (x *Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
 func (*Gateway) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{61}
+	return file_api_sluice_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Gateway) GetName() string {
@@ -6573,7 +6762,7 @@ type ServiceStatus struct {
 
 func (x *ServiceStatus) Reset() {
 	*x = ServiceStatus{}
-	mi := &file_api_sluice_proto_msgTypes[62]
+	mi := &file_api_sluice_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6585,7 +6774,7 @@ func (x *ServiceStatus) String() string {
 func (*ServiceStatus) ProtoMessage() {}
 
 func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[62]
+	mi := &file_api_sluice_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6598,7 +6787,7 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{62}
+	return file_api_sluice_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ServiceStatus) GetName() string {
@@ -6674,7 +6863,7 @@ type GetActivityRequest struct {
 
 func (x *GetActivityRequest) Reset() {
 	*x = GetActivityRequest{}
-	mi := &file_api_sluice_proto_msgTypes[63]
+	mi := &file_api_sluice_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6686,7 +6875,7 @@ func (x *GetActivityRequest) String() string {
 func (*GetActivityRequest) ProtoMessage() {}
 
 func (x *GetActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[63]
+	mi := &file_api_sluice_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6699,7 +6888,7 @@ func (x *GetActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetActivityRequest.ProtoReflect.Descriptor instead.
 func (*GetActivityRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{63}
+	return file_api_sluice_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *GetActivityRequest) GetWindowMs() uint32 {
@@ -6732,7 +6921,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_api_sluice_proto_msgTypes[64]
+	mi := &file_api_sluice_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6744,7 +6933,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[64]
+	mi := &file_api_sluice_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6757,7 +6946,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{64}
+	return file_api_sluice_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Activity) GetWindowMs() int64 {
@@ -6815,7 +7004,7 @@ type HotResource struct {
 
 func (x *HotResource) Reset() {
 	*x = HotResource{}
-	mi := &file_api_sluice_proto_msgTypes[65]
+	mi := &file_api_sluice_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6827,7 +7016,7 @@ func (x *HotResource) String() string {
 func (*HotResource) ProtoMessage() {}
 
 func (x *HotResource) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[65]
+	mi := &file_api_sluice_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6840,7 +7029,7 @@ func (x *HotResource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotResource.ProtoReflect.Descriptor instead.
 func (*HotResource) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{65}
+	return file_api_sluice_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *HotResource) GetResource() string {
@@ -6887,7 +7076,7 @@ type GetTimelineRequest struct {
 
 func (x *GetTimelineRequest) Reset() {
 	*x = GetTimelineRequest{}
-	mi := &file_api_sluice_proto_msgTypes[66]
+	mi := &file_api_sluice_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6899,7 +7088,7 @@ func (x *GetTimelineRequest) String() string {
 func (*GetTimelineRequest) ProtoMessage() {}
 
 func (x *GetTimelineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[66]
+	mi := &file_api_sluice_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6912,7 +7101,7 @@ func (x *GetTimelineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimelineRequest.ProtoReflect.Descriptor instead.
 func (*GetTimelineRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{66}
+	return file_api_sluice_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *GetTimelineRequest) GetWorkflow() string {
@@ -6933,7 +7122,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_api_sluice_proto_msgTypes[67]
+	mi := &file_api_sluice_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6945,7 +7134,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[67]
+	mi := &file_api_sluice_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6958,7 +7147,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{67}
+	return file_api_sluice_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Timeline) GetEvents() []*Event {
@@ -6993,7 +7182,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_sluice_proto_msgTypes[68]
+	mi := &file_api_sluice_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7005,7 +7194,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[68]
+	mi := &file_api_sluice_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7018,7 +7207,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{68}
+	return file_api_sluice_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Event) GetKind() Event_Kind {
@@ -7092,7 +7281,7 @@ type ListLeasesRequest struct {
 
 func (x *ListLeasesRequest) Reset() {
 	*x = ListLeasesRequest{}
-	mi := &file_api_sluice_proto_msgTypes[69]
+	mi := &file_api_sluice_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7104,7 +7293,7 @@ func (x *ListLeasesRequest) String() string {
 func (*ListLeasesRequest) ProtoMessage() {}
 
 func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[69]
+	mi := &file_api_sluice_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7117,7 +7306,7 @@ func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesRequest.ProtoReflect.Descriptor instead.
 func (*ListLeasesRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{69}
+	return file_api_sluice_proto_rawDescGZIP(), []int{72}
 }
 
 type ListLeasesResponse struct {
@@ -7129,7 +7318,7 @@ type ListLeasesResponse struct {
 
 func (x *ListLeasesResponse) Reset() {
 	*x = ListLeasesResponse{}
-	mi := &file_api_sluice_proto_msgTypes[70]
+	mi := &file_api_sluice_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7141,7 +7330,7 @@ func (x *ListLeasesResponse) String() string {
 func (*ListLeasesResponse) ProtoMessage() {}
 
 func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[70]
+	mi := &file_api_sluice_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7154,7 +7343,7 @@ func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesResponse.ProtoReflect.Descriptor instead.
 func (*ListLeasesResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{70}
+	return file_api_sluice_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ListLeasesResponse) GetLeases() []*Lease {
@@ -7175,7 +7364,7 @@ type ListWorkflowsRequest struct {
 
 func (x *ListWorkflowsRequest) Reset() {
 	*x = ListWorkflowsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[71]
+	mi := &file_api_sluice_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7187,7 +7376,7 @@ func (x *ListWorkflowsRequest) String() string {
 func (*ListWorkflowsRequest) ProtoMessage() {}
 
 func (x *ListWorkflowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[71]
+	mi := &file_api_sluice_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7200,7 +7389,7 @@ func (x *ListWorkflowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkflowsRequest.ProtoReflect.Descriptor instead.
 func (*ListWorkflowsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{71}
+	return file_api_sluice_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ListWorkflowsRequest) GetWorkflow() string {
@@ -7233,7 +7422,7 @@ type ListWorkflowsResponse struct {
 
 func (x *ListWorkflowsResponse) Reset() {
 	*x = ListWorkflowsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[72]
+	mi := &file_api_sluice_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7245,7 +7434,7 @@ func (x *ListWorkflowsResponse) String() string {
 func (*ListWorkflowsResponse) ProtoMessage() {}
 
 func (x *ListWorkflowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[72]
+	mi := &file_api_sluice_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7258,7 +7447,7 @@ func (x *ListWorkflowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkflowsResponse.ProtoReflect.Descriptor instead.
 func (*ListWorkflowsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{72}
+	return file_api_sluice_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ListWorkflowsResponse) GetWorkflows() []*Workflow {
@@ -7288,7 +7477,7 @@ type Workflow struct {
 
 func (x *Workflow) Reset() {
 	*x = Workflow{}
-	mi := &file_api_sluice_proto_msgTypes[73]
+	mi := &file_api_sluice_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7300,7 +7489,7 @@ func (x *Workflow) String() string {
 func (*Workflow) ProtoMessage() {}
 
 func (x *Workflow) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[73]
+	mi := &file_api_sluice_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7313,7 +7502,7 @@ func (x *Workflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Workflow.ProtoReflect.Descriptor instead.
 func (*Workflow) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{73}
+	return file_api_sluice_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Workflow) GetWorkflow() string {
@@ -7405,7 +7594,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_api_sluice_proto_msgTypes[74]
+	mi := &file_api_sluice_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7417,7 +7606,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[74]
+	mi := &file_api_sluice_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7430,7 +7619,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{74}
+	return file_api_sluice_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Wait) GetResource() string {
@@ -7470,7 +7659,7 @@ type ListOwedRequest struct {
 
 func (x *ListOwedRequest) Reset() {
 	*x = ListOwedRequest{}
-	mi := &file_api_sluice_proto_msgTypes[75]
+	mi := &file_api_sluice_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7482,7 +7671,7 @@ func (x *ListOwedRequest) String() string {
 func (*ListOwedRequest) ProtoMessage() {}
 
 func (x *ListOwedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[75]
+	mi := &file_api_sluice_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7495,7 +7684,7 @@ func (x *ListOwedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwedRequest.ProtoReflect.Descriptor instead.
 func (*ListOwedRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{75}
+	return file_api_sluice_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ListOwedRequest) GetWorkflow() string {
@@ -7518,7 +7707,7 @@ type ListOwedResponse struct {
 
 func (x *ListOwedResponse) Reset() {
 	*x = ListOwedResponse{}
-	mi := &file_api_sluice_proto_msgTypes[76]
+	mi := &file_api_sluice_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7530,7 +7719,7 @@ func (x *ListOwedResponse) String() string {
 func (*ListOwedResponse) ProtoMessage() {}
 
 func (x *ListOwedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[76]
+	mi := &file_api_sluice_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7543,7 +7732,7 @@ func (x *ListOwedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwedResponse.ProtoReflect.Descriptor instead.
 func (*ListOwedResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{76}
+	return file_api_sluice_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ListOwedResponse) GetOwed() []*Owed {
@@ -7583,7 +7772,7 @@ type Owed struct {
 
 func (x *Owed) Reset() {
 	*x = Owed{}
-	mi := &file_api_sluice_proto_msgTypes[77]
+	mi := &file_api_sluice_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7595,7 +7784,7 @@ func (x *Owed) String() string {
 func (*Owed) ProtoMessage() {}
 
 func (x *Owed) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[77]
+	mi := &file_api_sluice_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7608,7 +7797,7 @@ func (x *Owed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owed.ProtoReflect.Descriptor instead.
 func (*Owed) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{77}
+	return file_api_sluice_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Owed) GetEffect() uint64 {
@@ -7681,7 +7870,7 @@ type ListParkedRequest struct {
 
 func (x *ListParkedRequest) Reset() {
 	*x = ListParkedRequest{}
-	mi := &file_api_sluice_proto_msgTypes[78]
+	mi := &file_api_sluice_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7693,7 +7882,7 @@ func (x *ListParkedRequest) String() string {
 func (*ListParkedRequest) ProtoMessage() {}
 
 func (x *ListParkedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[78]
+	mi := &file_api_sluice_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7706,7 +7895,7 @@ func (x *ListParkedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListParkedRequest.ProtoReflect.Descriptor instead.
 func (*ListParkedRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{78}
+	return file_api_sluice_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ListParkedRequest) GetAfter() uint64 {
@@ -7746,7 +7935,7 @@ type ListParkedResponse struct {
 
 func (x *ListParkedResponse) Reset() {
 	*x = ListParkedResponse{}
-	mi := &file_api_sluice_proto_msgTypes[79]
+	mi := &file_api_sluice_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7758,7 +7947,7 @@ func (x *ListParkedResponse) String() string {
 func (*ListParkedResponse) ProtoMessage() {}
 
 func (x *ListParkedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[79]
+	mi := &file_api_sluice_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7771,7 +7960,7 @@ func (x *ListParkedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListParkedResponse.ProtoReflect.Descriptor instead.
 func (*ListParkedResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{79}
+	return file_api_sluice_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ListParkedResponse) GetParked() []*Parked {
@@ -7803,7 +7992,7 @@ type Parked struct {
 
 func (x *Parked) Reset() {
 	*x = Parked{}
-	mi := &file_api_sluice_proto_msgTypes[80]
+	mi := &file_api_sluice_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7815,7 +8004,7 @@ func (x *Parked) String() string {
 func (*Parked) ProtoMessage() {}
 
 func (x *Parked) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[80]
+	mi := &file_api_sluice_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7828,7 +8017,7 @@ func (x *Parked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parked.ProtoReflect.Descriptor instead.
 func (*Parked) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{80}
+	return file_api_sluice_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Parked) GetEffect() uint64 {
@@ -7945,7 +8134,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_api_sluice_proto_msgTypes[81]
+	mi := &file_api_sluice_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7957,7 +8146,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[81]
+	mi := &file_api_sluice_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7970,7 +8159,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{81}
+	return file_api_sluice_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ResolveRequest) GetService() string {
@@ -8028,7 +8217,7 @@ type ResolveResponse struct {
 
 func (x *ResolveResponse) Reset() {
 	*x = ResolveResponse{}
-	mi := &file_api_sluice_proto_msgTypes[82]
+	mi := &file_api_sluice_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8040,7 +8229,7 @@ func (x *ResolveResponse) String() string {
 func (*ResolveResponse) ProtoMessage() {}
 
 func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[82]
+	mi := &file_api_sluice_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8053,7 +8242,7 @@ func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveResponse.ProtoReflect.Descriptor instead.
 func (*ResolveResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{82}
+	return file_api_sluice_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ResolveResponse) GetReplayed() uint32 {
@@ -8092,7 +8281,7 @@ type GetConfigurationRequest struct {
 
 func (x *GetConfigurationRequest) Reset() {
 	*x = GetConfigurationRequest{}
-	mi := &file_api_sluice_proto_msgTypes[83]
+	mi := &file_api_sluice_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8104,7 +8293,7 @@ func (x *GetConfigurationRequest) String() string {
 func (*GetConfigurationRequest) ProtoMessage() {}
 
 func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[83]
+	mi := &file_api_sluice_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8117,7 +8306,7 @@ func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConfigurationRequest.ProtoReflect.Descriptor instead.
 func (*GetConfigurationRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{83}
+	return file_api_sluice_proto_rawDescGZIP(), []int{86}
 }
 
 // Configuration is the sluice.toml that every gateway of the cluster uses.
@@ -8133,7 +8322,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_api_sluice_proto_msgTypes[84]
+	mi := &file_api_sluice_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8145,7 +8334,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[84]
+	mi := &file_api_sluice_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8158,7 +8347,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{84}
+	return file_api_sluice_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Configuration) GetVersion() uint64 {
@@ -8199,7 +8388,7 @@ type ForgetRequest struct {
 
 func (x *ForgetRequest) Reset() {
 	*x = ForgetRequest{}
-	mi := &file_api_sluice_proto_msgTypes[85]
+	mi := &file_api_sluice_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8211,7 +8400,7 @@ func (x *ForgetRequest) String() string {
 func (*ForgetRequest) ProtoMessage() {}
 
 func (x *ForgetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[85]
+	mi := &file_api_sluice_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8224,7 +8413,7 @@ func (x *ForgetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetRequest.ProtoReflect.Descriptor instead.
 func (*ForgetRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{85}
+	return file_api_sluice_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ForgetRequest) GetTool() string {
@@ -8253,7 +8442,7 @@ type Revision struct {
 
 func (x *Revision) Reset() {
 	*x = Revision{}
-	mi := &file_api_sluice_proto_msgTypes[86]
+	mi := &file_api_sluice_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8265,7 +8454,7 @@ func (x *Revision) String() string {
 func (*Revision) ProtoMessage() {}
 
 func (x *Revision) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[86]
+	mi := &file_api_sluice_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8278,7 +8467,7 @@ func (x *Revision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revision.ProtoReflect.Descriptor instead.
 func (*Revision) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{86}
+	return file_api_sluice_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Revision) GetVersion() uint64 {
@@ -8324,7 +8513,7 @@ type ConfigureRequest struct {
 
 func (x *ConfigureRequest) Reset() {
 	*x = ConfigureRequest{}
-	mi := &file_api_sluice_proto_msgTypes[87]
+	mi := &file_api_sluice_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8336,7 +8525,7 @@ func (x *ConfigureRequest) String() string {
 func (*ConfigureRequest) ProtoMessage() {}
 
 func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[87]
+	mi := &file_api_sluice_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8349,7 +8538,7 @@ func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{87}
+	return file_api_sluice_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *ConfigureRequest) GetText() string {
@@ -8396,7 +8585,7 @@ type ListResolutionsRequest struct {
 
 func (x *ListResolutionsRequest) Reset() {
 	*x = ListResolutionsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[88]
+	mi := &file_api_sluice_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8408,7 +8597,7 @@ func (x *ListResolutionsRequest) String() string {
 func (*ListResolutionsRequest) ProtoMessage() {}
 
 func (x *ListResolutionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[88]
+	mi := &file_api_sluice_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8421,7 +8610,7 @@ func (x *ListResolutionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResolutionsRequest.ProtoReflect.Descriptor instead.
 func (*ListResolutionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{88}
+	return file_api_sluice_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *ListResolutionsRequest) GetLimit() uint32 {
@@ -8440,7 +8629,7 @@ type ListResolutionsResponse struct {
 
 func (x *ListResolutionsResponse) Reset() {
 	*x = ListResolutionsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[89]
+	mi := &file_api_sluice_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8452,7 +8641,7 @@ func (x *ListResolutionsResponse) String() string {
 func (*ListResolutionsResponse) ProtoMessage() {}
 
 func (x *ListResolutionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[89]
+	mi := &file_api_sluice_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8465,7 +8654,7 @@ func (x *ListResolutionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResolutionsResponse.ProtoReflect.Descriptor instead.
 func (*ListResolutionsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{89}
+	return file_api_sluice_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *ListResolutionsResponse) GetResolutions() []*Resolution {
@@ -8490,7 +8679,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_api_sluice_proto_msgTypes[90]
+	mi := &file_api_sluice_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8502,7 +8691,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[90]
+	mi := &file_api_sluice_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8515,7 +8704,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{90}
+	return file_api_sluice_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *Resolution) GetEffect() uint64 {
@@ -8570,7 +8759,7 @@ type ListApprovalsRequest struct {
 
 func (x *ListApprovalsRequest) Reset() {
 	*x = ListApprovalsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[91]
+	mi := &file_api_sluice_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8582,7 +8771,7 @@ func (x *ListApprovalsRequest) String() string {
 func (*ListApprovalsRequest) ProtoMessage() {}
 
 func (x *ListApprovalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[91]
+	mi := &file_api_sluice_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8595,7 +8784,7 @@ func (x *ListApprovalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApprovalsRequest.ProtoReflect.Descriptor instead.
 func (*ListApprovalsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{91}
+	return file_api_sluice_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *ListApprovalsRequest) GetAfter() uint64 {
@@ -8622,7 +8811,7 @@ type ListApprovalsResponse struct {
 
 func (x *ListApprovalsResponse) Reset() {
 	*x = ListApprovalsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[92]
+	mi := &file_api_sluice_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8634,7 +8823,7 @@ func (x *ListApprovalsResponse) String() string {
 func (*ListApprovalsResponse) ProtoMessage() {}
 
 func (x *ListApprovalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[92]
+	mi := &file_api_sluice_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8647,7 +8836,7 @@ func (x *ListApprovalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApprovalsResponse.ProtoReflect.Descriptor instead.
 func (*ListApprovalsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{92}
+	return file_api_sluice_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *ListApprovalsResponse) GetPending() []*Approval {
@@ -8680,7 +8869,7 @@ type Approval struct {
 
 func (x *Approval) Reset() {
 	*x = Approval{}
-	mi := &file_api_sluice_proto_msgTypes[93]
+	mi := &file_api_sluice_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8692,7 +8881,7 @@ func (x *Approval) String() string {
 func (*Approval) ProtoMessage() {}
 
 func (x *Approval) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[93]
+	mi := &file_api_sluice_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8705,7 +8894,7 @@ func (x *Approval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Approval.ProtoReflect.Descriptor instead.
 func (*Approval) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{93}
+	return file_api_sluice_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *Approval) GetWorkflow() string {
@@ -8767,7 +8956,7 @@ type Preview struct {
 
 func (x *Preview) Reset() {
 	*x = Preview{}
-	mi := &file_api_sluice_proto_msgTypes[94]
+	mi := &file_api_sluice_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8779,7 +8968,7 @@ func (x *Preview) String() string {
 func (*Preview) ProtoMessage() {}
 
 func (x *Preview) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[94]
+	mi := &file_api_sluice_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8792,7 +8981,7 @@ func (x *Preview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preview.ProtoReflect.Descriptor instead.
 func (*Preview) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{94}
+	return file_api_sluice_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *Preview) GetEffects() []*Effect {
@@ -8816,7 +9005,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_api_sluice_proto_msgTypes[95]
+	mi := &file_api_sluice_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8828,7 +9017,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[95]
+	mi := &file_api_sluice_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8841,7 +9030,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{95}
+	return file_api_sluice_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *Effect) GetTool() string {
@@ -8902,7 +9091,7 @@ type ApprovalDecision struct {
 
 func (x *ApprovalDecision) Reset() {
 	*x = ApprovalDecision{}
-	mi := &file_api_sluice_proto_msgTypes[96]
+	mi := &file_api_sluice_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8914,7 +9103,7 @@ func (x *ApprovalDecision) String() string {
 func (*ApprovalDecision) ProtoMessage() {}
 
 func (x *ApprovalDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[96]
+	mi := &file_api_sluice_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8927,7 +9116,7 @@ func (x *ApprovalDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalDecision.ProtoReflect.Descriptor instead.
 func (*ApprovalDecision) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{96}
+	return file_api_sluice_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *ApprovalDecision) GetWorkflow() string {
@@ -8981,7 +9170,7 @@ type JudgeResponse struct {
 
 func (x *JudgeResponse) Reset() {
 	*x = JudgeResponse{}
-	mi := &file_api_sluice_proto_msgTypes[97]
+	mi := &file_api_sluice_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8993,7 +9182,7 @@ func (x *JudgeResponse) String() string {
 func (*JudgeResponse) ProtoMessage() {}
 
 func (x *JudgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[97]
+	mi := &file_api_sluice_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9006,7 +9195,7 @@ func (x *JudgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeResponse.ProtoReflect.Descriptor instead.
 func (*JudgeResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{97}
+	return file_api_sluice_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *JudgeResponse) GetLate() bool {
@@ -9031,7 +9220,7 @@ type ListHistoryRequest struct {
 
 func (x *ListHistoryRequest) Reset() {
 	*x = ListHistoryRequest{}
-	mi := &file_api_sluice_proto_msgTypes[98]
+	mi := &file_api_sluice_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9043,7 +9232,7 @@ func (x *ListHistoryRequest) String() string {
 func (*ListHistoryRequest) ProtoMessage() {}
 
 func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[98]
+	mi := &file_api_sluice_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9056,7 +9245,7 @@ func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ListHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{98}
+	return file_api_sluice_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *ListHistoryRequest) GetPrefix() string {
@@ -9121,7 +9310,7 @@ type ListHistoryResponse struct {
 
 func (x *ListHistoryResponse) Reset() {
 	*x = ListHistoryResponse{}
-	mi := &file_api_sluice_proto_msgTypes[99]
+	mi := &file_api_sluice_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9133,7 +9322,7 @@ func (x *ListHistoryResponse) String() string {
 func (*ListHistoryResponse) ProtoMessage() {}
 
 func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[99]
+	mi := &file_api_sluice_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9146,7 +9335,7 @@ func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryResponse.ProtoReflect.Descriptor instead.
 func (*ListHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{99}
+	return file_api_sluice_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *ListHistoryResponse) GetFinished() []*Finished {
@@ -9193,7 +9382,7 @@ type Finished struct {
 
 func (x *Finished) Reset() {
 	*x = Finished{}
-	mi := &file_api_sluice_proto_msgTypes[100]
+	mi := &file_api_sluice_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9205,7 +9394,7 @@ func (x *Finished) String() string {
 func (*Finished) ProtoMessage() {}
 
 func (x *Finished) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[100]
+	mi := &file_api_sluice_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9218,7 +9407,7 @@ func (x *Finished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finished.ProtoReflect.Descriptor instead.
 func (*Finished) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{100}
+	return file_api_sluice_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *Finished) GetWorkflow() string {
@@ -9265,7 +9454,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_api_sluice_proto_msgTypes[101]
+	mi := &file_api_sluice_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9277,7 +9466,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[101]
+	mi := &file_api_sluice_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9290,7 +9479,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{101}
+	return file_api_sluice_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *GetHistoryRequest) GetWorkflow() string {
@@ -9318,7 +9507,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_api_sluice_proto_msgTypes[102]
+	mi := &file_api_sluice_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9330,7 +9519,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[102]
+	mi := &file_api_sluice_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9343,7 +9532,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{102}
+	return file_api_sluice_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *History) GetOutcome() *Outcome {
@@ -9414,7 +9603,7 @@ type HistoryRun struct {
 
 func (x *HistoryRun) Reset() {
 	*x = HistoryRun{}
-	mi := &file_api_sluice_proto_msgTypes[103]
+	mi := &file_api_sluice_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9426,7 +9615,7 @@ func (x *HistoryRun) String() string {
 func (*HistoryRun) ProtoMessage() {}
 
 func (x *HistoryRun) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[103]
+	mi := &file_api_sluice_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9439,7 +9628,7 @@ func (x *HistoryRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRun.ProtoReflect.Descriptor instead.
 func (*HistoryRun) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{103}
+	return file_api_sluice_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *HistoryRun) GetAttempt() uint32 {
@@ -9527,7 +9716,7 @@ type HistoryCall struct {
 
 func (x *HistoryCall) Reset() {
 	*x = HistoryCall{}
-	mi := &file_api_sluice_proto_msgTypes[104]
+	mi := &file_api_sluice_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9539,7 +9728,7 @@ func (x *HistoryCall) String() string {
 func (*HistoryCall) ProtoMessage() {}
 
 func (x *HistoryCall) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[104]
+	mi := &file_api_sluice_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9552,7 +9741,7 @@ func (x *HistoryCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryCall.ProtoReflect.Descriptor instead.
 func (*HistoryCall) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{104}
+	return file_api_sluice_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *HistoryCall) GetIndex() uint32 {
@@ -9618,7 +9807,7 @@ type HistoryStep struct {
 
 func (x *HistoryStep) Reset() {
 	*x = HistoryStep{}
-	mi := &file_api_sluice_proto_msgTypes[105]
+	mi := &file_api_sluice_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9630,7 +9819,7 @@ func (x *HistoryStep) String() string {
 func (*HistoryStep) ProtoMessage() {}
 
 func (x *HistoryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[105]
+	mi := &file_api_sluice_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9643,7 +9832,7 @@ func (x *HistoryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryStep.ProtoReflect.Descriptor instead.
 func (*HistoryStep) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{105}
+	return file_api_sluice_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *HistoryStep) GetName() string {
@@ -9710,7 +9899,7 @@ type HistoryDelivery struct {
 
 func (x *HistoryDelivery) Reset() {
 	*x = HistoryDelivery{}
-	mi := &file_api_sluice_proto_msgTypes[106]
+	mi := &file_api_sluice_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9722,7 +9911,7 @@ func (x *HistoryDelivery) String() string {
 func (*HistoryDelivery) ProtoMessage() {}
 
 func (x *HistoryDelivery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[106]
+	mi := &file_api_sluice_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9735,7 +9924,7 @@ func (x *HistoryDelivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryDelivery.ProtoReflect.Descriptor instead.
 func (*HistoryDelivery) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{106}
+	return file_api_sluice_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *HistoryDelivery) GetEffect() uint64 {
@@ -10275,7 +10464,20 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x16ListSubmissionsRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x121\n" +
-	"\x05state\x18\x03 \x01(\x0e2\x1b.sluice.v1.Submission.StateR\x05state\"R\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x1b.sluice.v1.Submission.StateR\x05state\"\x16\n" +
+	"\x14ListSchedulesRequest\"J\n" +
+	"\x15ListSchedulesResponse\x121\n" +
+	"\tschedules\x18\x01 \x03(\v2\x13.sluice.v1.ScheduleR\tschedules\"\xf1\x01\n" +
+	"\bSchedule\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04cron\x18\x02 \x01(\tR\x04cron\x12\x12\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\x12#\n" +
+	"\rworkflow_name\x18\x04 \x01(\tR\fworkflowName\x12\x17\n" +
+	"\anext_ms\x18\x05 \x01(\x03R\x06nextMs\x12#\n" +
+	"\rlast_workflow\x18\x06 \x01(\tR\flastWorkflow\x12\x12\n" +
+	"\x04runs\x18\a \x01(\x04R\x04runs\x12\x18\n" +
+	"\askipped\x18\b \x01(\x04R\askipped\x12\x18\n" +
+	"\aoffered\x18\t \x01(\bR\aoffered\"R\n" +
 	"\x17ListSubmissionsResponse\x127\n" +
 	"\vsubmissions\x18\x01 \x03(\v2\x15.sluice.v1.SubmissionR\vsubmissions\"\x8d\x04\n" +
 	"\x05Error\x12)\n" +
@@ -10745,8 +10947,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x05Steer\x12\x17.sluice.v1.SteerRequest\x1a\x15.sluice.v1.Submission\x12>\n" +
 	"\n" +
 	"GetOutcome\x12\x1c.sluice.v1.GetOutcomeRequest\x1a\x12.sluice.v1.Outcome\x12F\n" +
-	"\tListTools\x12\x1b.sluice.v1.ListToolsRequest\x1a\x1c.sluice.v1.ListToolsResponse2\xe9\n" +
-	"\n" +
+	"\tListTools\x12\x1b.sluice.v1.ListToolsRequest\x1a\x1c.sluice.v1.ListToolsResponse2\xbd\v\n" +
 	"\x05Admin\x12;\n" +
 	"\tGetStatus\x12\x1b.sluice.v1.GetStatusRequest\x1a\x11.sluice.v1.Status\x12A\n" +
 	"\vGetActivity\x12\x1d.sluice.v1.GetActivityRequest\x1a\x13.sluice.v1.Activity\x12A\n" +
@@ -10757,7 +10958,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\vListHistory\x12\x1d.sluice.v1.ListHistoryRequest\x1a\x1e.sluice.v1.ListHistoryResponse\x12>\n" +
 	"\n" +
 	"GetHistory\x12\x1c.sluice.v1.GetHistoryRequest\x1a\x12.sluice.v1.History\x12X\n" +
-	"\x0fListSubmissions\x12!.sluice.v1.ListSubmissionsRequest\x1a\".sluice.v1.ListSubmissionsResponse\x12I\n" +
+	"\x0fListSubmissions\x12!.sluice.v1.ListSubmissionsRequest\x1a\".sluice.v1.ListSubmissionsResponse\x12R\n" +
+	"\rListSchedules\x12\x1f.sluice.v1.ListSchedulesRequest\x1a .sluice.v1.ListSchedulesResponse\x12I\n" +
 	"\n" +
 	"ListParked\x12\x1c.sluice.v1.ListParkedRequest\x1a\x1d.sluice.v1.ListParkedResponse\x12C\n" +
 	"\bListOwed\x12\x1a.sluice.v1.ListOwedRequest\x1a\x1b.sluice.v1.ListOwedResponse\x12@\n" +
@@ -10785,7 +10987,7 @@ func file_api_sluice_proto_rawDescGZIP() []byte {
 }
 
 var file_api_sluice_proto_enumTypes = make([]protoimpl.EnumInfo, 16)
-var file_api_sluice_proto_msgTypes = make([]protoimpl.MessageInfo, 108)
+var file_api_sluice_proto_msgTypes = make([]protoimpl.MessageInfo, 111)
 var file_api_sluice_proto_goTypes = []any{
 	(Priority)(0),                   // 0: sluice.v1.Priority
 	(Return_Kind)(0),                // 1: sluice.v1.Return.Kind
@@ -10849,72 +11051,75 @@ var file_api_sluice_proto_goTypes = []any{
 	(*Release)(nil),                 // 59: sluice.v1.Release
 	(*Acknowledgement)(nil),         // 60: sluice.v1.Acknowledgement
 	(*ListSubmissionsRequest)(nil),  // 61: sluice.v1.ListSubmissionsRequest
-	(*ListSubmissionsResponse)(nil), // 62: sluice.v1.ListSubmissionsResponse
-	(*Error)(nil),                   // 63: sluice.v1.Error
-	(*ListToolsRequest)(nil),        // 64: sluice.v1.ListToolsRequest
-	(*ListToolsResponse)(nil),       // 65: sluice.v1.ListToolsResponse
-	(*Tool)(nil),                    // 66: sluice.v1.Tool
-	(*GetStatusRequest)(nil),        // 67: sluice.v1.GetStatusRequest
-	(*Status)(nil),                  // 68: sluice.v1.Status
-	(*PreparedTransaction)(nil),     // 69: sluice.v1.PreparedTransaction
-	(*Home)(nil),                    // 70: sluice.v1.Home
-	(*AddHomeRequest)(nil),          // 71: sluice.v1.AddHomeRequest
-	(*AddHomeResponse)(nil),         // 72: sluice.v1.AddHomeResponse
-	(*Replica)(nil),                 // 73: sluice.v1.Replica
-	(*ReplicaHealth)(nil),           // 74: sluice.v1.ReplicaHealth
-	(*UpgradeRequest)(nil),          // 75: sluice.v1.UpgradeRequest
-	(*UpgradeResponse)(nil),         // 76: sluice.v1.UpgradeResponse
-	(*Gateway)(nil),                 // 77: sluice.v1.Gateway
-	(*ServiceStatus)(nil),           // 78: sluice.v1.ServiceStatus
-	(*GetActivityRequest)(nil),      // 79: sluice.v1.GetActivityRequest
-	(*Activity)(nil),                // 80: sluice.v1.Activity
-	(*HotResource)(nil),             // 81: sluice.v1.HotResource
-	(*GetTimelineRequest)(nil),      // 82: sluice.v1.GetTimelineRequest
-	(*Timeline)(nil),                // 83: sluice.v1.Timeline
-	(*Event)(nil),                   // 84: sluice.v1.Event
-	(*ListLeasesRequest)(nil),       // 85: sluice.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),      // 86: sluice.v1.ListLeasesResponse
-	(*ListWorkflowsRequest)(nil),    // 87: sluice.v1.ListWorkflowsRequest
-	(*ListWorkflowsResponse)(nil),   // 88: sluice.v1.ListWorkflowsResponse
-	(*Workflow)(nil),                // 89: sluice.v1.Workflow
-	(*Wait)(nil),                    // 90: sluice.v1.Wait
-	(*ListOwedRequest)(nil),         // 91: sluice.v1.ListOwedRequest
-	(*ListOwedResponse)(nil),        // 92: sluice.v1.ListOwedResponse
-	(*Owed)(nil),                    // 93: sluice.v1.Owed
-	(*ListParkedRequest)(nil),       // 94: sluice.v1.ListParkedRequest
-	(*ListParkedResponse)(nil),      // 95: sluice.v1.ListParkedResponse
-	(*Parked)(nil),                  // 96: sluice.v1.Parked
-	(*ResolveRequest)(nil),          // 97: sluice.v1.ResolveRequest
-	(*ResolveResponse)(nil),         // 98: sluice.v1.ResolveResponse
-	(*GetConfigurationRequest)(nil), // 99: sluice.v1.GetConfigurationRequest
-	(*Configuration)(nil),           // 100: sluice.v1.Configuration
-	(*ForgetRequest)(nil),           // 101: sluice.v1.ForgetRequest
-	(*Revision)(nil),                // 102: sluice.v1.Revision
-	(*ConfigureRequest)(nil),        // 103: sluice.v1.ConfigureRequest
-	(*ListResolutionsRequest)(nil),  // 104: sluice.v1.ListResolutionsRequest
-	(*ListResolutionsResponse)(nil), // 105: sluice.v1.ListResolutionsResponse
-	(*Resolution)(nil),              // 106: sluice.v1.Resolution
-	(*ListApprovalsRequest)(nil),    // 107: sluice.v1.ListApprovalsRequest
-	(*ListApprovalsResponse)(nil),   // 108: sluice.v1.ListApprovalsResponse
-	(*Approval)(nil),                // 109: sluice.v1.Approval
-	(*Preview)(nil),                 // 110: sluice.v1.Preview
-	(*Effect)(nil),                  // 111: sluice.v1.Effect
-	(*ApprovalDecision)(nil),        // 112: sluice.v1.ApprovalDecision
-	(*JudgeResponse)(nil),           // 113: sluice.v1.JudgeResponse
-	(*ListHistoryRequest)(nil),      // 114: sluice.v1.ListHistoryRequest
-	(*ListHistoryResponse)(nil),     // 115: sluice.v1.ListHistoryResponse
-	(*Finished)(nil),                // 116: sluice.v1.Finished
-	(*GetHistoryRequest)(nil),       // 117: sluice.v1.GetHistoryRequest
-	(*History)(nil),                 // 118: sluice.v1.History
-	(*HistoryRun)(nil),              // 119: sluice.v1.HistoryRun
-	(*HistoryCall)(nil),             // 120: sluice.v1.HistoryCall
-	(*HistoryStep)(nil),             // 121: sluice.v1.HistoryStep
-	(*HistoryDelivery)(nil),         // 122: sluice.v1.HistoryDelivery
-	nil,                             // 123: sluice.v1.Welcome.ShortcutsEntry
+	(*ListSchedulesRequest)(nil),    // 62: sluice.v1.ListSchedulesRequest
+	(*ListSchedulesResponse)(nil),   // 63: sluice.v1.ListSchedulesResponse
+	(*Schedule)(nil),                // 64: sluice.v1.Schedule
+	(*ListSubmissionsResponse)(nil), // 65: sluice.v1.ListSubmissionsResponse
+	(*Error)(nil),                   // 66: sluice.v1.Error
+	(*ListToolsRequest)(nil),        // 67: sluice.v1.ListToolsRequest
+	(*ListToolsResponse)(nil),       // 68: sluice.v1.ListToolsResponse
+	(*Tool)(nil),                    // 69: sluice.v1.Tool
+	(*GetStatusRequest)(nil),        // 70: sluice.v1.GetStatusRequest
+	(*Status)(nil),                  // 71: sluice.v1.Status
+	(*PreparedTransaction)(nil),     // 72: sluice.v1.PreparedTransaction
+	(*Home)(nil),                    // 73: sluice.v1.Home
+	(*AddHomeRequest)(nil),          // 74: sluice.v1.AddHomeRequest
+	(*AddHomeResponse)(nil),         // 75: sluice.v1.AddHomeResponse
+	(*Replica)(nil),                 // 76: sluice.v1.Replica
+	(*ReplicaHealth)(nil),           // 77: sluice.v1.ReplicaHealth
+	(*UpgradeRequest)(nil),          // 78: sluice.v1.UpgradeRequest
+	(*UpgradeResponse)(nil),         // 79: sluice.v1.UpgradeResponse
+	(*Gateway)(nil),                 // 80: sluice.v1.Gateway
+	(*ServiceStatus)(nil),           // 81: sluice.v1.ServiceStatus
+	(*GetActivityRequest)(nil),      // 82: sluice.v1.GetActivityRequest
+	(*Activity)(nil),                // 83: sluice.v1.Activity
+	(*HotResource)(nil),             // 84: sluice.v1.HotResource
+	(*GetTimelineRequest)(nil),      // 85: sluice.v1.GetTimelineRequest
+	(*Timeline)(nil),                // 86: sluice.v1.Timeline
+	(*Event)(nil),                   // 87: sluice.v1.Event
+	(*ListLeasesRequest)(nil),       // 88: sluice.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),      // 89: sluice.v1.ListLeasesResponse
+	(*ListWorkflowsRequest)(nil),    // 90: sluice.v1.ListWorkflowsRequest
+	(*ListWorkflowsResponse)(nil),   // 91: sluice.v1.ListWorkflowsResponse
+	(*Workflow)(nil),                // 92: sluice.v1.Workflow
+	(*Wait)(nil),                    // 93: sluice.v1.Wait
+	(*ListOwedRequest)(nil),         // 94: sluice.v1.ListOwedRequest
+	(*ListOwedResponse)(nil),        // 95: sluice.v1.ListOwedResponse
+	(*Owed)(nil),                    // 96: sluice.v1.Owed
+	(*ListParkedRequest)(nil),       // 97: sluice.v1.ListParkedRequest
+	(*ListParkedResponse)(nil),      // 98: sluice.v1.ListParkedResponse
+	(*Parked)(nil),                  // 99: sluice.v1.Parked
+	(*ResolveRequest)(nil),          // 100: sluice.v1.ResolveRequest
+	(*ResolveResponse)(nil),         // 101: sluice.v1.ResolveResponse
+	(*GetConfigurationRequest)(nil), // 102: sluice.v1.GetConfigurationRequest
+	(*Configuration)(nil),           // 103: sluice.v1.Configuration
+	(*ForgetRequest)(nil),           // 104: sluice.v1.ForgetRequest
+	(*Revision)(nil),                // 105: sluice.v1.Revision
+	(*ConfigureRequest)(nil),        // 106: sluice.v1.ConfigureRequest
+	(*ListResolutionsRequest)(nil),  // 107: sluice.v1.ListResolutionsRequest
+	(*ListResolutionsResponse)(nil), // 108: sluice.v1.ListResolutionsResponse
+	(*Resolution)(nil),              // 109: sluice.v1.Resolution
+	(*ListApprovalsRequest)(nil),    // 110: sluice.v1.ListApprovalsRequest
+	(*ListApprovalsResponse)(nil),   // 111: sluice.v1.ListApprovalsResponse
+	(*Approval)(nil),                // 112: sluice.v1.Approval
+	(*Preview)(nil),                 // 113: sluice.v1.Preview
+	(*Effect)(nil),                  // 114: sluice.v1.Effect
+	(*ApprovalDecision)(nil),        // 115: sluice.v1.ApprovalDecision
+	(*JudgeResponse)(nil),           // 116: sluice.v1.JudgeResponse
+	(*ListHistoryRequest)(nil),      // 117: sluice.v1.ListHistoryRequest
+	(*ListHistoryResponse)(nil),     // 118: sluice.v1.ListHistoryResponse
+	(*Finished)(nil),                // 119: sluice.v1.Finished
+	(*GetHistoryRequest)(nil),       // 120: sluice.v1.GetHistoryRequest
+	(*History)(nil),                 // 121: sluice.v1.History
+	(*HistoryRun)(nil),              // 122: sluice.v1.HistoryRun
+	(*HistoryCall)(nil),             // 123: sluice.v1.HistoryCall
+	(*HistoryStep)(nil),             // 124: sluice.v1.HistoryStep
+	(*HistoryDelivery)(nil),         // 125: sluice.v1.HistoryDelivery
+	nil,                             // 126: sluice.v1.Welcome.ShortcutsEntry
 }
 var file_api_sluice_proto_depIdxs = []int32{
-	66,  // 0: sluice.v1.Welcome.tools:type_name -> sluice.v1.Tool
-	123, // 1: sluice.v1.Welcome.shortcuts:type_name -> sluice.v1.Welcome.ShortcutsEntry
+	69,  // 0: sluice.v1.Welcome.tools:type_name -> sluice.v1.Tool
+	126, // 1: sluice.v1.Welcome.shortcuts:type_name -> sluice.v1.Welcome.ShortcutsEntry
 	18,  // 2: sluice.v1.Shortcut.arguments:type_name -> sluice.v1.ArgumentRule
 	21,  // 3: sluice.v1.WorkRequest.requests:type_name -> sluice.v1.Request
 	22,  // 4: sluice.v1.WorkResponse.responses:type_name -> sluice.v1.Response
@@ -10941,7 +11146,7 @@ var file_api_sluice_proto_depIdxs = []int32{
 	50,  // 25: sluice.v1.Response.submission:type_name -> sluice.v1.Submission
 	55,  // 26: sluice.v1.Response.assignments:type_name -> sluice.v1.Assignments
 	60,  // 27: sluice.v1.Response.acknowledgement:type_name -> sluice.v1.Acknowledgement
-	63,  // 28: sluice.v1.Response.error:type_name -> sluice.v1.Error
+	66,  // 28: sluice.v1.Response.error:type_name -> sluice.v1.Error
 	47,  // 29: sluice.v1.Response.outcome:type_name -> sluice.v1.Outcome
 	16,  // 30: sluice.v1.Response.registered:type_name -> sluice.v1.Welcome
 	31,  // 31: sluice.v1.Response.returned:type_name -> sluice.v1.Returned
@@ -10956,21 +11161,21 @@ var file_api_sluice_proto_depIdxs = []int32{
 	38,  // 40: sluice.v1.CallResponse.answer:type_name -> sluice.v1.Answer
 	47,  // 41: sluice.v1.CallResponse.outcome:type_name -> sluice.v1.Outcome
 	2,   // 42: sluice.v1.Answer.kind:type_name -> sluice.v1.Answer.Kind
-	63,  // 43: sluice.v1.Answer.error:type_name -> sluice.v1.Error
+	66,  // 43: sluice.v1.Answer.error:type_name -> sluice.v1.Error
 	40,  // 44: sluice.v1.Answer.waits:type_name -> sluice.v1.ServiceWait
 	3,   // 45: sluice.v1.Answer.tool_kind:type_name -> sluice.v1.Answer.ToolKind
 	39,  // 46: sluice.v1.Answer.headroom:type_name -> sluice.v1.Headroom
 	36,  // 47: sluice.v1.CommitRequest.made:type_name -> sluice.v1.MadeCall
 	48,  // 48: sluice.v1.CommitRequest.submissions:type_name -> sluice.v1.SubmitRequest
-	121, // 49: sluice.v1.CommitRequest.steps:type_name -> sluice.v1.HistoryStep
-	66,  // 50: sluice.v1.CommitRequest.relied_on:type_name -> sluice.v1.Tool
+	124, // 49: sluice.v1.CommitRequest.steps:type_name -> sluice.v1.HistoryStep
+	69,  // 50: sluice.v1.CommitRequest.relied_on:type_name -> sluice.v1.Tool
 	47,  // 51: sluice.v1.CommitResponse.outcome:type_name -> sluice.v1.Outcome
 	43,  // 52: sluice.v1.CommitResponse.repair:type_name -> sluice.v1.Repair
 	38,  // 53: sluice.v1.Repair.answers:type_name -> sluice.v1.Answer
 	44,  // 54: sluice.v1.Repair.changes:type_name -> sluice.v1.Change
-	66,  // 55: sluice.v1.Repair.tools:type_name -> sluice.v1.Tool
+	69,  // 55: sluice.v1.Repair.tools:type_name -> sluice.v1.Tool
 	4,   // 56: sluice.v1.Outcome.state:type_name -> sluice.v1.Outcome.State
-	63,  // 57: sluice.v1.Outcome.error:type_name -> sluice.v1.Error
+	66,  // 57: sluice.v1.Outcome.error:type_name -> sluice.v1.Error
 	0,   // 58: sluice.v1.SubmitRequest.priority:type_name -> sluice.v1.Priority
 	5,   // 59: sluice.v1.Submission.state:type_name -> sluice.v1.Submission.State
 	47,  // 60: sluice.v1.Submission.outcome:type_name -> sluice.v1.Outcome
@@ -10984,117 +11189,120 @@ var file_api_sluice_proto_depIdxs = []int32{
 	7,   // 68: sluice.v1.Release.kind:type_name -> sluice.v1.Release.Kind
 	51,  // 69: sluice.v1.Release.question:type_name -> sluice.v1.Question
 	5,   // 70: sluice.v1.ListSubmissionsRequest.state:type_name -> sluice.v1.Submission.State
-	50,  // 71: sluice.v1.ListSubmissionsResponse.submissions:type_name -> sluice.v1.Submission
-	8,   // 72: sluice.v1.Error.code:type_name -> sluice.v1.Error.Code
-	66,  // 73: sluice.v1.ListToolsResponse.tools:type_name -> sluice.v1.Tool
-	78,  // 74: sluice.v1.Status.services:type_name -> sluice.v1.ServiceStatus
-	73,  // 75: sluice.v1.Status.replicas:type_name -> sluice.v1.Replica
-	77,  // 76: sluice.v1.Status.connected:type_name -> sluice.v1.Gateway
-	70,  // 77: sluice.v1.Status.homes:type_name -> sluice.v1.Home
-	69,  // 78: sluice.v1.Status.prepared:type_name -> sluice.v1.PreparedTransaction
-	73,  // 79: sluice.v1.Home.replicas:type_name -> sluice.v1.Replica
-	78,  // 80: sluice.v1.Home.services:type_name -> sluice.v1.ServiceStatus
-	9,   // 81: sluice.v1.Replica.state:type_name -> sluice.v1.Replica.State
-	74,  // 82: sluice.v1.Replica.health:type_name -> sluice.v1.ReplicaHealth
-	81,  // 83: sluice.v1.Activity.resources:type_name -> sluice.v1.HotResource
-	84,  // 84: sluice.v1.Timeline.events:type_name -> sluice.v1.Event
-	10,  // 85: sluice.v1.Event.kind:type_name -> sluice.v1.Event.Kind
-	24,  // 86: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
-	89,  // 87: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
-	90,  // 88: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
-	109, // 89: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
-	93,  // 90: sluice.v1.ListOwedResponse.owed:type_name -> sluice.v1.Owed
-	78,  // 91: sluice.v1.ListOwedResponse.services:type_name -> sluice.v1.ServiceStatus
-	11,  // 92: sluice.v1.Owed.state:type_name -> sluice.v1.Owed.State
-	96,  // 93: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
-	12,  // 94: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
-	102, // 95: sluice.v1.Configuration.history:type_name -> sluice.v1.Revision
-	26,  // 96: sluice.v1.Configuration.declarations:type_name -> sluice.v1.Declaration
-	106, // 97: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
-	12,  // 98: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
-	109, // 99: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
-	112, // 100: sluice.v1.ListApprovalsResponse.decisions:type_name -> sluice.v1.ApprovalDecision
-	110, // 101: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
-	111, // 102: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
-	13,  // 103: sluice.v1.ApprovalDecision.kind:type_name -> sluice.v1.ApprovalDecision.Kind
-	14,  // 104: sluice.v1.ListHistoryRequest.state:type_name -> sluice.v1.ListHistoryRequest.State
-	116, // 105: sluice.v1.ListHistoryResponse.finished:type_name -> sluice.v1.Finished
-	47,  // 106: sluice.v1.Finished.outcome:type_name -> sluice.v1.Outcome
-	47,  // 107: sluice.v1.History.outcome:type_name -> sluice.v1.Outcome
-	119, // 108: sluice.v1.History.runs:type_name -> sluice.v1.HistoryRun
-	122, // 109: sluice.v1.History.deliveries:type_name -> sluice.v1.HistoryDelivery
-	96,  // 110: sluice.v1.History.parked:type_name -> sluice.v1.Parked
-	106, // 111: sluice.v1.History.resolutions:type_name -> sluice.v1.Resolution
-	92,  // 112: sluice.v1.History.late:type_name -> sluice.v1.ListOwedResponse
-	120, // 113: sluice.v1.HistoryRun.calls:type_name -> sluice.v1.HistoryCall
-	121, // 114: sluice.v1.HistoryRun.steps:type_name -> sluice.v1.HistoryStep
-	120, // 115: sluice.v1.HistoryRun.changes:type_name -> sluice.v1.HistoryCall
-	47,  // 116: sluice.v1.HistoryRun.outcome:type_name -> sluice.v1.Outcome
-	2,   // 117: sluice.v1.HistoryCall.kind:type_name -> sluice.v1.Answer.Kind
-	63,  // 118: sluice.v1.HistoryCall.error:type_name -> sluice.v1.Error
-	15,  // 119: sluice.v1.HistoryDelivery.result:type_name -> sluice.v1.HistoryDelivery.Result
-	17,  // 120: sluice.v1.Welcome.ShortcutsEntry.value:type_name -> sluice.v1.Shortcut
-	32,  // 121: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
-	34,  // 122: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
-	41,  // 123: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
-	45,  // 124: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
-	48,  // 125: sluice.v1.Sluice.Submit:input_type -> sluice.v1.SubmitRequest
-	49,  // 126: sluice.v1.Sluice.GetSubmission:input_type -> sluice.v1.GetSubmissionRequest
-	52,  // 127: sluice.v1.Sluice.Steer:input_type -> sluice.v1.SteerRequest
-	46,  // 128: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
-	64,  // 129: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
-	67,  // 130: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
-	79,  // 131: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
-	82,  // 132: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
-	85,  // 133: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
-	87,  // 134: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
-	114, // 135: sluice.v1.Admin.ListHistory:input_type -> sluice.v1.ListHistoryRequest
-	117, // 136: sluice.v1.Admin.GetHistory:input_type -> sluice.v1.GetHistoryRequest
-	61,  // 137: sluice.v1.Admin.ListSubmissions:input_type -> sluice.v1.ListSubmissionsRequest
-	94,  // 138: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
-	91,  // 139: sluice.v1.Admin.ListOwed:input_type -> sluice.v1.ListOwedRequest
-	97,  // 140: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
-	104, // 141: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
-	107, // 142: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
-	112, // 143: sluice.v1.Admin.Judge:input_type -> sluice.v1.ApprovalDecision
-	99,  // 144: sluice.v1.Admin.GetConfiguration:input_type -> sluice.v1.GetConfigurationRequest
-	103, // 145: sluice.v1.Admin.Configure:input_type -> sluice.v1.ConfigureRequest
-	101, // 146: sluice.v1.Admin.Forget:input_type -> sluice.v1.ForgetRequest
-	71,  // 147: sluice.v1.Admin.AddHome:input_type -> sluice.v1.AddHomeRequest
-	75,  // 148: sluice.v1.Admin.Upgrade:input_type -> sluice.v1.UpgradeRequest
-	33,  // 149: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
-	37,  // 150: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
-	42,  // 151: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
-	47,  // 152: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
-	50,  // 153: sluice.v1.Sluice.Submit:output_type -> sluice.v1.Submission
-	50,  // 154: sluice.v1.Sluice.GetSubmission:output_type -> sluice.v1.Submission
-	50,  // 155: sluice.v1.Sluice.Steer:output_type -> sluice.v1.Submission
-	47,  // 156: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
-	65,  // 157: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
-	68,  // 158: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
-	80,  // 159: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
-	83,  // 160: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
-	86,  // 161: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
-	88,  // 162: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
-	115, // 163: sluice.v1.Admin.ListHistory:output_type -> sluice.v1.ListHistoryResponse
-	118, // 164: sluice.v1.Admin.GetHistory:output_type -> sluice.v1.History
-	62,  // 165: sluice.v1.Admin.ListSubmissions:output_type -> sluice.v1.ListSubmissionsResponse
-	95,  // 166: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
-	92,  // 167: sluice.v1.Admin.ListOwed:output_type -> sluice.v1.ListOwedResponse
-	98,  // 168: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
-	105, // 169: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
-	108, // 170: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
-	113, // 171: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
-	100, // 172: sluice.v1.Admin.GetConfiguration:output_type -> sluice.v1.Configuration
-	100, // 173: sluice.v1.Admin.Configure:output_type -> sluice.v1.Configuration
-	100, // 174: sluice.v1.Admin.Forget:output_type -> sluice.v1.Configuration
-	72,  // 175: sluice.v1.Admin.AddHome:output_type -> sluice.v1.AddHomeResponse
-	76,  // 176: sluice.v1.Admin.Upgrade:output_type -> sluice.v1.UpgradeResponse
-	149, // [149:177] is the sub-list for method output_type
-	121, // [121:149] is the sub-list for method input_type
-	121, // [121:121] is the sub-list for extension type_name
-	121, // [121:121] is the sub-list for extension extendee
-	0,   // [0:121] is the sub-list for field type_name
+	64,  // 71: sluice.v1.ListSchedulesResponse.schedules:type_name -> sluice.v1.Schedule
+	50,  // 72: sluice.v1.ListSubmissionsResponse.submissions:type_name -> sluice.v1.Submission
+	8,   // 73: sluice.v1.Error.code:type_name -> sluice.v1.Error.Code
+	69,  // 74: sluice.v1.ListToolsResponse.tools:type_name -> sluice.v1.Tool
+	81,  // 75: sluice.v1.Status.services:type_name -> sluice.v1.ServiceStatus
+	76,  // 76: sluice.v1.Status.replicas:type_name -> sluice.v1.Replica
+	80,  // 77: sluice.v1.Status.connected:type_name -> sluice.v1.Gateway
+	73,  // 78: sluice.v1.Status.homes:type_name -> sluice.v1.Home
+	72,  // 79: sluice.v1.Status.prepared:type_name -> sluice.v1.PreparedTransaction
+	76,  // 80: sluice.v1.Home.replicas:type_name -> sluice.v1.Replica
+	81,  // 81: sluice.v1.Home.services:type_name -> sluice.v1.ServiceStatus
+	9,   // 82: sluice.v1.Replica.state:type_name -> sluice.v1.Replica.State
+	77,  // 83: sluice.v1.Replica.health:type_name -> sluice.v1.ReplicaHealth
+	84,  // 84: sluice.v1.Activity.resources:type_name -> sluice.v1.HotResource
+	87,  // 85: sluice.v1.Timeline.events:type_name -> sluice.v1.Event
+	10,  // 86: sluice.v1.Event.kind:type_name -> sluice.v1.Event.Kind
+	24,  // 87: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
+	92,  // 88: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
+	93,  // 89: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
+	112, // 90: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
+	96,  // 91: sluice.v1.ListOwedResponse.owed:type_name -> sluice.v1.Owed
+	81,  // 92: sluice.v1.ListOwedResponse.services:type_name -> sluice.v1.ServiceStatus
+	11,  // 93: sluice.v1.Owed.state:type_name -> sluice.v1.Owed.State
+	99,  // 94: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
+	12,  // 95: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
+	105, // 96: sluice.v1.Configuration.history:type_name -> sluice.v1.Revision
+	26,  // 97: sluice.v1.Configuration.declarations:type_name -> sluice.v1.Declaration
+	109, // 98: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
+	12,  // 99: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
+	112, // 100: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
+	115, // 101: sluice.v1.ListApprovalsResponse.decisions:type_name -> sluice.v1.ApprovalDecision
+	113, // 102: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
+	114, // 103: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
+	13,  // 104: sluice.v1.ApprovalDecision.kind:type_name -> sluice.v1.ApprovalDecision.Kind
+	14,  // 105: sluice.v1.ListHistoryRequest.state:type_name -> sluice.v1.ListHistoryRequest.State
+	119, // 106: sluice.v1.ListHistoryResponse.finished:type_name -> sluice.v1.Finished
+	47,  // 107: sluice.v1.Finished.outcome:type_name -> sluice.v1.Outcome
+	47,  // 108: sluice.v1.History.outcome:type_name -> sluice.v1.Outcome
+	122, // 109: sluice.v1.History.runs:type_name -> sluice.v1.HistoryRun
+	125, // 110: sluice.v1.History.deliveries:type_name -> sluice.v1.HistoryDelivery
+	99,  // 111: sluice.v1.History.parked:type_name -> sluice.v1.Parked
+	109, // 112: sluice.v1.History.resolutions:type_name -> sluice.v1.Resolution
+	95,  // 113: sluice.v1.History.late:type_name -> sluice.v1.ListOwedResponse
+	123, // 114: sluice.v1.HistoryRun.calls:type_name -> sluice.v1.HistoryCall
+	124, // 115: sluice.v1.HistoryRun.steps:type_name -> sluice.v1.HistoryStep
+	123, // 116: sluice.v1.HistoryRun.changes:type_name -> sluice.v1.HistoryCall
+	47,  // 117: sluice.v1.HistoryRun.outcome:type_name -> sluice.v1.Outcome
+	2,   // 118: sluice.v1.HistoryCall.kind:type_name -> sluice.v1.Answer.Kind
+	66,  // 119: sluice.v1.HistoryCall.error:type_name -> sluice.v1.Error
+	15,  // 120: sluice.v1.HistoryDelivery.result:type_name -> sluice.v1.HistoryDelivery.Result
+	17,  // 121: sluice.v1.Welcome.ShortcutsEntry.value:type_name -> sluice.v1.Shortcut
+	32,  // 122: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
+	34,  // 123: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
+	41,  // 124: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
+	45,  // 125: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
+	48,  // 126: sluice.v1.Sluice.Submit:input_type -> sluice.v1.SubmitRequest
+	49,  // 127: sluice.v1.Sluice.GetSubmission:input_type -> sluice.v1.GetSubmissionRequest
+	52,  // 128: sluice.v1.Sluice.Steer:input_type -> sluice.v1.SteerRequest
+	46,  // 129: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
+	67,  // 130: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
+	70,  // 131: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
+	82,  // 132: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
+	85,  // 133: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
+	88,  // 134: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
+	90,  // 135: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
+	117, // 136: sluice.v1.Admin.ListHistory:input_type -> sluice.v1.ListHistoryRequest
+	120, // 137: sluice.v1.Admin.GetHistory:input_type -> sluice.v1.GetHistoryRequest
+	61,  // 138: sluice.v1.Admin.ListSubmissions:input_type -> sluice.v1.ListSubmissionsRequest
+	62,  // 139: sluice.v1.Admin.ListSchedules:input_type -> sluice.v1.ListSchedulesRequest
+	97,  // 140: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
+	94,  // 141: sluice.v1.Admin.ListOwed:input_type -> sluice.v1.ListOwedRequest
+	100, // 142: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
+	107, // 143: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
+	110, // 144: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
+	115, // 145: sluice.v1.Admin.Judge:input_type -> sluice.v1.ApprovalDecision
+	102, // 146: sluice.v1.Admin.GetConfiguration:input_type -> sluice.v1.GetConfigurationRequest
+	106, // 147: sluice.v1.Admin.Configure:input_type -> sluice.v1.ConfigureRequest
+	104, // 148: sluice.v1.Admin.Forget:input_type -> sluice.v1.ForgetRequest
+	74,  // 149: sluice.v1.Admin.AddHome:input_type -> sluice.v1.AddHomeRequest
+	78,  // 150: sluice.v1.Admin.Upgrade:input_type -> sluice.v1.UpgradeRequest
+	33,  // 151: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
+	37,  // 152: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
+	42,  // 153: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
+	47,  // 154: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
+	50,  // 155: sluice.v1.Sluice.Submit:output_type -> sluice.v1.Submission
+	50,  // 156: sluice.v1.Sluice.GetSubmission:output_type -> sluice.v1.Submission
+	50,  // 157: sluice.v1.Sluice.Steer:output_type -> sluice.v1.Submission
+	47,  // 158: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
+	68,  // 159: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
+	71,  // 160: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
+	83,  // 161: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
+	86,  // 162: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
+	89,  // 163: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
+	91,  // 164: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
+	118, // 165: sluice.v1.Admin.ListHistory:output_type -> sluice.v1.ListHistoryResponse
+	121, // 166: sluice.v1.Admin.GetHistory:output_type -> sluice.v1.History
+	65,  // 167: sluice.v1.Admin.ListSubmissions:output_type -> sluice.v1.ListSubmissionsResponse
+	63,  // 168: sluice.v1.Admin.ListSchedules:output_type -> sluice.v1.ListSchedulesResponse
+	98,  // 169: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
+	95,  // 170: sluice.v1.Admin.ListOwed:output_type -> sluice.v1.ListOwedResponse
+	101, // 171: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
+	108, // 172: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
+	111, // 173: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
+	116, // 174: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
+	103, // 175: sluice.v1.Admin.GetConfiguration:output_type -> sluice.v1.Configuration
+	103, // 176: sluice.v1.Admin.Configure:output_type -> sluice.v1.Configuration
+	103, // 177: sluice.v1.Admin.Forget:output_type -> sluice.v1.Configuration
+	75,  // 178: sluice.v1.Admin.AddHome:output_type -> sluice.v1.AddHomeResponse
+	79,  // 179: sluice.v1.Admin.Upgrade:output_type -> sluice.v1.UpgradeResponse
+	151, // [151:180] is the sub-list for method output_type
+	122, // [122:151] is the sub-list for method input_type
+	122, // [122:122] is the sub-list for extension type_name
+	122, // [122:122] is the sub-list for extension extendee
+	0,   // [0:122] is the sub-list for field type_name
 }
 
 func init() { file_api_sluice_proto_init() }
@@ -11144,14 +11352,14 @@ func file_api_sluice_proto_init() {
 	file_api_sluice_proto_msgTypes[25].OneofWrappers = []any{}
 	file_api_sluice_proto_msgTypes[31].OneofWrappers = []any{}
 	file_api_sluice_proto_msgTypes[40].OneofWrappers = []any{}
-	file_api_sluice_proto_msgTypes[47].OneofWrappers = []any{}
+	file_api_sluice_proto_msgTypes[50].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_sluice_proto_rawDesc), len(file_api_sluice_proto_rawDesc)),
 			NumEnums:      16,
-			NumMessages:   108,
+			NumMessages:   111,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

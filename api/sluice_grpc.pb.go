@@ -469,6 +469,7 @@ const (
 	Admin_ListHistory_FullMethodName      = "/sluice.v1.Admin/ListHistory"
 	Admin_GetHistory_FullMethodName       = "/sluice.v1.Admin/GetHistory"
 	Admin_ListSubmissions_FullMethodName  = "/sluice.v1.Admin/ListSubmissions"
+	Admin_ListSchedules_FullMethodName    = "/sluice.v1.Admin/ListSchedules"
 	Admin_ListParked_FullMethodName       = "/sluice.v1.Admin/ListParked"
 	Admin_ListOwed_FullMethodName         = "/sluice.v1.Admin/ListOwed"
 	Admin_Resolve_FullMethodName          = "/sluice.v1.Admin/Resolve"
@@ -498,6 +499,7 @@ type AdminClient interface {
 	// GetHistory shows what one workflow did, as far as its details were recorded.
 	GetHistory(ctx context.Context, in *GetHistoryRequest, opts ...grpc.CallOption) (*History, error)
 	ListSubmissions(ctx context.Context, in *ListSubmissionsRequest, opts ...grpc.CallOption) (*ListSubmissionsResponse, error)
+	ListSchedules(ctx context.Context, in *ListSchedulesRequest, opts ...grpc.CallOption) (*ListSchedulesResponse, error)
 	ListParked(ctx context.Context, in *ListParkedRequest, opts ...grpc.CallOption) (*ListParkedResponse, error)
 	// ListOwed says why a workflow's effects are late.
 	ListOwed(ctx context.Context, in *ListOwedRequest, opts ...grpc.CallOption) (*ListOwedResponse, error)
@@ -597,6 +599,16 @@ func (c *adminClient) ListSubmissions(ctx context.Context, in *ListSubmissionsRe
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListSubmissionsResponse)
 	err := c.cc.Invoke(ctx, Admin_ListSubmissions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) ListSchedules(ctx context.Context, in *ListSchedulesRequest, opts ...grpc.CallOption) (*ListSchedulesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListSchedulesResponse)
+	err := c.cc.Invoke(ctx, Admin_ListSchedules_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -729,6 +741,7 @@ type AdminServer interface {
 	// GetHistory shows what one workflow did, as far as its details were recorded.
 	GetHistory(context.Context, *GetHistoryRequest) (*History, error)
 	ListSubmissions(context.Context, *ListSubmissionsRequest) (*ListSubmissionsResponse, error)
+	ListSchedules(context.Context, *ListSchedulesRequest) (*ListSchedulesResponse, error)
 	ListParked(context.Context, *ListParkedRequest) (*ListParkedResponse, error)
 	// ListOwed says why a workflow's effects are late.
 	ListOwed(context.Context, *ListOwedRequest) (*ListOwedResponse, error)
@@ -777,6 +790,9 @@ func (UnimplementedAdminServer) GetHistory(context.Context, *GetHistoryRequest) 
 }
 func (UnimplementedAdminServer) ListSubmissions(context.Context, *ListSubmissionsRequest) (*ListSubmissionsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListSubmissions not implemented")
+}
+func (UnimplementedAdminServer) ListSchedules(context.Context, *ListSchedulesRequest) (*ListSchedulesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListSchedules not implemented")
 }
 func (UnimplementedAdminServer) ListParked(context.Context, *ListParkedRequest) (*ListParkedResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListParked not implemented")
@@ -972,6 +988,24 @@ func _Admin_ListSubmissions_Handler(srv interface{}, ctx context.Context, dec fu
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).ListSubmissions(ctx, req.(*ListSubmissionsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_ListSchedules_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListSchedulesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ListSchedules(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ListSchedules_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ListSchedules(ctx, req.(*ListSchedulesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1212,6 +1246,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListSubmissions",
 			Handler:    _Admin_ListSubmissions_Handler,
+		},
+		{
+			MethodName: "ListSchedules",
+			Handler:    _Admin_ListSchedules_Handler,
 		},
 		{
 			MethodName: "ListParked",

@@ -48,6 +48,7 @@ func tokenCommand() *cobra.Command {
 	}
 	cmd.Flags().StringSliceVar(&caller.Tools, "tools", nil, "the tools that a worker may call; * stands for any text")
 	cmd.Flags().StringSliceVar(&caller.Offers, "offers", nil, "the functions that a worker may declare and run, likewise")
+	cmd.Flags().BoolVar(&caller.HighPriority, "high-priority", false, "let a worker submit workflows with the priority high")
 	cmd.Flags().StringSliceVar(&caller.Resources, "resources", nil, "the first segments of the resources that those functions may name; any by default")
 	cmd.Flags().IntVar(&caller.MaxOpen, "max-open", 50_000, "how many workflows a worker may have open on each gateway")
 	cmd.Flags().IntVar(&caller.MaxStreams, "max-streams", 5000, "how many SDK clients may use a worker's token on each gateway")

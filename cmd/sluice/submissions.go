@@ -48,13 +48,22 @@ func submissionsCommand() *cobra.Command {
 	return cmd
 }
 
+func schedulesCommand() *cobra.Command {
+	return adminCommand("schedules", "List the configuration's schedules, with the last and the next run of each", 0,
+		func(ctx context.Context, o *admin.Operator, _ []string) error { return o.Schedules(ctx) })
+}
+
 func submitCommand() *cobra.Command {
-	var id string
+	var id, key, priority string
 	var delay time.Duration
 	var cmd *cobra.Command
 	cmd = adminCommand("add NAME JSON", "Submit a workflow with its input", 2,
 		func(ctx context.Context, o *admin.Operator, args []string) error {
 			r := &api.SubmitRequest{Workflow: cmp.Or(id, args[0]+"/"+rand.Text()), Name: args[0], InputJson: args[1], DelayMs: delay.Milliseconds()}
+			r.Key, r.Priority = key, api.Priority(api.Priority_value[strings.ToUpper(priority)])
+			if r.Priority == 0 {
+				return fmt.Errorf("--priority must be high, normal or low, and not %q", priority)
+			}
 			err := o.Submit(ctx, r)
 			if err != nil && id == "" { // a second run would draw another id
 				fmt.Fprintf(cmd.ErrOrStderr(), "To try again with no risk of submitting it twice, add --id %q\n", r.Workflow)
@@ -62,6 +71,8 @@ func submitCommand() *cobra.Command {
 			return err
 		})
 	cmd.Flags().StringVar(&id, "id", "", "the workflow's id; a random one by default")
+	cmd.Flags().StringVar(&key, "key", "", "whose work it is, such as a customer's id; keys take turns")
+	cmd.Flags().StringVar(&priority, "priority", "normal", "high, normal or low")
 	cmd.Flags().DurationVar(&delay, "delay", 0, "how long from now it may start")
 	return cmd
 }

@@ -33,6 +33,9 @@ type Catalog struct {
 	Records  map[string]*Records
 	Tools    map[string]*Tool
 
+	Workflows []*wire.WorkflowLimits // by name
+	Schedules map[string]*Schedule
+
 	newKeys       []string          // see CheckKnownAt
 	unstatedTerms map[string]uint64 // by route: see digestTermsOf
 }
@@ -283,6 +286,8 @@ func (c *Catalog) Settings() *wire.Settings {
 		MaxApprovals:    uint32(c.Runtime.MaxApprovals),
 		Routes:          c.routes(),
 		Embedded:        c.embeddedCollections(),
+		Workflows:       c.workflowLimits(),
+		Schedules:       c.describeSchedules(),
 	}
 	for _, records := range inOrder(c.Records) {
 		if records.SoleWriter {

@@ -19,6 +19,11 @@ func (c *Catalog) CheckKnownAt(level uint32) error {
 
 // findNewKeys lists the keys that level 3 lacks.
 func (c *Catalog) findNewKeys(file *table) {
+	for _, key := range []string{"workflows", "schedules"} {
+		if file.has(key) {
+			c.newKeys = append(c.newKeys, key)
+		}
+	}
 	file.each("services", func(name string, t *table) {
 		for _, key := range []string{"rate", "throttled", "key_format", "in_doubt"} {
 			if t.has(key) {

@@ -62,6 +62,8 @@ func ParseWith(name string, data []byte, declarations []*api.Declaration) (_ *Ca
 	c.parseTools(file)
 	c.addDocumentTools(file)
 	c.checkRateKeys(file)
+	c.parseWorkflows(file.table("workflows"))
+	c.parseSchedules(file)
 	file.finish()
 	if len(mistakes) > 0 {
 		return nil, errors.New(name + ": " + strings.Join(mistakes, "\n"+name+": "))

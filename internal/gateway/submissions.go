@@ -23,6 +23,7 @@ const (
 	maxDelayMs      = 100 * 365 * 24 * 3600 * 1000
 	maxAtMs         = 253402300799999
 	maxReleaseBytes = 4000
+	maxKeyBytes     = 256
 	maxOfferedNames = 1024
 	maxBranches     = 128 // as in the log
 	// watchAgainAfter is the wait of a watcher that others have crowded out.
@@ -48,6 +49,12 @@ func (g *Gateway) prepare(r *api.SubmitRequest) (*wire.Submit, *api.Error) {
 	}
 	if r.DelayMs < 0 || r.DelayMs > maxDelayMs {
 		return nil, api.Errorf(api.Error_INVALID, "delay_ms must be from 0 to a hundred years")
+	}
+	if len(r.Key) > maxKeyBytes {
+		return nil, api.Errorf(api.Error_INVALID, "key may have %d bytes at most", maxKeyBytes)
+	}
+	if api.Priority_name[int32(r.Priority)] == "" {
+		return nil, api.Errorf(api.Error_INVALID, "priority must be HIGH, NORMAL or LOW")
 	}
 	if r.AtMs > maxAtMs {
 		return nil, api.Errorf(api.Error_INVALID, "at_ms is after the year 9999: give a Unix time in milliseconds")
@@ -81,6 +88,8 @@ func (t *Attempt) takeSubmissions(requests []*api.SubmitRequest) *api.Error {
 			return err
 		case ids[r.Workflow]:
 			return api.Errorf(api.Error_ID_REUSED, "workflow id %q is used twice in one run", r.Workflow)
+		case strings.Contains(r.Key, placeholder.Marker):
+			return api.Errorf(api.Error_INVALID, "the key of %s has a placeholder, which is filled in only for held calls", r.Name)
 		case strings.Contains(r.InputJson, placeholder.Marker):
 			return api.Errorf(api.Error_INVALID, "the input of %s has a placeholder, which is filled in only for held calls", r.Name)
 		}

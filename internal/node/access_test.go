@@ -112,7 +112,7 @@ func heartbeat(lease uint64) *api.Request {
 
 func TestEachRoleMayCallItsOwnMethodsAndNoOthers(t *testing.T) {
 	as := guarded(t)
-	view := []string{"ListTools", "GetOutcome", "GetStatus", "ListLeases", "ListWorkflows", "ListParked", "ListOwed", "ListResolutions", "ListApprovals", "GetActivity", "GetTimeline", "GetConfiguration", "GetSubmission", "ListSubmissions", "ListHistory", "GetHistory"}
+	view := []string{"ListTools", "GetOutcome", "GetStatus", "ListLeases", "ListWorkflows", "ListParked", "ListOwed", "ListResolutions", "ListApprovals", "GetActivity", "GetTimeline", "GetConfiguration", "GetSubmission", "ListSubmissions", "ListHistory", "GetHistory", "ListSchedules"}
 	for holder, allowed := range map[string][]string{
 		"nobody": nil, "guesser": nil, "viewer": view, "operator": slices.Concat(view, []string{"Abort", "Resolve", "Judge", "Configure", "Forget", "AddHome", "Upgrade", "Steer"}),
 		"ann": {"Work", "Begin", "Call", "Commit", "Abort", "GetOutcome", "ListTools", "Submit", "GetSubmission", "Steer"},

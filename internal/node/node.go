@@ -161,6 +161,7 @@ func RunGateway(stop context.Context, config GatewayConfig) error {
 		slog.Error("a database lacks commits that it had confirmed; `sluice parked` lists those that are not resolved", "service", database, "commits", lost)
 	})
 	go g.FollowWrites(ctx, relay.SystemClock{})
+	go g.FollowSchedules(ctx)
 	go func() { fail(g.FollowConfiguration(ctx, watch.Recorder.Use)) }()
 	err = apiserver.Serve(serving, g, sched, auth.ForClients(listener, config.TLS), config.Config, watch)
 	if cause := context.Cause(serving); errors.Is(cause, gateway.ErrConfiguration) {

@@ -103,8 +103,9 @@ func (m *Machine) commit(t *attempts.Attempt, gateway uint64, seal *wire.Seal, d
 	}
 	m.claims.ReleaseAdvisory(t, seal)
 	m.log.Committed++
+	children := m.submissions.Inherit(t.Id.Workflow, seal.Submissions)
 	m.remember(t, outcome, seal.Tools)
-	for _, submit := range seal.Submissions {
+	for _, submit := range children {
 		m.submissions.Add(submit)
 	}
 	var room [2]*attempts.Attempt

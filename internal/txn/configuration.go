@@ -94,6 +94,8 @@ func (m *Machine) install(row *wire.Configuration, text string, settings *wire.S
 	wire.RequireLevel(settings.Level)
 	m.log.Settings = settings
 	m.embedded.TakeSettings()
+	m.submissions.TakeSettings()
+	m.schedules.TakeSettings()
 	m.dispatch.ShareSettings()
 }
 

@@ -19,6 +19,7 @@ import (
 	"sluice/internal/txn/overflow"
 	"sluice/internal/txn/rates"
 	"sluice/internal/txn/resources"
+	"sluice/internal/txn/schedules"
 	"sluice/internal/txn/submissions"
 	"sluice/internal/txn/table"
 	"sluice/internal/txn/traces"
@@ -47,6 +48,7 @@ type Machine struct {
 	tail         *losses.Tail
 	losses       *losses.Table
 	submissions  *submissions.Table
+	schedules    *schedules.Table
 
 	configurations *table.Table[uint64, wire.Configuration, *wire.Configuration] // has one row
 	undoCounts     *table.Table[string, wire.UndoCountRow, *wire.UndoCountRow]   // by undoCountKey
@@ -93,6 +95,7 @@ func Load(store table.Store) *Machine {
 	m.rates, m.lastErrors = rates.Load(set), lastErrors{}
 	m.leases, m.outdated = leases.Load(set, m.log), outdatedLeases{}
 	m.submissions = submissions.Load(set, m.log, owner{m})
+	m.schedules = schedules.Load(set, m.log)
 	m.waitingLists = waitinglists.Load(set, m.log, m.noteRefusal)
 	m.overflow = overflow.Load(set, m.log, owner{m})
 	m.embedded = embedded.Load(set, m.log)
@@ -161,6 +164,9 @@ func (m *Machine) execute(gateway uint64, command *wire.Command) *wire.Reply {
 		return m.join(gateway, body.Join)
 	case *wire.Command_Configure:
 		return m.configure(gateway+command.Id, body.Configure)
+	case *wire.Command_Tick:
+		m.tick(body.Tick)
+		return m.blank()
 	case *wire.Command_Declare:
 		return m.declare(body.Declare)
 	case *wire.Command_Forward:

@@ -85,6 +85,7 @@ func (m *Machine) Recover(certain uint64, takenMs, nowMs int64) {
 	m.resources.CacheUnused()
 	m.resources.ForgetAll()
 	m.log.ClockUs += skippedUs
+	m.schedules.Restored()
 	m.passTime()
 	m.dispatch.Restored(loss)
 }

@@ -56,6 +56,8 @@ func (m *Machine) Query(q *wire.Query) *wire.Reply {
 		r.Position = m.intents.Grant(body.LaneGrant)
 	case *wire.Query_Audit:
 		r.Audit = m.tail.Audit(body.Audit)
+	case *wire.Query_DueSchedules:
+		r.DueSchedules, r.ConfigurationVersion = m.schedules.Due(), m.configurationVersion()
 	case *wire.Query_Pull:
 		r = m.dispatch.Pull(body.Pull)
 	case *wire.Query_HasReached:

@@ -37,6 +37,8 @@ func (m *Machine) show(q *wire.Query) *wire.Reply {
 		r.Owed = m.listOwed(body.OwedTo)
 	case *wire.Query_Submissions:
 		r.Submissions = m.submissions.List(body.Submissions)
+	case *wire.Query_Schedules:
+		r.Schedules = m.listSchedules()
 	case *wire.Query_Resolutions:
 		r.Resolutions = m.listResolutions(body.Resolutions.Limit)
 	case *wire.Query_Approvals:

@@ -30,6 +30,7 @@ func stepKey(name string) []byte { return fmt.Appendf(nil, "%-16s", name) }
 func (w *world) submission(id string, a arguments) *wire.Submit {
 	r := &api.SubmitRequest{Workflow: id, Name: cmp.Or(a.named["name"], "job"), DelayMs: w.duration(a.named["delay"]).Milliseconds()}
 	r.AtMs = w.duration(a.named["at"]).Milliseconds()
+	r.Key, r.Priority = a.named["key"], api.Priority(api.Priority_value[a.named["priority"]])
 	if since, given := a.named["first-tried"]; given {
 		r.FirstTriedMs = w.duration(since).Milliseconds()
 	}
@@ -55,6 +56,15 @@ func (w *world) stepSubmission(verb string, a arguments) bool {
 			}
 		}
 		return true
+	case "concurrency":
+		w.settings.Workflows = []*wire.WorkflowLimits{{Name: "job", Concurrency: uint32(w.number(a.words[0]))}}
+		w.reconfigure()
+		return true
+	case "keys":
+		for _, s := range w.query(&wire.Query{Body: &wire.Query_Submissions{Submissions: &api.ListSubmissionsRequest{}}}).Submissions {
+			w.printf("%s has the key %q and the priority %s", s.Workflow, s.Key, cmp.Or(s.Priority, api.Priority_NORMAL))
+		}
+		return true
 	case "record":
 		steps := []*api.RecordedStep{{Key: stepKey(a.words[1]), ResultJson: a.words[2]}}
 		command.Body = &wire.Command_RecordSteps{RecordSteps: &api.RecordSteps{Workflow: a.words[0], Grant: w.taker(a.named["by"]).grants[a.words[0]], Steps: steps}}
@@ -71,7 +81,7 @@ func (w *world) stepSubmission(verb string, a arguments) bool {
 			Key: stepKey(a.named["question"]), AnswerJson: a.named["with"], Reason: "cancelled",
 		}}
 	default:
-		return false
+		return w.stepSchedule(verb, a)
 	}
 	w.log(1, command, func(r *wire.Reply) { w.showSubmission(verb+" "+a.words[0], r) })
 	return true

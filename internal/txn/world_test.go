@@ -48,6 +48,7 @@ type world struct {
 	flows    map[string]*flow
 	workers  map[string]uint64 // their leases
 	takers   map[string]*taker
+	ticks    map[string][]*wire.Tick // that each gateway has worked out
 
 	effects []*effect // e1, e2, ...
 	service map[string]*stored

@@ -21,6 +21,9 @@ func (c *caller) own(r *api.SubmitRequest) error {
 	if !c.Permits(r.Name) {
 		return api.Errorf(api.Error_NOT_FOUND, "there is no workflow named %.100q that this caller may submit", r.Name)
 	}
+	if r.Priority == api.Priority_HIGH && !c.MayUseHighPriority() {
+		return api.Errorf(api.Error_INVALID, "token %s may not submit with the priority high: give it high_priority = true in the file of tokens", c.Name)
+	}
 	r.Workflow, r.Name = c.Workflow(r.Workflow), c.Workflow(r.Name)
 	return nil
 }
@@ -81,6 +84,11 @@ func afterCommit(ctx context.Context, steer func() (*api.Submission, error)) (*a
 func (a admin) ListSubmissions(ctx context.Context, r *api.ListSubmissionsRequest) (*api.ListSubmissionsResponse, error) {
 	reply, err := a.gateway.Confirm(ctx, &wire.Query{Body: &wire.Query_Submissions{Submissions: r}})
 	return typed(&api.ListSubmissionsResponse{Submissions: reply.GetSubmissions()}, err)
+}
+
+func (a admin) ListSchedules(ctx context.Context, r *api.ListSchedulesRequest) (*api.ListSchedulesResponse, error) {
+	reply, err := a.gateway.Confirm(ctx, &wire.Query{Body: &wire.Query_Schedules{Schedules: r}})
+	return typed(&api.ListSchedulesResponse{Schedules: reply.GetSchedules().GetSchedules()}, err)
 }
 
 var acknowledged = &api.Response_Acknowledgement{Acknowledgement: &api.Acknowledgement{}}

@@ -27,6 +27,8 @@ type audit struct {
 	expired   map[uint64]bool
 	revoked   []*attempt     // those that are open under an expired lease
 	intents   map[uint64]int // the commit request of each seal that has a decider, by the id that its intent would have
+	keys      keyAudit
+	ticks     tickAudit
 }
 
 func newAudit(w *world) *audit {
@@ -44,6 +46,10 @@ func (a *audit) applying(e *pb.Entry) {
 
 func (a *audit) applied() {
 	a.checkLeases()
+	if a.world.plan.Submitted.Keys > 0 {
+		a.checkKeys()
+		a.checkTicks()
+	}
 	if len(a.world.plan.Approval.Guarded) > 0 {
 		a.checkApprovalRequests()
 	}

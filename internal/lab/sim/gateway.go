@@ -92,6 +92,9 @@ func (f *front) join() {
 	}
 	w.every(f.process, heartbeatBatchEvery, f.heartbeatBatch)
 	w.spawn(f.process, func() { f.gateway.FollowWrites(context.Background(), f) })
+	if w.plan.Submitted.Keys > 0 {
+		w.spawn(f.process, func() { f.gateway.FollowSchedules(context.Background()) })
+	}
 	if w.plan.Failovers {
 		w.spawn(f.process, func() { f.gateway.Relay.AuditDatabases(context.Background(), func(string, int) {}) })
 	}

@@ -68,6 +68,9 @@ const FirstSeedWithFunctions = 2_000_000_000_000
 
 // FreshSeed draws a seed that may have anything that the simulator can do.
 func FreshSeed() uint64 {
+	if rand.IntN(12) == 0 {
+		return FirstSeedWithKeys + rand.Uint64N(1e12)
+	}
 	if rand.IntN(10) == 0 {
 		return FirstSeedWithFailovers + rand.Uint64N(1e12)
 	}
@@ -113,6 +116,7 @@ func (p *plan) drawLater(seed uint64) {
 	p.Ledger.TakesTurns = diceOf(seed ^ 0x7a6e5).chance(0.25)
 	p.drawSubmitted(diceOf(seed ^ 0x5b317))
 	p.drawDeploys(seed)
+	p.drawKeys(seed)
 	p.drawSickNodes(seed)
 }
 

@@ -23,6 +23,7 @@ type submittedPlan struct {
 	Slots                     uint32
 	// The shares that raise in their first tries, that only a newer worker can parse, and that race two branches.
 	Raising, Newer, Racing float64
+	keyPlan
 }
 
 // FirstSeedWithDeploys starts 10^12 seeds whose submitted workflows raise, race, and meet workers that cannot parse them.
@@ -60,6 +61,7 @@ type submission struct {
 	raises    int                 // how many more of its attempts raise
 	schema    uint64              // the oldest that can parse its input
 	races     bool
+	group     keyGroup
 }
 
 // drawSubmission decides whether a new workflow is submitted, and whether it submits another.
@@ -75,6 +77,7 @@ func (w *world) drawSubmission(flow *workflow) {
 		flow.child = w.drawWorkflow(false)
 		w.makeSubmitted(flow.child)
 		flow.child.submitted.parent, flow.child.done = flow, true // until its parent has committed
+		flow.child.submitted.group = flow.keyGroup()
 		w.workflows = append(w.workflows, flow.child)
 	}
 }
@@ -94,6 +97,7 @@ func (w *world) makeSubmitted(flow *workflow) {
 		s.schema = 1
 	}
 	s.races = w.chance(w.plan.Submitted.Racing)
+	s.group = w.drawKeyGroup()
 	flow.submitted, flow.branches = s, 1
 }
 
@@ -132,7 +136,11 @@ func told(s *api.Submission, err error) response { return respond(response{submi
 func (k *worker) follow(flow *workflow) {
 	w, s := k.world, flow.submitted
 	submit := func(d *session) response {
-		return told(d.gateway.Submit(d.ctx, &api.SubmitRequest{Workflow: flow.id, Name: workflowName, DelayMs: int64(len(flow.steps) % 3 * 100)}))
+		r := &api.SubmitRequest{Workflow: flow.id, Name: workflowName, Key: s.group.key, Priority: s.group.priority}
+		if !w.plan.Submitted.Punctual {
+			r.DelayMs = int64(len(flow.steps) % 3 * 100)
+		}
+		return told(d.gateway.Submit(d.ctx, r))
 	}
 	for s.parent == nil && k.insist(submit).err != nil { // no worker has offered the name yet, or a home is down
 		k.sleep(w.upTo(200 * ms))
@@ -226,6 +234,10 @@ func (w *world) workflowNamed(id string) *workflow {
 
 // work runs a submitted workflow's branches, and releases its grant unless one has committed or hangs.
 func (k *worker) work(a *api.Assignment, schema uint64) {
+	if isScheduled(a.Workflow) {
+		k.failScheduled(a)
+		return
+	}
 	flow := k.world.workflowNamed(a.Workflow)
 	if schema < flow.submitted.schema {
 		k.world.count("submission: handed back")
@@ -299,7 +311,7 @@ func (k *worker) release(a *api.Assignment, r *api.Release) {
 		return
 	}
 	r.Workflow, r.Grant = a.Workflow, a.Grant
-	if r.Kind == api.Release_FAIL {
+	if r.Kind == api.Release_FAIL && !isScheduled(a.Workflow) {
 		k.world.workflowNamed(a.Workflow).submitted.mayFail = true
 	}
 	k.insist(func(d *session) response {
@@ -366,6 +378,9 @@ func (t *attempt) thinkOrRecall(s step) {
 
 // granted checks an assignment at the moment that the log makes it, or tells of it again.
 func (p *promises) granted(a *api.Assignment) {
+	if isScheduled(a.Workflow) {
+		return
+	}
 	w, flow := p.world, p.world.workflowNamed(a.Workflow)
 	s := flow.submitted
 	switch {

@@ -249,7 +249,7 @@ func (w *world) idle() bool {
 	status := w.audit.status()
 	busy := func(f *front) bool { return f.deliveries > 0 || slices.ContainsFunc(f.clients, (*leaderClient).busy) }
 	return status.Open+status.Waiting+status.HeldEffects+status.Parked+status.Submissions == 0 && !slices.ContainsFunc(w.fronts, busy) &&
-		w.homesSettled()
+		w.homesSettled() && w.hasTickedSinceStorm()
 }
 
 func (w *world) lags(s *site) bool {

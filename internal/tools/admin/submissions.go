@@ -61,9 +61,10 @@ func (p *page) submissions(list []*api.Submission) {
 		p.line("No submitted workflow is waiting or running.")
 		return
 	}
-	p.row("POSITION", "WORKFLOW", "NAME", "STATE", "DUE", "WORKER", "STARTS", "STEPS", "LAST FAILURE")
+	p.row("POSITION", "WORKFLOW", "NAME", "KEY", "PRIORITY", "STATE", "DUE", "WORKER", "STARTS", "STEPS", "LAST FAILURE")
 	for _, s := range list {
-		p.row(s.Position, visible(s.Workflow), visible(s.Name), submissionState(s), dueTime(s), cmp.Or(s.Worker, "-"), s.Starts, s.Steps, cmp.Or(visible(shorten(s.Reason)), "-"))
+		p.row(s.Position, visible(s.Workflow), visible(s.Name), cmp.Or(visible(s.Key), "-"), cmp.Or(s.Priority, api.Priority_NORMAL),
+			submissionState(s), dueTime(s), cmp.Or(s.Worker, "-"), s.Starts, s.Steps, cmp.Or(visible(shorten(s.Reason)), "-"))
 	}
 }
 

@@ -32,7 +32,7 @@ const (
 var methods = func() map[Role][]string {
 	view := []string{"ListTools", "GetOutcome", "GetStatus", "ListLeases", "ListWorkflows", "ListParked", "ListOwed", "ListResolutions",
 		"ListApprovals", "GetActivity", "GetTimeline", "GetConfiguration", "metrics", "GetSubmission", "ListSubmissions",
-		"ListHistory", "GetHistory"}
+		"ListHistory", "GetHistory", "ListSchedules"}
 	return map[Role][]string{
 		Worker:   {"ListTools", "GetOutcome", "Work", "Begin", "Call", "Commit", "Abort", "Submit", "GetSubmission", "Steer"},
 		Viewer:   view,
@@ -50,6 +50,8 @@ type Caller struct {
 	Offers []string `toml:"offers,omitempty"`
 	// Resources are patterns for the first segments of the resources that those functions may name. None allows all.
 	Resources []string `toml:"resources,omitempty"`
+	// HighPriority lets a worker submit workflows with the priority HIGH.
+	HighPriority bool `toml:"high_priority,omitempty"`
 	// A worker's bounds, on each gateway.
 	MaxOpen    int `toml:"max_open,omitempty"`
 	MaxStreams int `toml:"max_streams,omitempty"`
@@ -87,7 +89,7 @@ func (c *Caller) covers(other *Caller) bool {
 		return slices.Contains(patterns, "*") || !slices.ContainsFunc(others, missing)
 	}
 	return c.Name == other.Name && c.Role == other.Role && includes(c.Tools, other.Tools) && includes(c.Offers, other.Offers) &&
-		includes(c.resources(), other.resources())
+		includes(c.resources(), other.resources()) && (c.HighPriority || !other.HighPriority)
 }
 
 func (c *Caller) resources() []string {
@@ -122,6 +124,9 @@ func (c *Caller) Permits(tool string) bool {
 func (c *Caller) MayOffer(function string) bool {
 	return c.Anyone() || matchesAny(c.Latest().Offers, function)
 }
+
+// MayUseHighPriority reports whether c may name that priority. A child that inherits it needs no permission.
+func (c *Caller) MayUseHighPriority() bool { return c.Anyone() || c.Latest().HighPriority }
 
 func matchesAny(patterns []string, name string) bool {
 	return slices.ContainsFunc(patterns, func(pattern string) bool {

@@ -224,7 +224,7 @@ func (x Decider_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decider_Kind.Descriptor instead.
 func (Decider_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{47, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{48, 0}
 }
 
 type Verdict_Kind int32
@@ -282,7 +282,7 @@ func (x Verdict_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Verdict_Kind.Descriptor instead.
 func (Verdict_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{55, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56, 0}
 }
 
 // What a json or jsonb parameter of its statement, or of its undo, makes of a string.
@@ -332,7 +332,7 @@ func (x Payload_Strings) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Payload_Strings.Descriptor instead.
 func (Payload_Strings) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80, 0}
 }
 
 type Links_Followers int32
@@ -381,7 +381,7 @@ func (x Links_Followers) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Links_Followers.Descriptor instead.
 func (Links_Followers) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82, 0}
 }
 
 type AskPermit_Need int32
@@ -433,7 +433,7 @@ func (x AskPermit_Need) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AskPermit_Need.Descriptor instead.
 func (AskPermit_Need) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88, 0}
 }
 
 type Result_Kind int32
@@ -485,7 +485,7 @@ func (x Result_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Kind.Descriptor instead.
 func (Result_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{93, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{94, 0}
 }
 
 // Entry is the payload of one Raft entry, and the only way that time reaches
@@ -646,6 +646,7 @@ type Command struct {
 	//	*Command_PauseWithReads
 	//	*Command_Excuse
 	//	*Command_EndedBefore
+	//	*Command_Tick
 	//	*Command_Join
 	//	*Command_Configure
 	//	*Command_Declare
@@ -921,6 +922,15 @@ func (x *Command) GetEndedBefore() string {
 		}
 	}
 	return ""
+}
+
+func (x *Command) GetTick() *Tick {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Tick); ok {
+			return x.Tick
+		}
+	}
+	return nil
 }
 
 func (x *Command) GetJoin() *Join {
@@ -1201,6 +1211,10 @@ type Command_EndedBefore struct {
 	EndedBefore string `protobuf:"bytes,406,opt,name=ended_before,json=endedBefore,proto3,oneof"` // a submitted id that the gateway has found to have a final outcome
 }
 
+type Command_Tick struct {
+	Tick *Tick `protobuf:"bytes,1400,opt,name=tick,proto3,oneof"`
+}
+
 type Command_Join struct {
 	Join *Join `protobuf:"bytes,11,opt,name=join,proto3,oneof"`
 }
@@ -1327,6 +1341,8 @@ func (*Command_Excuse) isCommand_Body() {}
 
 func (*Command_EndedBefore) isCommand_Body() {}
 
+func (*Command_Tick) isCommand_Body() {}
+
 func (*Command_Join) isCommand_Body() {}
 
 func (*Command_Configure) isCommand_Body() {}
@@ -1401,6 +1417,8 @@ type Query struct {
 	//	*Query_Workflows
 	//	*Query_Parked
 	//	*Query_Submissions
+	//	*Query_Schedules
+	//	*Query_DueSchedules
 	//	*Query_Resolutions
 	//	*Query_Configuration
 	//	*Query_Approvals
@@ -1636,6 +1654,24 @@ func (x *Query) GetSubmissions() *api.ListSubmissionsRequest {
 	return nil
 }
 
+func (x *Query) GetSchedules() *api.ListSchedulesRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Query_Schedules); ok {
+			return x.Schedules
+		}
+	}
+	return nil
+}
+
+func (x *Query) GetDueSchedules() bool {
+	if x != nil {
+		if x, ok := x.Body.(*Query_DueSchedules); ok {
+			return x.DueSchedules
+		}
+	}
+	return false
+}
+
 func (x *Query) GetResolutions() *api.ListResolutionsRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Query_Resolutions); ok {
@@ -1781,6 +1817,14 @@ type Query_Submissions struct {
 	Submissions *api.ListSubmissionsRequest `protobuf:"bytes,400,opt,name=submissions,proto3,oneof"`
 }
 
+type Query_Schedules struct {
+	Schedules *api.ListSchedulesRequest `protobuf:"bytes,1400,opt,name=schedules,proto3,oneof"`
+}
+
+type Query_DueSchedules struct {
+	DueSchedules bool `protobuf:"varint,1401,opt,name=due_schedules,json=dueSchedules,proto3,oneof"` // the reply also has configuration_version
+}
+
 type Query_Resolutions struct {
 	Resolutions *api.ListResolutionsRequest `protobuf:"bytes,11,opt,name=resolutions,proto3,oneof"`
 }
@@ -1847,6 +1891,10 @@ func (*Query_Parked) isQuery_Body() {}
 
 func (*Query_Submissions) isQuery_Body() {}
 
+func (*Query_Schedules) isQuery_Body() {}
+
+func (*Query_DueSchedules) isQuery_Body() {}
+
 func (*Query_Resolutions) isQuery_Body() {}
 
 func (*Query_Configuration) isQuery_Body() {}
@@ -1909,6 +1957,8 @@ type Reply struct {
 	StoppedIntent        *StoppedIntent               `protobuf:"bytes,231,opt,name=stopped_intent,json=stoppedIntent,proto3" json:"stopped_intent,omitempty"` // not set unless the effect stands for an intent of a stopped lane
 	Submission           *api.Submission              `protobuf:"bytes,400,opt,name=submission,proto3" json:"submission,omitempty"`                            // not set if the id is not among the submissions
 	Submissions          []*api.Submission            `protobuf:"bytes,401,rep,name=submissions,proto3" json:"submissions,omitempty"`
+	Schedules            *api.ListSchedulesResponse   `protobuf:"bytes,1400,opt,name=schedules,proto3" json:"schedules,omitempty"`
+	DueSchedules         *DueSchedules                `protobuf:"bytes,1401,opt,name=due_schedules,json=dueSchedules,proto3" json:"due_schedules,omitempty"`
 	Assignments          []*api.Assignment            `protobuf:"bytes,402,rep,name=assignments,proto3" json:"assignments,omitempty"`
 	Resolutions          *api.ListResolutionsResponse `protobuf:"bytes,17,opt,name=resolutions,proto3" json:"resolutions,omitempty"`
 	JobsLeft             uint32                       `protobuf:"varint,18,opt,name=jobs_left,json=jobsLeft,proto3" json:"jobs_left,omitempty"`
@@ -2251,6 +2301,20 @@ func (x *Reply) GetSubmission() *api.Submission {
 func (x *Reply) GetSubmissions() []*api.Submission {
 	if x != nil {
 		return x.Submissions
+	}
+	return nil
+}
+
+func (x *Reply) GetSchedules() *api.ListSchedulesResponse {
+	if x != nil {
+		return x.Schedules
+	}
+	return nil
+}
+
+func (x *Reply) GetDueSchedules() *DueSchedules {
+	if x != nil {
+		return x.DueSchedules
 	}
 	return nil
 }
@@ -5457,6 +5521,58 @@ func (x *Abort) GetReads() []*BuriedRead {
 	return nil
 }
 
+type WorkflowLimits struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`                // without an owner's
+	Concurrency   uint32                 `protobuf:"varint,2,opt,name=concurrency,proto3" json:"concurrency,omitempty"` // for each key
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WorkflowLimits) Reset() {
+	*x = WorkflowLimits{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkflowLimits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkflowLimits) ProtoMessage() {}
+
+func (x *WorkflowLimits) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkflowLimits.ProtoReflect.Descriptor instead.
+func (*WorkflowLimits) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *WorkflowLimits) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *WorkflowLimits) GetConcurrency() uint32 {
+	if x != nil {
+		return x.Concurrency
+	}
+	return 0
+}
+
 // Submit is a request whose id and name start with their owner's name.
 type Submit struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -5469,7 +5585,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5481,7 +5597,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5494,7 +5610,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{42}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Submit) GetRequest() *api.SubmitRequest {
@@ -5529,7 +5645,7 @@ type Excuse struct {
 
 func (x *Excuse) Reset() {
 	*x = Excuse{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5541,7 +5657,7 @@ func (x *Excuse) String() string {
 func (*Excuse) ProtoMessage() {}
 
 func (x *Excuse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5554,7 +5670,7 @@ func (x *Excuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Excuse.ProtoReflect.Descriptor instead.
 func (*Excuse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{43}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Excuse) GetWorkflow() string {
@@ -5582,7 +5698,7 @@ type PauseWithReads struct {
 
 func (x *PauseWithReads) Reset() {
 	*x = PauseWithReads{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5594,7 +5710,7 @@ func (x *PauseWithReads) String() string {
 func (*PauseWithReads) ProtoMessage() {}
 
 func (x *PauseWithReads) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5607,7 +5723,7 @@ func (x *PauseWithReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseWithReads.ProtoReflect.Descriptor instead.
 func (*PauseWithReads) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{44}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *PauseWithReads) GetRelease() *api.Release {
@@ -5639,7 +5755,7 @@ type BuriedRead struct {
 
 func (x *BuriedRead) Reset() {
 	*x = BuriedRead{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5651,7 +5767,7 @@ func (x *BuriedRead) String() string {
 func (*BuriedRead) ProtoMessage() {}
 
 func (x *BuriedRead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5664,7 +5780,7 @@ func (x *BuriedRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuriedRead.ProtoReflect.Descriptor instead.
 func (*BuriedRead) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{45}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *BuriedRead) GetName() []byte {
@@ -5715,7 +5831,7 @@ type Take struct {
 
 func (x *Take) Reset() {
 	*x = Take{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5727,7 +5843,7 @@ func (x *Take) String() string {
 func (*Take) ProtoMessage() {}
 
 func (x *Take) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5740,7 +5856,7 @@ func (x *Take) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Take.ProtoReflect.Descriptor instead.
 func (*Take) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{46}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Take) GetRequest() *api.Take {
@@ -5787,7 +5903,7 @@ type Decider struct {
 
 func (x *Decider) Reset() {
 	*x = Decider{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5799,7 +5915,7 @@ func (x *Decider) String() string {
 func (*Decider) ProtoMessage() {}
 
 func (x *Decider) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5812,7 +5928,7 @@ func (x *Decider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decider.ProtoReflect.Descriptor instead.
 func (*Decider) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{47}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Decider) GetKind() Decider_Kind {
@@ -5874,7 +5990,7 @@ type Intents struct {
 
 func (x *Intents) Reset() {
 	*x = Intents{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5886,7 +6002,7 @@ func (x *Intents) String() string {
 func (*Intents) ProtoMessage() {}
 
 func (x *Intents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5899,7 +6015,7 @@ func (x *Intents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intents.ProtoReflect.Descriptor instead.
 func (*Intents) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{48}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Intents) GetService() string {
@@ -5970,7 +6086,7 @@ type ParticipantMark struct {
 
 func (x *ParticipantMark) Reset() {
 	*x = ParticipantMark{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5982,7 +6098,7 @@ func (x *ParticipantMark) String() string {
 func (*ParticipantMark) ProtoMessage() {}
 
 func (x *ParticipantMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5995,7 +6111,7 @@ func (x *ParticipantMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantMark.ProtoReflect.Descriptor instead.
 func (*ParticipantMark) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{49}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ParticipantMark) GetService() string {
@@ -6036,7 +6152,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6048,7 +6164,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6061,7 +6177,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{50}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Intent) GetNumber() uint64 {
@@ -6134,7 +6250,7 @@ type StoppedIntent struct {
 
 func (x *StoppedIntent) Reset() {
 	*x = StoppedIntent{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6146,7 +6262,7 @@ func (x *StoppedIntent) String() string {
 func (*StoppedIntent) ProtoMessage() {}
 
 func (x *StoppedIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6159,7 +6275,7 @@ func (x *StoppedIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedIntent.ProtoReflect.Descriptor instead.
 func (*StoppedIntent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{51}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *StoppedIntent) GetService() string {
@@ -6214,7 +6330,7 @@ type Verdicts struct {
 
 func (x *Verdicts) Reset() {
 	*x = Verdicts{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6226,7 +6342,7 @@ func (x *Verdicts) String() string {
 func (*Verdicts) ProtoMessage() {}
 
 func (x *Verdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6239,7 +6355,7 @@ func (x *Verdicts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdicts.ProtoReflect.Descriptor instead.
 func (*Verdicts) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Verdicts) GetService() string {
@@ -6309,7 +6425,7 @@ type Steps struct {
 
 func (x *Steps) Reset() {
 	*x = Steps{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6321,7 +6437,7 @@ func (x *Steps) String() string {
 func (*Steps) ProtoMessage() {}
 
 func (x *Steps) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6334,7 +6450,7 @@ func (x *Steps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Steps.ProtoReflect.Descriptor instead.
 func (*Steps) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{53}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Steps) GetSteps() []*Step {
@@ -6371,7 +6487,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6383,7 +6499,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6396,7 +6512,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{54}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Step) GetResource() string {
@@ -6469,7 +6585,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6481,7 +6597,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6494,7 +6610,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{55}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Verdict) GetKind() Verdict_Kind {
@@ -6570,7 +6686,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6582,7 +6698,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6595,7 +6711,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Row) GetResource() string {
@@ -6625,7 +6741,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6637,7 +6753,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6650,7 +6766,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Join) GetSettings() *Settings {
@@ -6695,7 +6811,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6707,7 +6823,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6720,7 +6836,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Configure) GetRequest() *api.ConfigureRequest {
@@ -6772,7 +6888,7 @@ type EarlierSchema struct {
 
 func (x *EarlierSchema) Reset() {
 	*x = EarlierSchema{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6784,7 +6900,7 @@ func (x *EarlierSchema) String() string {
 func (*EarlierSchema) ProtoMessage() {}
 
 func (x *EarlierSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6797,7 +6913,7 @@ func (x *EarlierSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierSchema.ProtoReflect.Descriptor instead.
 func (*EarlierSchema) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *EarlierSchema) GetTool() string {
@@ -6846,7 +6962,7 @@ type EarlierRequests struct {
 
 func (x *EarlierRequests) Reset() {
 	*x = EarlierRequests{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6858,7 +6974,7 @@ func (x *EarlierRequests) String() string {
 func (*EarlierRequests) ProtoMessage() {}
 
 func (x *EarlierRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6871,7 +6987,7 @@ func (x *EarlierRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierRequests.ProtoReflect.Descriptor instead.
 func (*EarlierRequests) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *EarlierRequests) GetRequest() []string {
@@ -6899,7 +7015,7 @@ type EarlierOutcomeMemory struct {
 
 func (x *EarlierOutcomeMemory) Reset() {
 	*x = EarlierOutcomeMemory{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6911,7 +7027,7 @@ func (x *EarlierOutcomeMemory) String() string {
 func (*EarlierOutcomeMemory) ProtoMessage() {}
 
 func (x *EarlierOutcomeMemory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6924,7 +7040,7 @@ func (x *EarlierOutcomeMemory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierOutcomeMemory.ProtoReflect.Descriptor instead.
 func (*EarlierOutcomeMemory) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *EarlierOutcomeMemory) GetRaisedWallMs() int64 {
@@ -6963,7 +7079,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6975,7 +7091,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6988,7 +7104,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Configuration) GetVersion() uint64 {
@@ -7099,7 +7215,7 @@ type Declare struct {
 
 func (x *Declare) Reset() {
 	*x = Declare{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7111,7 +7227,7 @@ func (x *Declare) String() string {
 func (*Declare) ProtoMessage() {}
 
 func (x *Declare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7124,7 +7240,7 @@ func (x *Declare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declare.ProtoReflect.Descriptor instead.
 func (*Declare) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Declare) GetReplaces() uint64 {
@@ -7194,7 +7310,7 @@ type DroppedTool struct {
 
 func (x *DroppedTool) Reset() {
 	*x = DroppedTool{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7206,7 +7322,7 @@ func (x *DroppedTool) String() string {
 func (*DroppedTool) ProtoMessage() {}
 
 func (x *DroppedTool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7219,7 +7335,7 @@ func (x *DroppedTool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DroppedTool.ProtoReflect.Descriptor instead.
 func (*DroppedTool) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *DroppedTool) GetName() string {
@@ -7297,7 +7413,7 @@ type EarlierLifetime struct {
 
 func (x *EarlierLifetime) Reset() {
 	*x = EarlierLifetime{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7309,7 +7425,7 @@ func (x *EarlierLifetime) String() string {
 func (*EarlierLifetime) ProtoMessage() {}
 
 func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7322,7 +7438,7 @@ func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierLifetime.ProtoReflect.Descriptor instead.
 func (*EarlierLifetime) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *EarlierLifetime) GetService() string {
@@ -7358,7 +7474,7 @@ type LoweredLifetime struct {
 
 func (x *LoweredLifetime) Reset() {
 	*x = LoweredLifetime{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7370,7 +7486,7 @@ func (x *LoweredLifetime) String() string {
 func (*LoweredLifetime) ProtoMessage() {}
 
 func (x *LoweredLifetime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7383,7 +7499,7 @@ func (x *LoweredLifetime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoweredLifetime.ProtoReflect.Descriptor instead.
 func (*LoweredLifetime) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *LoweredLifetime) GetRoute() string {
@@ -7416,7 +7532,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7428,7 +7544,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7441,7 +7557,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
 }
 
 type Identity struct {
@@ -7454,7 +7570,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7466,7 +7582,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7479,7 +7595,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Identity) GetCluster() string {
@@ -7512,14 +7628,16 @@ type Settings struct {
 	MaxKeptMib      uint32                 `protobuf:"varint,3100,opt,name=max_kept_mib,json=maxKeptMib,proto3" json:"max_kept_mib,omitempty"` // see txn/cluster/kept.go. It is 0 for the default
 	SoleWriter      []string               `protobuf:"bytes,130,rep,name=sole_writer,json=soleWriter,proto3" json:"sole_writer,omitempty"`     // the collections of accounts on which no other program makes entries
 	Embedded        []*EmbeddedCollection  `protobuf:"bytes,600,rep,name=embedded,proto3" json:"embedded,omitempty"`
-	Level           uint32                 `protobuf:"varint,700,opt,name=level,proto3" json:"level,omitempty"` // which rules are in force: see level.go. No configuration changes it
+	Workflows       []*WorkflowLimits      `protobuf:"bytes,1400,rep,name=workflows,proto3" json:"workflows,omitempty"` // by name, like
+	Schedules       []*api.Schedule        `protobuf:"bytes,1401,rep,name=schedules,proto3" json:"schedules,omitempty"` // with only what the configuration says
+	Level           uint32                 `protobuf:"varint,700,opt,name=level,proto3" json:"level,omitempty"`         // which rules are in force: see level.go. No configuration changes it
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7531,7 +7649,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7544,7 +7662,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Settings) GetLeaseUs() int64 {
@@ -7645,6 +7763,20 @@ func (x *Settings) GetEmbedded() []*EmbeddedCollection {
 	return nil
 }
 
+func (x *Settings) GetWorkflows() []*WorkflowLimits {
+	if x != nil {
+		return x.Workflows
+	}
+	return nil
+}
+
+func (x *Settings) GetSchedules() []*api.Schedule {
+	if x != nil {
+		return x.Schedules
+	}
+	return nil
+}
+
 func (x *Settings) GetLevel() uint32 {
 	if x != nil {
 		return x.Level
@@ -7663,7 +7795,7 @@ type EmbeddedCollection struct {
 
 func (x *EmbeddedCollection) Reset() {
 	*x = EmbeddedCollection{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7675,7 +7807,7 @@ func (x *EmbeddedCollection) String() string {
 func (*EmbeddedCollection) ProtoMessage() {}
 
 func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7688,7 +7820,7 @@ func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmbeddedCollection.ProtoReflect.Descriptor instead.
 func (*EmbeddedCollection) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *EmbeddedCollection) GetName() string {
@@ -7721,7 +7853,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7733,7 +7865,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7746,7 +7878,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Route) GetName() string {
@@ -7813,7 +7945,7 @@ type ServiceLimits struct {
 
 func (x *ServiceLimits) Reset() {
 	*x = ServiceLimits{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7825,7 +7957,7 @@ func (x *ServiceLimits) String() string {
 func (*ServiceLimits) ProtoMessage() {}
 
 func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7838,7 +7970,7 @@ func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLimits.ProtoReflect.Descriptor instead.
 func (*ServiceLimits) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ServiceLimits) GetName() string {
@@ -7910,7 +8042,7 @@ type HeartbeatBatch struct {
 
 func (x *HeartbeatBatch) Reset() {
 	*x = HeartbeatBatch{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7922,7 +8054,7 @@ func (x *HeartbeatBatch) String() string {
 func (*HeartbeatBatch) ProtoMessage() {}
 
 func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7935,7 +8067,7 @@ func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatBatch.ProtoReflect.Descriptor instead.
 func (*HeartbeatBatch) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *HeartbeatBatch) GetLeases() []uint64 {
@@ -8019,7 +8151,7 @@ type Offers struct {
 
 func (x *Offers) Reset() {
 	*x = Offers{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8031,7 +8163,7 @@ func (x *Offers) String() string {
 func (*Offers) ProtoMessage() {}
 
 func (x *Offers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8044,7 +8176,7 @@ func (x *Offers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offers.ProtoReflect.Descriptor instead.
 func (*Offers) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Offers) GetNumber() uint64 {
@@ -8071,7 +8203,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8083,7 +8215,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8096,7 +8228,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Offer) GetService() string {
@@ -8130,7 +8262,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8142,7 +8274,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8155,7 +8287,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Forward) GetFrom() uint64 {
@@ -8218,7 +8350,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8230,7 +8362,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8243,7 +8375,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Ticket) GetReport() *Report {
@@ -8271,7 +8403,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8283,7 +8415,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8296,7 +8428,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Grant) GetWorker() string {
@@ -8327,7 +8459,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8339,7 +8471,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8352,7 +8484,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Payload) GetTool() string {
@@ -8436,7 +8568,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8448,7 +8580,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8461,7 +8593,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Effect) GetId() uint64 {
@@ -8785,7 +8917,7 @@ type Links struct {
 
 func (x *Links) Reset() {
 	*x = Links{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8797,7 +8929,7 @@ func (x *Links) String() string {
 func (*Links) ProtoMessage() {}
 
 func (x *Links) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8810,7 +8942,7 @@ func (x *Links) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Links.ProtoReflect.Descriptor instead.
 func (*Links) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Links) GetLost() *Confirmed {
@@ -9287,7 +9419,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9299,7 +9431,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9312,7 +9444,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Write) GetResource() string {
@@ -9348,7 +9480,7 @@ type Reference struct {
 
 func (x *Reference) Reset() {
 	*x = Reference{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9360,7 +9492,7 @@ func (x *Reference) String() string {
 func (*Reference) ProtoMessage() {}
 
 func (x *Reference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9373,7 +9505,7 @@ func (x *Reference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reference.ProtoReflect.Descriptor instead.
 func (*Reference) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{83}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Reference) GetIndex() uint32 {
@@ -9419,7 +9551,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9431,7 +9563,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9444,7 +9576,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{84}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Job) GetGrant() uint64 {
@@ -9494,7 +9626,7 @@ type Assigned struct {
 
 func (x *Assigned) Reset() {
 	*x = Assigned{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9506,7 +9638,7 @@ func (x *Assigned) String() string {
 func (*Assigned) ProtoMessage() {}
 
 func (x *Assigned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9519,7 +9651,7 @@ func (x *Assigned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assigned.ProtoReflect.Descriptor instead.
 func (*Assigned) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{85}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Assigned) GetGateway() uint64 {
@@ -9559,7 +9691,7 @@ type Send struct {
 
 func (x *Send) Reset() {
 	*x = Send{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9571,7 +9703,7 @@ func (x *Send) String() string {
 func (*Send) ProtoMessage() {}
 
 func (x *Send) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9584,7 +9716,7 @@ func (x *Send) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Send.ProtoReflect.Descriptor instead.
 func (*Send) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Send) GetEffect() uint64 {
@@ -9646,7 +9778,7 @@ type AskPermit struct {
 
 func (x *AskPermit) Reset() {
 	*x = AskPermit{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9658,7 +9790,7 @@ func (x *AskPermit) String() string {
 func (*AskPermit) ProtoMessage() {}
 
 func (x *AskPermit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9671,7 +9803,7 @@ func (x *AskPermit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskPermit.ProtoReflect.Descriptor instead.
 func (*AskPermit) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *AskPermit) GetService() string {
@@ -9741,7 +9873,7 @@ type Throttled struct {
 
 func (x *Throttled) Reset() {
 	*x = Throttled{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9753,7 +9885,7 @@ func (x *Throttled) String() string {
 func (*Throttled) ProtoMessage() {}
 
 func (x *Throttled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9766,7 +9898,7 @@ func (x *Throttled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Throttled.ProtoReflect.Descriptor instead.
 func (*Throttled) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Throttled) GetSlowedUs() int64 {
@@ -9797,7 +9929,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9809,7 +9941,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9822,7 +9954,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{89}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Permit) GetGranted() bool {
@@ -9877,7 +10009,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9889,7 +10021,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9902,7 +10034,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{90}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Report) GetEffect() uint64 {
@@ -9977,7 +10109,7 @@ type Postponement struct {
 
 func (x *Postponement) Reset() {
 	*x = Postponement{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9989,7 +10121,7 @@ func (x *Postponement) String() string {
 func (*Postponement) ProtoMessage() {}
 
 func (x *Postponement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10002,7 +10134,7 @@ func (x *Postponement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
 func (*Postponement) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{91}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Postponement) GetPauseUs() int64 {
@@ -10074,7 +10206,7 @@ type Failing struct {
 
 func (x *Failing) Reset() {
 	*x = Failing{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10086,7 +10218,7 @@ func (x *Failing) String() string {
 func (*Failing) ProtoMessage() {}
 
 func (x *Failing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10099,7 +10231,7 @@ func (x *Failing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failing.ProtoReflect.Descriptor instead.
 func (*Failing) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{92}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *Failing) GetCount() uint32 {
@@ -10197,7 +10329,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10209,7 +10341,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10222,7 +10354,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{93}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *Result) GetKind() Result_Kind {
@@ -10344,7 +10476,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10356,7 +10488,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10369,7 +10501,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{94}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *Receipt) GetBase() *Base {
@@ -10419,7 +10551,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10431,7 +10563,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10444,7 +10576,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{95}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *Digest) GetLeadership() uint64 {
@@ -10479,7 +10611,7 @@ type ServiceError struct {
 
 func (x *ServiceError) Reset() {
 	*x = ServiceError{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10491,7 +10623,7 @@ func (x *ServiceError) String() string {
 func (*ServiceError) ProtoMessage() {}
 
 func (x *ServiceError) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10504,7 +10636,7 @@ func (x *ServiceError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceError.ProtoReflect.Descriptor instead.
 func (*ServiceError) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{96}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *ServiceError) GetService() string {
@@ -10533,7 +10665,7 @@ type OwedTo struct {
 
 func (x *OwedTo) Reset() {
 	*x = OwedTo{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10545,7 +10677,7 @@ func (x *OwedTo) String() string {
 func (*OwedTo) ProtoMessage() {}
 
 func (x *OwedTo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10558,7 +10690,7 @@ func (x *OwedTo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwedTo.ProtoReflect.Descriptor instead.
 func (*OwedTo) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{97}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *OwedTo) GetWorkflow() string {
@@ -10595,7 +10727,7 @@ type Standing_Call struct {
 
 func (x *Standing_Call) Reset() {
 	*x = Standing_Call{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10607,7 +10739,7 @@ func (x *Standing_Call) String() string {
 func (*Standing_Call) ProtoMessage() {}
 
 func (x *Standing_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10662,7 +10794,7 @@ var File_internal_transport_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"!internal/transport/wire/log.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a\"internal/transport/wire/lost.proto\"\x8d\x01\n" +
+	"!internal/transport/wire/log.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a\"internal/transport/wire/lost.proto\x1a&internal/transport/wire/schedule.proto\"\x8d\x01\n" +
 	"\x05Entry\x12\x1d\n" +
 	"\n" +
 	"elapsed_us\x18\x01 \x01(\x03R\telapsedUs\x12\x17\n" +
@@ -10673,7 +10805,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"leadership\"S\n" +
 	"\x05Batch\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x120\n" +
-	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xf3\x13\n" +
+	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\x9d\x14\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\aattempt\x18\x02 \x01(\v2\x14.sluice.wire.AttemptR\aattempt\x12+\n" +
@@ -10703,7 +10835,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\arelease\x18\x95\x03 \x01(\v2\x12.sluice.v1.ReleaseH\x00R\arelease\x12H\n" +
 	"\x10pause_with_reads\x18\x9a\x03 \x01(\v2\x1b.sluice.wire.PauseWithReadsH\x00R\x0epauseWithReads\x12.\n" +
 	"\x06excuse\x18\xae\x03 \x01(\v2\x13.sluice.wire.ExcuseH\x00R\x06excuse\x12$\n" +
-	"\fended_before\x18\x96\x03 \x01(\tH\x00R\vendedBefore\x12'\n" +
+	"\fended_before\x18\x96\x03 \x01(\tH\x00R\vendedBefore\x12(\n" +
+	"\x04tick\x18\xf8\n" +
+	" \x01(\v2\x11.sluice.wire.TickH\x00R\x04tick\x12'\n" +
 	"\x04join\x18\v \x01(\v2\x11.sluice.wire.JoinH\x00R\x04join\x126\n" +
 	"\tconfigure\x18d \x01(\v2\x16.sluice.wire.ConfigureH\x00R\tconfigure\x121\n" +
 	"\adeclare\x18\x84\x02 \x01(\v2\x14.sluice.wire.DeclareH\x00R\adeclare\x121\n" +
@@ -10734,7 +10868,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x10LifetimesMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x06\n" +
-	"\x04body\"\x97\f\n" +
+	"\x04body\"\x81\r\n" +
 	"\x05Query\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12;\n" +
 	"\x0eunless_decided\x18F \x01(\v2\x14.sluice.wire.AttemptR\runlessDecided\x12+\n" +
@@ -10759,7 +10893,11 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\tworkflows\x18\t \x01(\v2\x1f.sluice.v1.ListWorkflowsRequestH\x00R\tworkflows\x126\n" +
 	"\x06parked\x18\n" +
 	" \x01(\v2\x1c.sluice.v1.ListParkedRequestH\x00R\x06parked\x12F\n" +
-	"\vsubmissions\x18\x90\x03 \x01(\v2!.sluice.v1.ListSubmissionsRequestH\x00R\vsubmissions\x12E\n" +
+	"\vsubmissions\x18\x90\x03 \x01(\v2!.sluice.v1.ListSubmissionsRequestH\x00R\vsubmissions\x12@\n" +
+	"\tschedules\x18\xf8\n" +
+	" \x01(\v2\x1f.sluice.v1.ListSchedulesRequestH\x00R\tschedules\x12&\n" +
+	"\rdue_schedules\x18\xf9\n" +
+	" \x01(\bH\x00R\fdueSchedules\x12E\n" +
 	"\vresolutions\x18\v \x01(\v2!.sluice.v1.ListResolutionsRequestH\x00R\vresolutions\x12J\n" +
 	"\rconfiguration\x18d \x01(\v2\".sluice.v1.GetConfigurationRequestH\x00R\rconfiguration\x12?\n" +
 	"\tapprovals\x18\x1e \x01(\v2\x1f.sluice.v1.ListApprovalsRequestH\x00R\tapprovals\x12(\n" +
@@ -10772,7 +10910,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"offered_by\x18\x84\x02 \x01(\tH\x00R\tofferedBy\x125\n" +
 	"\vhas_reached\x18\xb6\x02 \x01(\v2\x11.sluice.wire.MarkH\x00R\n" +
 	"hasReachedB\x06\n" +
-	"\x04body\"\xbc\x13\n" +
+	"\x04body\"\xbe\x14\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awall_ms\x18\xc8\x06 \x01(\x03R\x06wallMs\x12&\n" +
@@ -10822,7 +10960,11 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"submission\x18\x90\x03 \x01(\v2\x15.sluice.v1.SubmissionR\n" +
 	"submission\x128\n" +
-	"\vsubmissions\x18\x91\x03 \x03(\v2\x15.sluice.v1.SubmissionR\vsubmissions\x128\n" +
+	"\vsubmissions\x18\x91\x03 \x03(\v2\x15.sluice.v1.SubmissionR\vsubmissions\x12?\n" +
+	"\tschedules\x18\xf8\n" +
+	" \x01(\v2 .sluice.v1.ListSchedulesResponseR\tschedules\x12?\n" +
+	"\rdue_schedules\x18\xf9\n" +
+	" \x01(\v2\x19.sluice.wire.DueSchedulesR\fdueSchedules\x128\n" +
 	"\vassignments\x18\x92\x03 \x03(\v2\x15.sluice.v1.AssignmentR\vassignments\x12D\n" +
 	"\vresolutions\x18\x11 \x01(\v2\".sluice.v1.ListResolutionsResponseR\vresolutions\x12\x1b\n" +
 	"\tjobs_left\x18\x12 \x01(\rR\bjobsLeft\x12\x16\n" +
@@ -11140,7 +11282,10 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\vfailed_read\x18\xe8\a \x01(\v2\x14.sluice.wire.PayloadR\n" +
 	"failedRead\x12)\n" +
 	"\x06outage\x18\xae\x03 \x01(\v2\x10.sluice.v1.ErrorR\x06outage\x12.\n" +
-	"\x05reads\x18\xe6\x06 \x03(\v2\x17.sluice.wire.BuriedReadR\x05reads\"\x83\x01\n" +
+	"\x05reads\x18\xe6\x06 \x03(\v2\x17.sluice.wire.BuriedReadR\x05reads\"F\n" +
+	"\x0eWorkflowLimits\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
+	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\"\x83\x01\n" +
 	"\x06Submit\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.sluice.v1.SubmitRequestR\arequest\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12-\n" +
@@ -11314,7 +11459,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05Leave\"<\n" +
 	"\bIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
-	"\x06secret\x18\x02 \x01(\fR\x06secret\"\xb0\x04\n" +
+	"\x06secret\x18\x02 \x01(\fR\x06secret\"\xa0\x05\n" +
 	"\bSettings\x12\x19\n" +
 	"\blease_us\x18\x01 \x01(\x03R\aleaseUs\x12$\n" +
 	"\x0erelay_lease_us\x18\x02 \x01(\x03R\frelayLeaseUs\x12\x17\n" +
@@ -11332,7 +11477,11 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"maxKeptMib\x12 \n" +
 	"\vsole_writer\x18\x82\x01 \x03(\tR\n" +
 	"soleWriter\x12<\n" +
-	"\bembedded\x18\xd8\x04 \x03(\v2\x1f.sluice.wire.EmbeddedCollectionR\bembedded\x12\x15\n" +
+	"\bembedded\x18\xd8\x04 \x03(\v2\x1f.sluice.wire.EmbeddedCollectionR\bembedded\x12:\n" +
+	"\tworkflows\x18\xf8\n" +
+	" \x03(\v2\x1b.sluice.wire.WorkflowLimitsR\tworkflows\x122\n" +
+	"\tschedules\x18\xf9\n" +
+	" \x03(\v2\x13.sluice.v1.ScheduleR\tschedules\x12\x15\n" +
 	"\x05level\x18\xbc\x05 \x01(\rR\x05level\"O\n" +
 	"\x12EmbeddedCollection\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
@@ -11680,7 +11829,7 @@ func file_internal_transport_wire_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 101)
+var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 102)
 var file_internal_transport_wire_log_proto_goTypes = []any{
 	(KeyForm)(0),                        // 0: sluice.wire.KeyForm
 	(Base_State)(0),                     // 1: sluice.wire.Base.State
@@ -11733,114 +11882,120 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*Refusal)(nil),                     // 48: sluice.wire.Refusal
 	(*KeepAlive)(nil),                   // 49: sluice.wire.KeepAlive
 	(*Abort)(nil),                       // 50: sluice.wire.Abort
-	(*Submit)(nil),                      // 51: sluice.wire.Submit
-	(*Excuse)(nil),                      // 52: sluice.wire.Excuse
-	(*PauseWithReads)(nil),              // 53: sluice.wire.PauseWithReads
-	(*BuriedRead)(nil),                  // 54: sluice.wire.BuriedRead
-	(*Take)(nil),                        // 55: sluice.wire.Take
-	(*Decider)(nil),                     // 56: sluice.wire.Decider
-	(*Intents)(nil),                     // 57: sluice.wire.Intents
-	(*ParticipantMark)(nil),             // 58: sluice.wire.ParticipantMark
-	(*Intent)(nil),                      // 59: sluice.wire.Intent
-	(*StoppedIntent)(nil),               // 60: sluice.wire.StoppedIntent
-	(*Verdicts)(nil),                    // 61: sluice.wire.Verdicts
-	(*Steps)(nil),                       // 62: sluice.wire.Steps
-	(*Step)(nil),                        // 63: sluice.wire.Step
-	(*Verdict)(nil),                     // 64: sluice.wire.Verdict
-	(*Row)(nil),                         // 65: sluice.wire.Row
-	(*Join)(nil),                        // 66: sluice.wire.Join
-	(*Configure)(nil),                   // 67: sluice.wire.Configure
-	(*EarlierSchema)(nil),               // 68: sluice.wire.EarlierSchema
-	(*EarlierRequests)(nil),             // 69: sluice.wire.EarlierRequests
-	(*EarlierOutcomeMemory)(nil),        // 70: sluice.wire.EarlierOutcomeMemory
-	(*Configuration)(nil),               // 71: sluice.wire.Configuration
-	(*Declare)(nil),                     // 72: sluice.wire.Declare
-	(*DroppedTool)(nil),                 // 73: sluice.wire.DroppedTool
-	(*EarlierLifetime)(nil),             // 74: sluice.wire.EarlierLifetime
-	(*LoweredLifetime)(nil),             // 75: sluice.wire.LoweredLifetime
-	(*Leave)(nil),                       // 76: sluice.wire.Leave
-	(*Identity)(nil),                    // 77: sluice.wire.Identity
-	(*Settings)(nil),                    // 78: sluice.wire.Settings
-	(*EmbeddedCollection)(nil),          // 79: sluice.wire.EmbeddedCollection
-	(*Route)(nil),                       // 80: sluice.wire.Route
-	(*ServiceLimits)(nil),               // 81: sluice.wire.ServiceLimits
-	(*HeartbeatBatch)(nil),              // 82: sluice.wire.HeartbeatBatch
-	(*Offers)(nil),                      // 83: sluice.wire.Offers
-	(*Offer)(nil),                       // 84: sluice.wire.Offer
-	(*Forward)(nil),                     // 85: sluice.wire.Forward
-	(*Ticket)(nil),                      // 86: sluice.wire.Ticket
-	(*Grant)(nil),                       // 87: sluice.wire.Grant
-	(*Payload)(nil),                     // 88: sluice.wire.Payload
-	(*Effect)(nil),                      // 89: sluice.wire.Effect
-	(*Links)(nil),                       // 90: sluice.wire.Links
-	(*Write)(nil),                       // 91: sluice.wire.Write
-	(*Reference)(nil),                   // 92: sluice.wire.Reference
-	(*Job)(nil),                         // 93: sluice.wire.Job
-	(*Assigned)(nil),                    // 94: sluice.wire.Assigned
-	(*Send)(nil),                        // 95: sluice.wire.Send
-	(*AskPermit)(nil),                   // 96: sluice.wire.AskPermit
-	(*Throttled)(nil),                   // 97: sluice.wire.Throttled
-	(*Permit)(nil),                      // 98: sluice.wire.Permit
-	(*Report)(nil),                      // 99: sluice.wire.Report
-	(*Postponement)(nil),                // 100: sluice.wire.Postponement
-	(*Failing)(nil),                     // 101: sluice.wire.Failing
-	(*Result)(nil),                      // 102: sluice.wire.Result
-	(*Receipt)(nil),                     // 103: sluice.wire.Receipt
-	(*Digest)(nil),                      // 104: sluice.wire.Digest
-	(*ServiceError)(nil),                // 105: sluice.wire.ServiceError
-	(*OwedTo)(nil),                      // 106: sluice.wire.OwedTo
-	nil,                                 // 107: sluice.wire.Command.TimeoutsMsEntry
-	nil,                                 // 108: sluice.wire.Command.LifetimesMsEntry
-	(*Standing_Call)(nil),               // 109: sluice.wire.Standing.Call
-	(*api.GetSubmissionRequest)(nil),    // 110: sluice.v1.GetSubmissionRequest
-	(*api.SteerRequest)(nil),            // 111: sluice.v1.SteerRequest
-	(*api.RecordSteps)(nil),             // 112: sluice.v1.RecordSteps
-	(*api.Release)(nil),                 // 113: sluice.v1.Release
-	(*api.ResolveRequest)(nil),          // 114: sluice.v1.ResolveRequest
-	(*api.ApprovalDecision)(nil),        // 115: sluice.v1.ApprovalDecision
-	(*Confirmed)(nil),                   // 116: sluice.wire.Confirmed
-	(*Lacking)(nil),                     // 117: sluice.wire.Lacking
-	(*Replay)(nil),                      // 118: sluice.wire.Replay
-	(*api.GetOutcomeRequest)(nil),       // 119: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 120: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 121: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 122: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 123: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 124: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 125: sluice.v1.ListSubmissionsRequest
-	(*api.ListResolutionsRequest)(nil),  // 126: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 127: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 128: sluice.v1.ListApprovalsRequest
-	(*Audit)(nil),                       // 129: sluice.wire.Audit
-	(*api.Error)(nil),                   // 130: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 131: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 132: sluice.v1.Status
-	(*api.HotResource)(nil),             // 133: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 134: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 135: sluice.v1.ListWorkflowsResponse
-	(*AuditReply)(nil),                  // 136: sluice.wire.AuditReply
-	(*ReplayReply)(nil),                 // 137: sluice.wire.ReplayReply
-	(*api.Submission)(nil),              // 138: sluice.v1.Submission
-	(*api.Assignment)(nil),              // 139: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 140: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 141: sluice.v1.ListApprovalsResponse
-	(*api.Owed)(nil),                    // 142: sluice.v1.Owed
-	(*api.Preview)(nil),                 // 143: sluice.v1.Preview
-	(*api.SubmitRequest)(nil),           // 144: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 145: sluice.v1.Take
-	(*api.ConfigureRequest)(nil),        // 146: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 147: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 148: sluice.v1.Declaration
-	(*api.Invocation)(nil),              // 149: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 150: sluice.v1.Return
+	(*WorkflowLimits)(nil),              // 51: sluice.wire.WorkflowLimits
+	(*Submit)(nil),                      // 52: sluice.wire.Submit
+	(*Excuse)(nil),                      // 53: sluice.wire.Excuse
+	(*PauseWithReads)(nil),              // 54: sluice.wire.PauseWithReads
+	(*BuriedRead)(nil),                  // 55: sluice.wire.BuriedRead
+	(*Take)(nil),                        // 56: sluice.wire.Take
+	(*Decider)(nil),                     // 57: sluice.wire.Decider
+	(*Intents)(nil),                     // 58: sluice.wire.Intents
+	(*ParticipantMark)(nil),             // 59: sluice.wire.ParticipantMark
+	(*Intent)(nil),                      // 60: sluice.wire.Intent
+	(*StoppedIntent)(nil),               // 61: sluice.wire.StoppedIntent
+	(*Verdicts)(nil),                    // 62: sluice.wire.Verdicts
+	(*Steps)(nil),                       // 63: sluice.wire.Steps
+	(*Step)(nil),                        // 64: sluice.wire.Step
+	(*Verdict)(nil),                     // 65: sluice.wire.Verdict
+	(*Row)(nil),                         // 66: sluice.wire.Row
+	(*Join)(nil),                        // 67: sluice.wire.Join
+	(*Configure)(nil),                   // 68: sluice.wire.Configure
+	(*EarlierSchema)(nil),               // 69: sluice.wire.EarlierSchema
+	(*EarlierRequests)(nil),             // 70: sluice.wire.EarlierRequests
+	(*EarlierOutcomeMemory)(nil),        // 71: sluice.wire.EarlierOutcomeMemory
+	(*Configuration)(nil),               // 72: sluice.wire.Configuration
+	(*Declare)(nil),                     // 73: sluice.wire.Declare
+	(*DroppedTool)(nil),                 // 74: sluice.wire.DroppedTool
+	(*EarlierLifetime)(nil),             // 75: sluice.wire.EarlierLifetime
+	(*LoweredLifetime)(nil),             // 76: sluice.wire.LoweredLifetime
+	(*Leave)(nil),                       // 77: sluice.wire.Leave
+	(*Identity)(nil),                    // 78: sluice.wire.Identity
+	(*Settings)(nil),                    // 79: sluice.wire.Settings
+	(*EmbeddedCollection)(nil),          // 80: sluice.wire.EmbeddedCollection
+	(*Route)(nil),                       // 81: sluice.wire.Route
+	(*ServiceLimits)(nil),               // 82: sluice.wire.ServiceLimits
+	(*HeartbeatBatch)(nil),              // 83: sluice.wire.HeartbeatBatch
+	(*Offers)(nil),                      // 84: sluice.wire.Offers
+	(*Offer)(nil),                       // 85: sluice.wire.Offer
+	(*Forward)(nil),                     // 86: sluice.wire.Forward
+	(*Ticket)(nil),                      // 87: sluice.wire.Ticket
+	(*Grant)(nil),                       // 88: sluice.wire.Grant
+	(*Payload)(nil),                     // 89: sluice.wire.Payload
+	(*Effect)(nil),                      // 90: sluice.wire.Effect
+	(*Links)(nil),                       // 91: sluice.wire.Links
+	(*Write)(nil),                       // 92: sluice.wire.Write
+	(*Reference)(nil),                   // 93: sluice.wire.Reference
+	(*Job)(nil),                         // 94: sluice.wire.Job
+	(*Assigned)(nil),                    // 95: sluice.wire.Assigned
+	(*Send)(nil),                        // 96: sluice.wire.Send
+	(*AskPermit)(nil),                   // 97: sluice.wire.AskPermit
+	(*Throttled)(nil),                   // 98: sluice.wire.Throttled
+	(*Permit)(nil),                      // 99: sluice.wire.Permit
+	(*Report)(nil),                      // 100: sluice.wire.Report
+	(*Postponement)(nil),                // 101: sluice.wire.Postponement
+	(*Failing)(nil),                     // 102: sluice.wire.Failing
+	(*Result)(nil),                      // 103: sluice.wire.Result
+	(*Receipt)(nil),                     // 104: sluice.wire.Receipt
+	(*Digest)(nil),                      // 105: sluice.wire.Digest
+	(*ServiceError)(nil),                // 106: sluice.wire.ServiceError
+	(*OwedTo)(nil),                      // 107: sluice.wire.OwedTo
+	nil,                                 // 108: sluice.wire.Command.TimeoutsMsEntry
+	nil,                                 // 109: sluice.wire.Command.LifetimesMsEntry
+	(*Standing_Call)(nil),               // 110: sluice.wire.Standing.Call
+	(*api.GetSubmissionRequest)(nil),    // 111: sluice.v1.GetSubmissionRequest
+	(*api.SteerRequest)(nil),            // 112: sluice.v1.SteerRequest
+	(*api.RecordSteps)(nil),             // 113: sluice.v1.RecordSteps
+	(*api.Release)(nil),                 // 114: sluice.v1.Release
+	(*Tick)(nil),                        // 115: sluice.wire.Tick
+	(*api.ResolveRequest)(nil),          // 116: sluice.v1.ResolveRequest
+	(*api.ApprovalDecision)(nil),        // 117: sluice.v1.ApprovalDecision
+	(*Confirmed)(nil),                   // 118: sluice.wire.Confirmed
+	(*Lacking)(nil),                     // 119: sluice.wire.Lacking
+	(*Replay)(nil),                      // 120: sluice.wire.Replay
+	(*api.GetOutcomeRequest)(nil),       // 121: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 122: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 123: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 124: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 125: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 126: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 127: sluice.v1.ListSubmissionsRequest
+	(*api.ListSchedulesRequest)(nil),    // 128: sluice.v1.ListSchedulesRequest
+	(*api.ListResolutionsRequest)(nil),  // 129: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 130: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 131: sluice.v1.ListApprovalsRequest
+	(*Audit)(nil),                       // 132: sluice.wire.Audit
+	(*api.Error)(nil),                   // 133: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 134: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 135: sluice.v1.Status
+	(*api.HotResource)(nil),             // 136: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 137: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 138: sluice.v1.ListWorkflowsResponse
+	(*AuditReply)(nil),                  // 139: sluice.wire.AuditReply
+	(*ReplayReply)(nil),                 // 140: sluice.wire.ReplayReply
+	(*api.Submission)(nil),              // 141: sluice.v1.Submission
+	(*api.ListSchedulesResponse)(nil),   // 142: sluice.v1.ListSchedulesResponse
+	(*DueSchedules)(nil),                // 143: sluice.wire.DueSchedules
+	(*api.Assignment)(nil),              // 144: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 145: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 146: sluice.v1.ListApprovalsResponse
+	(*api.Owed)(nil),                    // 147: sluice.v1.Owed
+	(*api.Preview)(nil),                 // 148: sluice.v1.Preview
+	(*api.SubmitRequest)(nil),           // 149: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 150: sluice.v1.Take
+	(*api.ConfigureRequest)(nil),        // 151: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 152: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 153: sluice.v1.Declaration
+	(*api.Schedule)(nil),                // 154: sluice.v1.Schedule
+	(*api.Invocation)(nil),              // 155: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 156: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	10,  // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
 	11,  // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
 	24,  // 2: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
 	15,  // 3: sluice.wire.Command.lookup:type_name -> sluice.wire.Lookup
-	107, // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
-	108, // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
+	108, // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
+	109, // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
 	34,  // 6: sluice.wire.Command.erasing_tools:type_name -> sluice.wire.ErasingTools
 	25,  // 7: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
 	28,  // 8: sluice.wire.Command.read:type_name -> sluice.wire.Read
@@ -11850,207 +12005,213 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	37,  // 12: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
 	49,  // 13: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
 	50,  // 14: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
-	51,  // 15: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
-	110, // 16: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
-	111, // 17: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
-	55,  // 18: sluice.wire.Command.take:type_name -> sluice.wire.Take
-	112, // 19: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
+	52,  // 15: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
+	111, // 16: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
+	112, // 17: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
+	56,  // 18: sluice.wire.Command.take:type_name -> sluice.wire.Take
+	113, // 19: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
 	30,  // 20: sluice.wire.Command.gathered_steps:type_name -> sluice.wire.GatheredSteps
-	113, // 21: sluice.wire.Command.release:type_name -> sluice.v1.Release
-	53,  // 22: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
-	52,  // 23: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
-	66,  // 24: sluice.wire.Command.join:type_name -> sluice.wire.Join
-	67,  // 25: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
-	72,  // 26: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
-	85,  // 27: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
-	82,  // 28: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
-	87,  // 29: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	95,  // 30: sluice.wire.Command.send:type_name -> sluice.wire.Send
-	96,  // 31: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
-	99,  // 32: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	114, // 33: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
-	12,  // 34: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	76,  // 35: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
-	48,  // 36: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
-	115, // 37: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
-	61,  // 38: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
-	116, // 39: sluice.wire.Command.confirmed:type_name -> sluice.wire.Confirmed
-	117, // 40: sluice.wire.Command.lacking:type_name -> sluice.wire.Lacking
-	118, // 41: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
-	23,  // 42: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
-	16,  // 43: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
-	17,  // 44: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
-	24,  // 45: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
-	15,  // 46: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
-	22,  // 47: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
-	24,  // 48: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
-	27,  // 49: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
-	43,  // 50: sluice.wire.Query.search:type_name -> sluice.wire.Search
-	32,  // 51: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	94,  // 52: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	106, // 53: sluice.wire.Query.owed_to:type_name -> sluice.wire.OwedTo
-	119, // 54: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	120, // 55: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	121, // 56: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	122, // 57: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	123, // 58: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	124, // 59: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	125, // 60: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	126, // 61: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	127, // 62: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	128, // 63: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	129, // 64: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
-	39,  // 65: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
-	14,  // 66: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	130, // 67: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	131, // 68: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
-	26,  // 69: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
-	35,  // 70: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	93,  // 71: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
-	46,  // 72: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	88,  // 73: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
-	54,  // 74: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
-	40,  // 75: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
-	77,  // 76: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	71,  // 77: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	132, // 78: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	133, // 79: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	134, // 80: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	135, // 81: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	89,  // 82: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	136, // 83: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
-	137, // 84: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
-	60,  // 85: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	138, // 86: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	138, // 87: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	139, // 88: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	140, // 89: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	141, // 90: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
-	15,  // 91: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
-	19,  // 92: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
-	23,  // 93: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
-	20,  // 94: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	104, // 95: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
-	98,  // 96: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
-	142, // 97: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
-	18,  // 98: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
-	16,  // 99: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
-	21,  // 100: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
-	20,  // 101: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
-	20,  // 102: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
-	1,   // 103: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	26,  // 104: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	26,  // 105: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	26,  // 106: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	29,  // 107: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
-	31,  // 108: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
-	112, // 109: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
-	42,  // 110: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
-	43,  // 111: sluice.wire.Watched.search:type_name -> sluice.wire.Search
-	24,  // 112: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
-	35,  // 113: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	38,  // 114: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
-	102, // 115: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
-	42,  // 116: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	32,  // 117: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
-	43,  // 118: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
-	45,  // 119: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	51,  // 120: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	130, // 121: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	41,  // 122: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	56,  // 123: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	54,  // 124: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
-	40,  // 125: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
-	38,  // 126: sluice.wire.Seal.told:type_name -> sluice.wire.Told
-	38,  // 127: sluice.wire.Answers.told:type_name -> sluice.wire.Told
-	109, // 128: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	143, // 129: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	26,  // 130: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	44,  // 131: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	2,   // 132: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	64,  // 133: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	47,  // 134: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
-	130, // 135: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	88,  // 136: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
-	130, // 137: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
-	54,  // 138: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	144, // 139: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	113, // 140: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	54,  // 141: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	32,  // 142: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	102, // 143: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	145, // 144: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	3,   // 145: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	59,  // 146: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	58,  // 147: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
-	64,  // 148: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	58,  // 149: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
-	63,  // 150: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	0,   // 151: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
-	44,  // 152: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	102, // 153: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	4,   // 154: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	65,  // 155: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	78,  // 156: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	77,  // 157: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	146, // 158: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	78,  // 159: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	68,  // 160: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	75,  // 161: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	73,  // 162: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	69,  // 163: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	80,  // 164: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	147, // 165: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	74,  // 166: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	75,  // 167: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	73,  // 168: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	68,  // 169: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	70,  // 170: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	148, // 171: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	148, // 172: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	78,  // 173: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	73,  // 174: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	81,  // 175: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	80,  // 176: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	79,  // 177: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	83,  // 178: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	104, // 179: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	105, // 180: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
-	84,  // 181: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	149, // 182: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	150, // 183: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	99,  // 184: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	95,  // 185: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	5,   // 186: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	0,   // 187: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
-	91,  // 188: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	92,  // 189: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	102, // 190: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	101, // 191: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	90,  // 192: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	44,  // 193: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	116, // 194: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
-	35,  // 195: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	6,   // 196: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	89,  // 197: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	57,  // 198: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	85,  // 199: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	7,   // 200: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
-	97,  // 201: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
-	102, // 202: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	100, // 203: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	101, // 204: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	102, // 205: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	8,   // 206: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	64,  // 207: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	26,  // 208: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	32,  // 209: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	102, // 210: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	211, // [211:211] is the sub-list for method output_type
-	211, // [211:211] is the sub-list for method input_type
-	211, // [211:211] is the sub-list for extension type_name
-	211, // [211:211] is the sub-list for extension extendee
-	0,   // [0:211] is the sub-list for field type_name
+	114, // 21: sluice.wire.Command.release:type_name -> sluice.v1.Release
+	54,  // 22: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
+	53,  // 23: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
+	115, // 24: sluice.wire.Command.tick:type_name -> sluice.wire.Tick
+	67,  // 25: sluice.wire.Command.join:type_name -> sluice.wire.Join
+	68,  // 26: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
+	73,  // 27: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
+	86,  // 28: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
+	83,  // 29: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
+	88,  // 30: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	96,  // 31: sluice.wire.Command.send:type_name -> sluice.wire.Send
+	97,  // 32: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
+	100, // 33: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	116, // 34: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	12,  // 35: sluice.wire.Command.query:type_name -> sluice.wire.Query
+	77,  // 36: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	48,  // 37: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
+	117, // 38: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
+	62,  // 39: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
+	118, // 40: sluice.wire.Command.confirmed:type_name -> sluice.wire.Confirmed
+	119, // 41: sluice.wire.Command.lacking:type_name -> sluice.wire.Lacking
+	120, // 42: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
+	23,  // 43: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
+	16,  // 44: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
+	17,  // 45: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
+	24,  // 46: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
+	15,  // 47: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
+	22,  // 48: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
+	24,  // 49: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
+	27,  // 50: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
+	43,  // 51: sluice.wire.Query.search:type_name -> sluice.wire.Search
+	32,  // 52: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
+	95,  // 53: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	107, // 54: sluice.wire.Query.owed_to:type_name -> sluice.wire.OwedTo
+	121, // 55: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	122, // 56: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	123, // 57: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	124, // 58: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	125, // 59: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	126, // 60: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	127, // 61: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	128, // 62: sluice.wire.Query.schedules:type_name -> sluice.v1.ListSchedulesRequest
+	129, // 63: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	130, // 64: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	131, // 65: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	132, // 66: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
+	39,  // 67: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
+	14,  // 68: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
+	133, // 69: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	134, // 70: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	26,  // 71: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
+	35,  // 72: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
+	94,  // 73: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	46,  // 74: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
+	89,  // 75: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
+	55,  // 76: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
+	40,  // 77: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
+	78,  // 78: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	72,  // 79: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	135, // 80: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	136, // 81: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	137, // 82: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	138, // 83: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	90,  // 84: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	139, // 85: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
+	140, // 86: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
+	61,  // 87: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
+	141, // 88: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	141, // 89: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	142, // 90: sluice.wire.Reply.schedules:type_name -> sluice.v1.ListSchedulesResponse
+	143, // 91: sluice.wire.Reply.due_schedules:type_name -> sluice.wire.DueSchedules
+	144, // 92: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	145, // 93: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	146, // 94: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	15,  // 95: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
+	19,  // 96: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
+	23,  // 97: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
+	20,  // 98: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
+	105, // 99: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	99,  // 100: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
+	147, // 101: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
+	18,  // 102: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
+	16,  // 103: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
+	21,  // 104: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
+	20,  // 105: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
+	20,  // 106: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
+	1,   // 107: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
+	26,  // 108: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	26,  // 109: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	26,  // 110: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	29,  // 111: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
+	31,  // 112: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
+	113, // 113: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
+	42,  // 114: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
+	43,  // 115: sluice.wire.Watched.search:type_name -> sluice.wire.Search
+	24,  // 116: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
+	35,  // 117: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
+	38,  // 118: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
+	103, // 119: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	42,  // 120: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	32,  // 121: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
+	43,  // 122: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
+	45,  // 123: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	52,  // 124: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	133, // 125: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	41,  // 126: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	57,  // 127: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	55,  // 128: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	40,  // 129: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
+	38,  // 130: sluice.wire.Seal.told:type_name -> sluice.wire.Told
+	38,  // 131: sluice.wire.Answers.told:type_name -> sluice.wire.Told
+	110, // 132: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	148, // 133: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	26,  // 134: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	44,  // 135: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	2,   // 136: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	65,  // 137: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	47,  // 138: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
+	133, // 139: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	89,  // 140: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
+	133, // 141: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	55,  // 142: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
+	149, // 143: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	114, // 144: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	55,  // 145: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	32,  // 146: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	103, // 147: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	150, // 148: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	3,   // 149: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	60,  // 150: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	59,  // 151: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
+	65,  // 152: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	59,  // 153: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
+	64,  // 154: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	0,   // 155: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
+	44,  // 156: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	103, // 157: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	4,   // 158: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	66,  // 159: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	79,  // 160: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	78,  // 161: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	151, // 162: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	79,  // 163: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	69,  // 164: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	76,  // 165: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	74,  // 166: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	70,  // 167: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	81,  // 168: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	152, // 169: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	75,  // 170: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	76,  // 171: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	74,  // 172: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	69,  // 173: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	71,  // 174: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	153, // 175: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	153, // 176: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	79,  // 177: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	74,  // 178: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	82,  // 179: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	81,  // 180: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	80,  // 181: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	51,  // 182: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
+	154, // 183: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
+	84,  // 184: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	105, // 185: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	106, // 186: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
+	85,  // 187: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	155, // 188: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	156, // 189: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	100, // 190: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	96,  // 191: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	5,   // 192: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	0,   // 193: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
+	92,  // 194: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	93,  // 195: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	103, // 196: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	102, // 197: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	91,  // 198: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	44,  // 199: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	118, // 200: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
+	35,  // 201: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	6,   // 202: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	90,  // 203: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	58,  // 204: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	86,  // 205: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	7,   // 206: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
+	98,  // 207: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
+	103, // 208: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	101, // 209: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	102, // 210: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	103, // 211: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	8,   // 212: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	65,  // 213: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	26,  // 214: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	32,  // 215: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	103, // 216: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	217, // [217:217] is the sub-list for method output_type
+	217, // [217:217] is the sub-list for method input_type
+	217, // [217:217] is the sub-list for extension type_name
+	217, // [217:217] is the sub-list for extension extendee
+	0,   // [0:217] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -12059,6 +12220,7 @@ func file_internal_transport_wire_log_proto_init() {
 		return
 	}
 	file_internal_transport_wire_lost_proto_init()
+	file_internal_transport_wire_schedule_proto_init()
 	file_internal_transport_wire_log_proto_msgTypes[2].OneofWrappers = []any{
 		(*Command_Begin)(nil),
 		(*Command_Read)(nil),
@@ -12079,6 +12241,7 @@ func file_internal_transport_wire_log_proto_init() {
 		(*Command_PauseWithReads)(nil),
 		(*Command_Excuse)(nil),
 		(*Command_EndedBefore)(nil),
+		(*Command_Tick)(nil),
 		(*Command_Join)(nil),
 		(*Command_Configure)(nil),
 		(*Command_Declare)(nil),
@@ -12118,6 +12281,8 @@ func file_internal_transport_wire_log_proto_init() {
 		(*Query_Workflows)(nil),
 		(*Query_Parked)(nil),
 		(*Query_Submissions)(nil),
+		(*Query_Schedules)(nil),
+		(*Query_DueSchedules)(nil),
 		(*Query_Resolutions)(nil),
 		(*Query_Configuration)(nil),
 		(*Query_Approvals)(nil),
@@ -12131,17 +12296,17 @@ func file_internal_transport_wire_log_proto_init() {
 	file_internal_transport_wire_log_proto_msgTypes[26].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[28].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[35].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[80].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[81].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[90].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[93].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[82].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[91].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[94].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_log_proto_rawDesc), len(file_internal_transport_wire_log_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   101,
+			NumMessages:   102,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -85,6 +85,7 @@ type ClusterRow struct {
 	Identity              *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	LastWallMs            int64                  `protobuf:"varint,840,opt,name=last_wall_ms,json=lastWallMs,proto3" json:"last_wall_ms,omitempty"`     // the time of day in the last entry
 	DueOffsetMs           int64                  `protobuf:"varint,1040,opt,name=due_offset_ms,json=dueOffsetMs,proto3" json:"due_offset_ms,omitempty"` // how far submissions' due times are ahead of clock_us
+	SkippedMs             int64                  `protobuf:"varint,1400,opt,name=skipped_ms,json=skippedMs,proto3" json:"skipped_ms,omitempty"`         // the time that a test has skipped
 	Settings              *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
 	Leadership            uint64                 `protobuf:"fixed64,100,opt,name=leadership,proto3" json:"leadership,omitempty"`                                // of the last entry that had one
 	PastLeaderships       []*Mark                `protobuf:"bytes,310,rep,name=past_leaderships,json=pastLeaderships,proto3" json:"past_leaderships,omitempty"` // where each of the latest ended, oldest first
@@ -153,6 +154,13 @@ func (x *ClusterRow) GetLastWallMs() int64 {
 func (x *ClusterRow) GetDueOffsetMs() int64 {
 	if x != nil {
 		return x.DueOffsetMs
+	}
+	return 0
+}
+
+func (x *ClusterRow) GetSkippedMs() int64 {
+	if x != nil {
+		return x.SkippedMs
 	}
 	return 0
 }
@@ -885,7 +893,7 @@ type SubmissionRow struct {
 	AtMs              int64                  `protobuf:"varint,841,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`                                            // as in its request
 	Key               string                 `protobuf:"bytes,1400,opt,name=key,proto3" json:"key,omitempty"`                                                          // likewise, or its parent's, and so is
 	Priority          api.Priority           `protobuf:"varint,1401,opt,name=priority,proto3,enum=sluice.v1.Priority" json:"priority,omitempty"`
-	TurnMs            int64                  `protobuf:"varint,1402,opt,name=turn_ms,json=turnMs,proto3" json:"turn_ms,omitempty"` // when the row before it in its lane was granted, by the clock of due_ms, and
+	TurnMs            int64                  `protobuf:"varint,1402,opt,name=turn_ms,json=turnMs,proto3" json:"turn_ms,omitempty"` // when the row before it with its key was granted, by the clock of due_ms, and
 	Turn              uint64                 `protobuf:"varint,1403,opt,name=turn,proto3" json:"turn,omitempty"`                   // that grant
 	Name              string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Digest            uint64                 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
@@ -5076,13 +5084,16 @@ var File_internal_transport_wire_state_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\n" +
-	"#internal/transport/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\"\xb0\x06\n" +
+	"#internal/transport/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\"\xd0\x06\n" +
 	"\n" +
 	"ClusterRow\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.sluice.wire.IdentityR\bidentity\x12!\n" +
 	"\flast_wall_ms\x18\xc8\x06 \x01(\x03R\n" +
 	"lastWallMs\x12#\n" +
-	"\rdue_offset_ms\x18\x90\b \x01(\x03R\vdueOffsetMs\x121\n" +
+	"\rdue_offset_ms\x18\x90\b \x01(\x03R\vdueOffsetMs\x12\x1e\n" +
+	"\n" +
+	"skipped_ms\x18\xf8\n" +
+	" \x01(\x03R\tskippedMs\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.sluice.wire.SettingsR\bsettings\x12\x1e\n" +
 	"\n" +
 	"leadership\x18d \x01(\x06R\n" +

@@ -52,6 +52,13 @@ func (m *ClusterRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SkippedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedMs))
+		i--
+		dAtA[i] = 0x57
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.ErasingTools != nil {
 		size, err := m.ErasingTools.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4788,6 +4795,9 @@ func (m *ClusterRow) SizeVT() (n int) {
 		l = m.ErasingTools.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SkippedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SkippedMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7154,6 +7164,25 @@ func (m *ClusterRow) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedMs", wireType)
+			}
+			m.SkippedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkippedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

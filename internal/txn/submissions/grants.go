@@ -7,8 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/google/btree"
-
 	"sluice/api"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/cluster"
@@ -29,19 +27,22 @@ const (
 	releaseWithinUs = 10_000_000
 )
 
-// queue is the submissions of one name that wait, by their due times, and the Takes that wait for them, oldest first.
+// queue is the submissions of one name that wait, and the Takes that wait for them, oldest first.
 type queue struct {
 	name             string
-	trusted, suspect *btree.BTreeG[*Row]
-	unstarted        *btree.BTreeG[*Row] // trusted too, but held back while the replicas have no room
-	handedBack       *btree.BTreeG[*Row] // apart, since a row that waits for one worker must not keep the others idle
+	trusted, suspect *line
+	unstarted        *line // trusted too, but held back while the replicas have no room
+	handedBack       *line // apart, since a row that waits for one worker must not keep the others idle
 	unfit            map[*Row]bool
 	schemas          map[uint64]int // how many live workers have each
 	takers           []*wire.TakerRow
 	users            int // the submissions of this name in any state, and the leases that offer it
+	keys
+
+	nextTaker, offered int // in the present Dispatch
 }
 
-func (q *queue) tree(row *Row) *btree.BTreeG[*Row] {
+func (q *queue) line(row *Row) *line {
 	if len(row.HandedBackBy) > 0 {
 		return q.handedBack
 	}
@@ -65,23 +66,12 @@ func (s *Table) queue(name string) *queue {
 	return nil
 }
 
-func sooner(a, b *Row) bool { return cmp.Or(cmp.Compare(a.DueMs, b.DueMs), byBirth(a, b)) < 0 }
-
-// soonest returns the first row of any of the trees, or nil.
-func soonest(trees []*btree.BTreeG[*Row]) (first *Row) {
-	for _, tree := range trees {
-		if row, found := tree.Min(); found && (first == nil || sooner(row, first)) {
-			first = row
-		}
-	}
-	return first
-}
-
 func (s *Table) addQueue(name string) {
 	i, _ := s.findQueue(name)
 	s.queues = slices.Insert(s.queues, i, &queue{
-		name: name, trusted: btree.NewG(16, sooner), suspect: btree.NewG(16, sooner), unstarted: btree.NewG(16, sooner),
-		handedBack: btree.NewG(16, sooner), unfit: map[*Row]bool{}, schemas: map[uint64]int{},
+		name: name, trusted: newLine(), suspect: newLine(), unstarted: newLine(),
+		handedBack: newLine(), unfit: map[*Row]bool{}, schemas: map[uint64]int{},
+		keys: newKeys(s.concurrencyOf(name)),
 	})
 }
 
@@ -317,56 +307,47 @@ func (s *Table) Dispatch() {
 		return
 	}
 	var r batch
-	// Each entry starts at another name, or a worker with few slots would spend them all on the first.
-	for i := range s.queues {
-		if q := s.queues[(s.log.Position+uint64(i))%uint64(len(s.queues))]; len(q.takers) > 0 {
-			s.grantDue(&r, q, q.handedBack)
-			s.grantDue(&r, q, q.suspect)
-			if s.log.MayKeepMore(q.name) {
-				s.grantDue(&r, q, q.trusted, q.unstarted)
-			} else {
-				s.grantDue(&r, q, q.trusted)
-			}
-		}
+	if s.takesTurns() {
+		s.grantInTurn(&r)
+	} else {
+		s.grantByName(&r)
 	}
 	for _, taker := range r.takers {
 		s.owner.Tell(s.stopWaiting(taker), &wire.Reply{Assignments: r.grants[taker]})
 	}
 }
 
-// grantDue gives the due submissions of some trees to its queue's takers, in turn.
-func (s *Table) grantDue(r *batch, q *queue, trees ...*btree.BTreeG[*Row]) {
-	turn := 0
-	for range maxGrantsAtOnce {
-		row := soonest(trees)
-		if row == nil || row.DueMs > s.nowMs() {
-			return
-		}
-		if earlyMs := s.earlyByMs(row); earlyMs > 0 {
-			s.requeue(row, rescheduled, earlyMs, func() {})
-			continue
-		}
-		if s.parkIfUnfit(q, row) {
-			continue
-		}
-		if s.owner.AwaitsCall(row.Workflow) {
-			s.putOffUntilCalled(row)
-			continue
-		}
-		if !s.owner.Settled(row) {
-			s.requeue(row, rescheduled, settlePollMs, func() {})
-			continue
-		}
-		last := turn + len(q.takers)
-		for turn < last && !s.hasRoom(r, q.takers[turn%len(q.takers)], row) {
-			turn++
-		}
-		if turn == last {
-			return
-		}
-		s.grant(r, row, q.takers[turn%len(q.takers)])
-		turn++
+// firstDue returns the row whose turn it is among those of one rank in a line, or nil if none is due.
+func (s *Table) firstDue(q *queue, l *line, rank int) *Row {
+	row := q.first(l, rank)
+	if row == nil || row.DueMs > s.nowMs() {
+		return nil
 	}
+	return row
+}
+
+// offer gives a due submission to the next of its queue's takers, or puts it off. It reports false if no taker has room for it.
+func (s *Table) offer(r *batch, q *queue, row *Row) bool {
+	switch earlyMs := s.earlyByMs(row); {
+	case earlyMs > 0:
+		s.requeue(row, rescheduled, earlyMs, func() {})
+	case s.parkIfUnfit(q, row):
+	case s.owner.AwaitsCall(row.Workflow):
+		s.putOffUntilCalled(row)
+	case !s.owner.Settled(row):
+		s.requeue(row, rescheduled, settlePollMs, func() {})
+	default:
+		for range q.takers {
+			taker := q.takers[q.nextTaker%len(q.takers)]
+			q.nextTaker++
+			if s.hasRoom(r, taker, row) {
+				s.grant(r, row, taker)
+				return true
+			}
+		}
+		return false
+	}
+	return true
 }
 
 // hasRoom reports whether a worker can be granted a submission. A worker gets only one suspect at a time. Otherwise
@@ -382,11 +363,14 @@ func (s *Table) hasRoom(r *batch, taker *wire.TakerRow, row *Row) bool {
 	return len(h.rows) < int(taker.Slots) && (row.Lost < suspectAfter || h.suspects == 0) && r.bytes[taker] < wire.PageBytes
 }
 
-// LacksSlot reports whether a workflow is a submission that waits for a worker, while all that offer it are full.
+// LacksSlot reports whether a workflow is a submission that waits for a worker, while its key or all that offer it are full.
 func (s *Table) LacksSlot(workflow string) (full bool) {
 	row := s.Get(workflow)
 	if row.GetState() != api.Submission_WAITING {
 		return false
+	}
+	if s.queue(row.Name).isFull(row.Key) {
+		return true
 	}
 	for taker := range s.takers.All() {
 		if slices.Contains(taker.Names, row.Name) && taker.Slots > 0 {

@@ -109,9 +109,9 @@ func (s *Table) followTimeOn(stepMs int64) {
 
 func (s *Table) moveDue(row *Row, dueMs int64) {
 	s.rows.Edit(row.Workflow)
-	tree := s.queue(row.Name).tree(row)
-	_, waits := tree.Delete(row)
+	line := s.queue(row.Name).line(row)
+	waits := line.remove(row)
 	if row.DueMs = dueMs; waits {
-		tree.ReplaceOrInsert(row)
+		line.add(row)
 	}
 }

@@ -63,6 +63,7 @@ type Table struct {
 
 	retold     map[string]int // by owner, in the present entry: see maxRetold
 	endedRaces []Race         // likewise
+	contenders contenders     // likewise
 
 	// The rest are indexes.
 	queues   []*queue // by name
@@ -140,7 +141,7 @@ func (s *Table) Check(submit *wire.Submit) *api.Error {
 	if err == nil && s.Get(submit.Request.Workflow) == nil && !s.log.MayKeepMore(submit.Request.Name) {
 		return s.log.KeepsTooMuch()
 	}
-	return err
+	return cmp.Or(err, s.checkKey(submit.Request))
 }
 
 // CheckChild is Check for a submission that a commit makes. To refuse that for want of memory would undo its parent, so it waits.
@@ -172,6 +173,7 @@ func (s *Table) Add(submit *wire.Submit) *Row {
 		State: waiting, DueMs: s.nowMs() + max(r.AtMs, s.log.WallMs+r.DelayMs) - s.log.WallMs,
 	}
 	row.DueSetMs, row.AtMs = s.log.WallMs, r.AtMs
+	s.setTurn(row, r)
 	s.blobs.Insert(blobKey(row, nil)).Text = strings.Clone(r.InputJson)
 	s.index(row)
 	return row
@@ -196,12 +198,12 @@ func (s *Table) index(row *Row) {
 	if detached(row) {
 		s.detached++
 	}
-	s.queue(row.Name).users++
+	s.queue(row.Name).count(row, +1)
 	s.shares.Count(wire.OwnerOf(row.Name), +1)
 	s.log.CountKept(row.Name, len(row.StepKeys)+row.Obstacle.SizeVT())
 	switch stateOf(row) {
 	case waiting:
-		s.queue(row.Name).tree(row).ReplaceOrInsert(row)
+		s.queue(row.Name).line(row).add(row)
 		s.indexRefused(row)
 	case running:
 		s.holding(row.Lease).add(row)
@@ -219,12 +221,12 @@ func (s *Table) unindex(row *Row) {
 	if detached(row) {
 		s.detached--
 	}
-	s.queue(row.Name).users--
+	s.queue(row.Name).count(row, -1)
 	s.shares.Count(wire.OwnerOf(row.Name), -1)
 	s.log.CountKept(row.Name, -len(row.StepKeys)-row.Obstacle.SizeVT())
 	switch stateOf(row) {
 	case waiting:
-		s.queue(row.Name).tree(row).Delete(row)
+		s.queue(row.Name).line(row).remove(row)
 		s.unindexRefused(row)
 	case running:
 		s.holding(row.Lease).remove(row)
@@ -264,7 +266,7 @@ func (s *Table) Describe(row *Row) *api.Submission {
 	return &api.Submission{
 		Workflow: row.Workflow, State: row.State, Name: row.Name, Position: row.Born, DueMs: s.dueWallMs(row, s.log.LastWallMs), Worker: s.owner.Worker(row.Lease),
 		Starts: row.Starts, Lost: row.Lost, Steps: uint32(len(row.StepKeys) / KeyBytes), Reason: row.Reason, Question: s.question(row),
-		Raised: row.Raised, Unfit: stateOf(row) == unfit,
+		Key: row.Key, Priority: row.Priority, Raised: row.Raised, Unfit: stateOf(row) == unfit,
 	}
 }
 

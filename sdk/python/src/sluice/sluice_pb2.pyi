@@ -845,6 +845,38 @@ class ListSubmissionsRequest(_message.Message):
     state: Submission.State
     def __init__(self, after: _Optional[int] = ..., limit: _Optional[int] = ..., state: _Optional[_Union[Submission.State, str]] = ...) -> None: ...
 
+class ListSchedulesRequest(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class ListSchedulesResponse(_message.Message):
+    __slots__ = ("schedules",)
+    SCHEDULES_FIELD_NUMBER: _ClassVar[int]
+    schedules: _containers.RepeatedCompositeFieldContainer[Schedule]
+    def __init__(self, schedules: _Optional[_Iterable[_Union[Schedule, _Mapping]]] = ...) -> None: ...
+
+class Schedule(_message.Message):
+    __slots__ = ("name", "cron", "zone", "workflow_name", "next_ms", "last_workflow", "runs", "skipped", "offered")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    CRON_FIELD_NUMBER: _ClassVar[int]
+    ZONE_FIELD_NUMBER: _ClassVar[int]
+    WORKFLOW_NAME_FIELD_NUMBER: _ClassVar[int]
+    NEXT_MS_FIELD_NUMBER: _ClassVar[int]
+    LAST_WORKFLOW_FIELD_NUMBER: _ClassVar[int]
+    RUNS_FIELD_NUMBER: _ClassVar[int]
+    SKIPPED_FIELD_NUMBER: _ClassVar[int]
+    OFFERED_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    cron: str
+    zone: str
+    workflow_name: str
+    next_ms: int
+    last_workflow: str
+    runs: int
+    skipped: int
+    offered: bool
+    def __init__(self, name: _Optional[str] = ..., cron: _Optional[str] = ..., zone: _Optional[str] = ..., workflow_name: _Optional[str] = ..., next_ms: _Optional[int] = ..., last_workflow: _Optional[str] = ..., runs: _Optional[int] = ..., skipped: _Optional[int] = ..., offered: bool = ...) -> None: ...
+
 class ListSubmissionsResponse(_message.Message):
     __slots__ = ("submissions",)
     SUBMISSIONS_FIELD_NUMBER: _ClassVar[int]

@@ -2,6 +2,7 @@
 
 import "./approvals.js";
 import "./parked.js";
+import "./schedules.js";
 import { call, keep } from "./api.js";
 import { describeTrouble } from "./history.js";
 import { $, chart, count, duration, html, link, span, table, word } from "./view.js";

@@ -14,6 +14,7 @@ const actions = {
 };
 
 const note = (s) => (s.question ? span("long", "asks ", json(s.question.value ?? null)) : span("long", s.reason ?? ""));
+const priority = (s) => ({ HIGH: "high", LOW: "low" })[s.priority] ?? "normal";
 const state = (s) => (s.unfit ? span("PARKED", "parked: no worker can parse its input") : word(s.state));
 
 function steer(s, action) {
@@ -39,8 +40,8 @@ const refresh = keep(async () => {
   const { submissions } = await call("ListSubmissions", { after: pages.after(), limit: pageSize, state: onlyParked ? "PARKED" : undefined });
   if (submissions.length > 0) $("submissions-panel").hidden = false;
   pages.shown(submissions);
-  table("submissions", ["Workflow", "Name", "State", "Due", "Worker", "Starts", "Steps", "Question, or last failure", ""], submissions.map((s) =>
-    [link(s.workflow), s.name, state(s), clock(s.due_ms), s.worker, s.starts, s.steps, note(s), buttons(s)]), "None is waiting or running.");
+  table("submissions", ["Workflow", "Name", "State", "Due", "Key", "Priority", "Worker", "Starts", "Steps", "Question, or last failure", ""], submissions.map((s) =>
+    [link(s.workflow), s.name, state(s), clock(s.due_ms), visible(s.key ?? ""), priority(s), s.worker, s.starts, s.steps, note(s), buttons(s)]), "None is waiting or running.");
 });
 
 $("parked-submissions").onchange = () => {

@@ -1,0 +1,140 @@
+package catalog
+
+import (
+	"encoding/json"
+	"regexp"
+	"sort"
+	"strings"
+	"time"
+	_ "time/tzdata" // for machines that have no table of zones
+	"unicode"
+
+	cron "github.com/netresearch/go-cron"
+
+	"sluice/api"
+)
+
+const (
+	maxSchedules = 1024
+	// maxScheduledName leaves room for an owner's name in that of a workflow.
+	maxScheduledName = 200
+)
+
+// cronParser reads days as crontab(5) does: if both kinds of day are given, either will do. Two leap days may be eight years apart.
+var cronParser = cron.MustNewParser(
+	cron.SecondOptional | cron.Minute | cron.Hour | cron.Dom | cron.Month | cron.Dow | cron.Descriptor | cron.DowOrDom,
+).WithMaxSearchYears(50)
+
+// Schedule submits a workflow at the times of a cron expression.
+type Schedule struct {
+	name, cron      string
+	zone            *time.Location
+	times           *cron.SpecSchedule
+	owner           string // with its colon, unless it is empty
+	workflow, input string
+	priority        api.Priority
+}
+
+// Next returns the first tick after a time.
+//
+// A tick in the hour that daylight saving leaves out comes an hour later. One in the hour that it repeats
+// comes only the first time, unless the schedule ticks in every hour of the day.
+func (s *Schedule) Next(after time.Time) time.Time {
+	const everyHour = 1<<24 - 1
+	next := s.times.Next(after.In(s.zone))
+	for s.times.Hour&everyHour != everyHour && isRepeated(next) {
+		next = s.times.Next(next)
+	}
+	return next
+}
+
+// isRepeated reports whether the clocks of t's zone have shown t before, and have been put back since.
+func isRepeated(t time.Time) bool {
+	changed, _ := t.ZoneBounds()
+	_, before := changed.Add(-time.Second).Zone()
+	_, after := t.Zone()
+	return t.Sub(changed) < time.Duration(before-after)*time.Second
+}
+
+// Latest returns the last tick up to now. first is one such tick.
+func (s *Schedule) Latest(first, now time.Time) time.Time {
+	after := func(seconds int) time.Time { return time.Unix(first.Unix()+int64(seconds), 0) }
+	return after(sort.Search(int(now.Unix()-first.Unix()), func(seconds int) bool { return s.Next(after(seconds)).After(now) }))
+}
+
+// Run returns what a tick submits.
+func (s *Schedule) Run(at time.Time) *api.SubmitRequest {
+	return &api.SubmitRequest{
+		Workflow: s.owner + s.name + "@" + at.UTC().Format(time.RFC3339), Name: s.owner + s.workflow,
+		InputJson: s.input, Key: s.name, Priority: s.priority,
+	}
+}
+
+func (c *Catalog) describeSchedules() (list []*api.Schedule) {
+	for _, s := range inOrder(c.Schedules) {
+		list = append(list, &api.Schedule{Name: s.name, Cron: s.cron, Zone: s.zone.String(), WorkflowName: s.owner + s.workflow})
+	}
+	return list
+}
+
+func (c *Catalog) parseSchedules(file *table) {
+	c.Schedules = map[string]*Schedule{}
+	file.each("schedules", func(name string, t *table) { c.Schedules[name] = c.parseSchedule(name, t) })
+	if len(c.Schedules) > maxSchedules {
+		file.failf("schedules", "there may be %d at most, and one can submit many workflows", maxSchedules)
+	}
+}
+
+var ownerPattern = regexp.MustCompile(`^[\w.@-]{1,32}$`)
+
+func (c *Catalog) parseSchedule(name string, t *table) *Schedule {
+	defer t.finish()
+	s := &Schedule{name: name, zone: parseZone(t), workflow: t.text("workflow", name), input: c.parseInput(t)}
+	s.priority = api.Priority(api.Priority_value[strings.ToUpper(t.choice("priority", "normal", "high", "normal", "low"))])
+	if s.workflow == "" || len(s.workflow) > maxScheduledName || strings.ContainsFunc(s.workflow, unicode.IsControl) {
+		t.failf("workflow", "must be the name of a workflow, of 1 to %d bytes", maxScheduledName)
+	}
+	if owner := t.text("owner", ""); ownerPattern.MatchString(owner) {
+		s.owner = owner + ":"
+	} else if t.has("owner") {
+		t.failf("owner", "must be the name of a worker's token, not %q", owner)
+	}
+	s.parseCron(t)
+	return s
+}
+
+func parseZone(t *table) *time.Location {
+	name := t.text("zone", "UTC")
+	zone, err := time.LoadLocation(name)
+	if err != nil || name == "Local" { // which each gateway has its own of
+		t.failf("zone", `must name a time zone, as "UTC" and "Europe/Berlin" do, not %q`, name)
+		return time.UTC
+	}
+	return zone
+}
+
+func (s *Schedule) parseCron(t *table) {
+	s.cron = strings.Join(strings.Fields(t.text("cron", "")), " ")
+	parsed, err := cronParser.Parse(s.cron)
+	s.times, _ = parsed.(*cron.SpecSchedule)
+	switch {
+	case strings.Contains(s.cron, "TZ="):
+		t.failf("cron", "cannot name a time zone: give that as zone")
+	case err != nil:
+		t.failf("cron", `must be a minute, hour, day, month and day of the week, such as "0 2 * * *": %v`, err)
+	case s.times == nil:
+		t.failf("cron", `must name times of day, as "*/15 * * * *" does, not %q`, s.cron)
+	case s.Next(time.Unix(0, 0)).IsZero():
+		t.failf("cron", "no day is like %q", s.cron)
+	}
+}
+
+func (c *Catalog) parseInput(t *table) string {
+	input, err := json.Marshal(get[any](t, "input", map[string]any{}, "a value"))
+	if err != nil {
+		t.failf("input", "%v", err)
+	} else if len(input) > c.Runtime.MaxArguments {
+		t.failf("input", "has %d bytes as JSON, and max_arguments is %d", len(input), c.Runtime.MaxArguments)
+	}
+	return string(input)
+}

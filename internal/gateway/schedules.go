@@ -1,0 +1,50 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"sluice/internal/catalog"
+	"sluice/internal/transport/wire"
+)
+
+// tickEvery is how often a gateway asks whether a schedule is due. Every gateway asks, so none need be chosen.
+const tickEvery = 250 * time.Millisecond
+
+// FollowSchedules logs the schedules' ticks until ctx ends.
+func (g *Gateway) FollowSchedules(ctx context.Context) {
+	for g.Relay.Sleep(ctx, tickEvery) == nil {
+		_ = g.TickSchedules(ctx) // what it leaves undone is still due the next time
+	}
+}
+
+// TickSchedules logs the ticks that are due by the leader's clocks. This gateway's own has no say.
+func (g *Gateway) TickSchedules(ctx context.Context) error {
+	tools := g.Catalog()
+	if len(tools.Schedules) == 0 {
+		return nil
+	}
+	reply, err := g.LeaderClient.Ask(ctx, &wire.Query{Body: &wire.Query_DueSchedules{DueSchedules: true}})
+	if err != nil || reply.ConfigurationVersion != tools.Version {
+		return err
+	}
+	for _, due := range reply.DueSchedules.GetSchedules() {
+		tick := g.tickOf(tools.Schedules[due.Name], due, reply.DueSchedules.Now)
+		tick.ConfigurationVersion = tools.Version
+		if _, err := g.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_Tick{Tick: tick}}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g *Gateway) tickOf(schedule *catalog.Schedule, due *wire.DueSchedule, moment *wire.Moment) *wire.Tick {
+	now := time.UnixMilli(moment.TimeOfDayMs)
+	tick := &wire.Tick{Schedule: due.Name, Revision: due.Revision, Now: moment, NextMs: schedule.Next(now).UnixMilli()}
+	if due.FromMs != 0 {
+		at := schedule.Latest(time.UnixMilli(due.FromMs), now)
+		run := schedule.Run(at)
+		tick.AtMs, tick.Run, tick.Digest = at.UnixMilli(), run, g.inputDigest(run.Workflow, run.Name, run.InputJson)
+	}
+	return tick
+}

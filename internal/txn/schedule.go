@@ -1,0 +1,45 @@
+package txn
+
+import (
+	"sluice/api"
+	"sluice/internal/transport/wire"
+	"sluice/internal/txn/schedules"
+)
+
+// tick submits a schedule's run and sets its next tick, in one step (W24).
+//
+// Like a commit, it does not ask the homes about the run's id. If somebody has used that by hand, the run's Begin finds out.
+func (m *Machine) tick(tick *wire.Tick) {
+	schedule := m.schedules.Awaiting(tick)
+	if schedule == nil || tick.ConfigurationVersion != m.configurationVersion() {
+		return
+	}
+	switch last := m.submissions.Get(schedule.LastWorkflow); {
+	case tick.Run == nil || schedules.HasHad(schedule, tick.AtMs) || m.isKnown(tick.Run.Workflow):
+		m.schedules.Advance(tick)
+	case last.GetState() == api.Submission_WAITING && last.Starts == 0:
+		m.schedules.Advance(tick).Skipped++
+	case m.submissions.HasRoomForRun(tick.Run): // or the tick stays due
+		run := m.submissions.Add(&wire.Submit{Request: tick.Run, Digest: tick.Digest})
+		schedule = m.schedules.Advance(tick)
+		schedule.LastWorkflow = run.Workflow
+		schedule.Runs++
+		if tick.AtMs <= schedule.RestoredMs {
+			m.submissions.Park(run, "its schedule was restored from a backup, and the history that was lost may have run it")
+		}
+	}
+}
+
+// isKnown reports whether an id is submitted, or has ended lately.
+func (m *Machine) isKnown(workflow string) bool {
+	_, ended := m.find(&wire.Attempt{Workflow: workflow})
+	return ended.GetOutcome() != nil || m.submissions.Get(workflow) != nil
+}
+
+func (m *Machine) listSchedules() *api.ListSchedulesResponse {
+	list := m.schedules.List()
+	for _, s := range list {
+		s.Offered = m.submissions.IsOffered(s.WorkflowName)
+	}
+	return &api.ListSchedulesResponse{Schedules: list}
+}

@@ -1,0 +1,116 @@
+package submissions
+
+import (
+	"fmt"
+	"testing"
+
+	"sluice/api"
+	"sluice/internal/transport/wire"
+	"sluice/internal/txn/cluster"
+	"sluice/internal/txn/table"
+)
+
+// oneSlot is a table with one worker, which runs one workflow at a time.
+type oneSlot struct {
+	Owner
+	table *Table
+	names []string
+	given *api.Assignment
+}
+
+func (k *oneSlot) Tell(_ *wire.Waiter, r *wire.Reply) { k.given = r.Assignments[0] }
+func (*oneSlot) Settled(*Row) bool                    { return true }
+func (*oneSlot) AwaitsCall(string) bool               { return false }
+
+func newOneSlot(names ...string) *oneSlot {
+	set := table.NewSet(table.Memory{})
+	log := cluster.Load(set)
+	log.Settings.Level = wire.Level
+	k := &oneSlot{names: names}
+	k.table = Load(set, log, k)
+	k.table.learnNames("", names)
+	return k
+}
+
+func (k *oneSlot) submit(name, key string, priority api.Priority) *api.Error {
+	submit := &wire.Submit{Request: &api.SubmitRequest{Workflow: fmt.Sprint(k.table.log.Next()), Name: name, Key: key, Priority: priority}}
+	err := k.table.Check(submit)
+	if err == nil {
+		k.table.Add(submit)
+	}
+	return err
+}
+
+func (k *oneSlot) runNext() (key string) {
+	k.table.Take(&wire.Take{Request: &api.Take{Lease: 1, Names: k.names, Slots: 1, After: k.given.GetGrant()}}, &wire.Waiter{})
+	k.table.Dispatch()
+	key = k.table.Get(k.given.Workflow).Key
+	k.table.End(k.given.Workflow, nil)
+	return key
+}
+
+func TestPrioritiesShareAWorkerAcrossNames(t *testing.T) {
+	k := newOneSlot("a", "b")
+	for range 2100 {
+		k.submit("a", "low", api.Priority_LOW)
+		k.submit("b", "normal", 0)
+		k.submit("a", "high", api.Priority_HIGH)
+	}
+	got := map[string]int{}
+	for range 2100 {
+		got[k.runNext()]++
+	}
+	for key, want := range map[string]int{"high": 1600, "normal": 400, "low": 100} {
+		if got[key] < want*3/4 || got[key] > want*5/4 {
+			t.Errorf("the grants went %v", got)
+		}
+	}
+}
+
+func TestANewcomerWaitsForOneTurnOfEachKeyWhateverTheirNames(t *testing.T) {
+	k := newOneSlot("import", "urgent")
+	for i := range 3000 {
+		k.submit("import", []string{"", "a", "b"}[i/1000], 0)
+	}
+	for round := range 100 {
+		k.submit(k.names[round%2], "newcomer", 0)
+		for waited := 0; k.runNext() != "newcomer"; waited++ {
+			if waited == 3 {
+				t.Fatalf("in round %d, one of three keys had a second turn", round)
+			}
+		}
+	}
+}
+
+func TestOneKeyCannotTakeAllTheRoomButMayHaveChildren(t *testing.T) {
+	k := newOneSlot("job")
+	k.table.limit = 100
+	for k.submit("job", "hog", 0) == nil {
+	}
+	if k.table.Len() != 10 || k.submit("job", "other", 0) != nil {
+		t.Errorf("one key has %d submissions, and another is told %v", k.table.Len(), k.submit("job", "other", 0))
+	}
+	if err := k.table.CheckChild(&wire.Submit{Request: &api.SubmitRequest{Workflow: "child", Name: "job", Key: "hog"}}); err != nil {
+		t.Error(err)
+	}
+	for k.table.Len() > 0 {
+		k.runNext()
+	}
+	if left := k.table.queue("job").counts; len(left) > 0 {
+		t.Errorf("these keys are left: %v", left)
+	}
+}
+
+func BenchmarkGrantBehindABacklog(b *testing.B) {
+	for _, keys := range []int{1, 1000, 50_000} {
+		b.Run(fmt.Sprint(keys, " keys"), func(b *testing.B) {
+			k := newOneSlot("job")
+			for i := range 50_000 {
+				k.submit("job", fmt.Sprint(i%keys), 0)
+			}
+			for b.Loop() {
+				k.submit("job", k.runNext(), 0)
+			}
+		})
+	}
+}
