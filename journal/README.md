@@ -99,6 +99,8 @@ Entries keep the words of their time. [words](words.md) translates them.
 | [declines](declines.md), [failed-reads](failed-reads.md), [undo-traces](undo-traces.md) | three rules in place of asking opaque services again |
 | [approval](approval.md), [attended-approvals](attended-approvals.md) | waiting for a person |
 | [durable-workflows](durable-workflows.md) | workflows that are submitted by name, and outlive their workers |
+| [schedules](schedules.md) | who reads a cron expression, and why no time runs twice |
+| [turns](turns.md) | priorities, and fairness and concurrency by key |
 | [gathered-steps](gathered-steps.md) | one command for the recorded steps of all a gateway's workers |
 | [submitted-work](submitted-work.md), [delays-and-memory](delays-and-memory.md) | tries, parking, inputs that do not fit, and branches; delays by the log's clock, and a bound on workflows that grow |
 | [holds](holds.md) | why a hold that expires is not renewed, and its purchase waits before the commit |

@@ -1,11 +1,10 @@
 package submissions
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 	"strings"
-
-	"github.com/cespare/xxhash/v2"
 
 	"sluice/api"
 )
@@ -83,19 +82,26 @@ func (all *contenders) draw(position uint64) (next contender, rank int) {
 			lots[rank] = shares[rank]
 		}
 	}
-	total := lots[high] + lots[normal] + lots[low]
-	if total == 0 {
+	if lots == [ranks]uint64{} {
 		return contender{}, 0
 	}
-	var seed [8]byte
-	binary.BigEndian.PutUint64(seed[:], position)
-	for lot := xxhash.Sum64(seed[:]) % total; lot >= lots[rank]; rank++ {
+	for lot := lotAt(position, lots); lot >= lots[rank]; rank++ {
 		lot -= lots[rank]
 	}
 	last := len(all[rank]) - 1
 	next = all[rank][last]
 	all[rank] = slices.Delete(all[rank], last, last+1)
 	return next, rank
+}
+
+// lotAt returns one of some lots, all equally likely. If one rank has them all, any will do.
+func lotAt(position uint64, lots [ranks]uint64) uint64 {
+	total := lots[high] + lots[normal] + lots[low]
+	if slices.Contains(lots[:], total) {
+		return 0
+	}
+	digest := sha256.Sum256(binary.BigEndian.AppendUint64(make([]byte, 0, 8), position))
+	return binary.BigEndian.Uint64(digest[:]) % total
 }
 
 // sendGroupBack has the rest of a row's group wait behind the other groups, if the row has been granted.
