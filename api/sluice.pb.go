@@ -4402,6 +4402,7 @@ type Submission struct {
 	Raised   uint32                 `protobuf:"varint,1040,opt,name=raised,proto3" json:"raised,omitempty"` // how many of its tries it has used: see Offer.tries
 	// It is PARKED because no live worker can parse its input. It also goes on by itself, once one offers another schema.
 	Unfit         bool `protobuf:"varint,1041,opt,name=unfit,proto3" json:"unfit,omitempty"`
+	Asleep        bool `protobuf:"varint,1350,opt,name=asleep,proto3" json:"asleep,omitempty"` // it is WAITING on disk, and not yet for a worker. It may wake late, and never wakes early
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4544,6 +4545,13 @@ func (x *Submission) GetRaised() uint32 {
 func (x *Submission) GetUnfit() bool {
 	if x != nil {
 		return x.Unfit
+	}
+	return false
+}
+
+func (x *Submission) GetAsleep() bool {
+	if x != nil {
+		return x.Asleep
 	}
 	return false
 }
@@ -5246,6 +5254,7 @@ type ListSubmissionsRequest struct {
 	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`                                 // a Submission.position, to page on
 	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`                                 // 0 means 100
 	State         Submission_State       `protobuf:"varint,3,opt,name=state,proto3,enum=sluice.v1.Submission_State" json:"state,omitempty"` // only these, if set
+	Asleep        *bool                  `protobuf:"varint,1350,opt,name=asleep,proto3,oneof" json:"asleep,omitempty"`                      // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5299,6 +5308,13 @@ func (x *ListSubmissionsRequest) GetState() Submission_State {
 		return x.State
 	}
 	return Submission_STATE_UNSPECIFIED
+}
+
+func (x *ListSubmissionsRequest) GetAsleep() bool {
+	if x != nil && x.Asleep != nil {
+		return *x.Asleep
+	}
+	return false
 }
 
 type ListSchedulesRequest struct {
@@ -5889,6 +5905,8 @@ type Status struct {
 	Submissions       uint64                 `protobuf:"varint,400,opt,name=submissions,proto3" json:"submissions,omitempty"`                                      // submitted workflows that have not ended, and
 	ParkedSubmissions uint64                 `protobuf:"varint,401,opt,name=parked_submissions,json=parkedSubmissions,proto3" json:"parked_submissions,omitempty"` // those of them that are PARKED, and
 	UnfitSubmissions  uint64                 `protobuf:"varint,1040,opt,name=unfit_submissions,json=unfitSubmissions,proto3" json:"unfit_submissions,omitempty"`   // those of the parked whose input no live worker can parse
+	AsleepSubmissions uint64                 `protobuf:"varint,1350,opt,name=asleep_submissions,json=asleepSubmissions,proto3" json:"asleep_submissions,omitempty"`
+	ShelfBytes        uint64                 `protobuf:"varint,1351,opt,name=shelf_bytes,json=shelfBytes,proto3" json:"shelf_bytes,omitempty"` // what the work that waits on disk counts towards its bound
 	// The accounts, or whole collections, whose service has contradicted sole_writer. It is no longer believed for them.
 	SoleWriterContradicted []string `protobuf:"bytes,230,rep,name=sole_writer_contradicted,json=soleWriterContradicted,proto3" json:"sole_writer_contradicted,omitempty"`
 	// Likewise, those whose service has refused an undo that the declared min and max allow. Their debits and credits now take turns.
@@ -6068,6 +6086,20 @@ func (x *Status) GetParkedSubmissions() uint64 {
 func (x *Status) GetUnfitSubmissions() uint64 {
 	if x != nil {
 		return x.UnfitSubmissions
+	}
+	return 0
+}
+
+func (x *Status) GetAsleepSubmissions() uint64 {
+	if x != nil {
+		return x.AsleepSubmissions
+	}
+	return 0
+}
+
+func (x *Status) GetShelfBytes() uint64 {
+	if x != nil {
+		return x.ShelfBytes
 	}
 	return 0
 }
@@ -10352,7 +10384,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"unset_json\x18\x90\b \x01(\tR\tunsetJson\"K\n" +
 	"\x14GetSubmissionRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\xfb\x04\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\x94\x05\n" +
 	"\n" +
 	"Submission\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x121\n" +
@@ -10373,7 +10405,9 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\bpriority\x18\xf9\n" +
 	" \x01(\x0e2\x13.sluice.v1.PriorityR\bpriority\x12\x17\n" +
 	"\x06raised\x18\x90\b \x01(\rR\x06raised\x12\x15\n" +
-	"\x05unfit\x18\x91\b \x01(\bR\x05unfit\"\x90\x01\n" +
+	"\x05unfit\x18\x91\b \x01(\bR\x05unfit\x12\x17\n" +
+	"\x06asleep\x18\xc6\n" +
+	" \x01(\bR\x06asleep\"\x90\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aWAITING\x10\x01\x12\v\n" +
@@ -10460,11 +10494,14 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x04PARK\x10\x91\b\x12\n" +
 	"\n" +
 	"\x05UNFIT\x10\x92\b\"\x11\n" +
-	"\x0fAcknowledgement\"w\n" +
+	"\x0fAcknowledgement\"\xa0\x01\n" +
 	"\x16ListSubmissionsRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x121\n" +
-	"\x05state\x18\x03 \x01(\x0e2\x1b.sluice.v1.Submission.StateR\x05state\"\x16\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x1b.sluice.v1.Submission.StateR\x05state\x12\x1c\n" +
+	"\x06asleep\x18\xc6\n" +
+	" \x01(\bH\x00R\x06asleep\x88\x01\x01B\t\n" +
+	"\a_asleep\"\x16\n" +
 	"\x14ListSchedulesRequest\"J\n" +
 	"\x15ListSchedulesResponse\x121\n" +
 	"\tschedules\x18\x01 \x03(\v2\x13.sluice.v1.ScheduleR\tschedules\"\xf1\x01\n" +
@@ -10534,7 +10571,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x06hosted\x18\x9a! \x01(\bR\x06hosted\"M\n" +
 	"\x10GetStatusRequest\x12\x18\n" +
 	"\amembers\x18\x01 \x01(\bR\amembers\x12\x1f\n" +
-	"\vmay_be_owed\x18\x8e\a \x01(\bR\tmayBeOwed\"\xd8\a\n" +
+	"\vmay_be_owed\x18\x8e\a \x01(\bR\tmayBeOwed\"\xaa\b\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\x04R\x06leader\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x19\n" +
@@ -10556,7 +10593,12 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\tapprovals\x18\x11 \x01(\x04R\tapprovals\x12!\n" +
 	"\vsubmissions\x18\x90\x03 \x01(\x04R\vsubmissions\x12.\n" +
 	"\x12parked_submissions\x18\x91\x03 \x01(\x04R\x11parkedSubmissions\x12,\n" +
-	"\x11unfit_submissions\x18\x90\b \x01(\x04R\x10unfitSubmissions\x129\n" +
+	"\x11unfit_submissions\x18\x90\b \x01(\x04R\x10unfitSubmissions\x12.\n" +
+	"\x12asleep_submissions\x18\xc6\n" +
+	" \x01(\x04R\x11asleepSubmissions\x12 \n" +
+	"\vshelf_bytes\x18\xc7\n" +
+	" \x01(\x04R\n" +
+	"shelfBytes\x129\n" +
 	"\x18sole_writer_contradicted\x18\xe6\x01 \x03(\tR\x16soleWriterContradicted\x120\n" +
 	"\x13bounds_contradicted\x18\xe7\x01 \x03(\tR\x12boundsContradicted\x12&\n" +
 	"\x05homes\x18\xac\x02 \x03(\v2\x0f.sluice.v1.HomeR\x05homes\x12\x15\n" +
@@ -11352,6 +11394,7 @@ func file_api_sluice_proto_init() {
 	file_api_sluice_proto_msgTypes[25].OneofWrappers = []any{}
 	file_api_sluice_proto_msgTypes[31].OneofWrappers = []any{}
 	file_api_sluice_proto_msgTypes[40].OneofWrappers = []any{}
+	file_api_sluice_proto_msgTypes[45].OneofWrappers = []any{}
 	file_api_sluice_proto_msgTypes[50].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

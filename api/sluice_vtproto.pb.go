@@ -3303,6 +3303,18 @@ func (m *Submission) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.Asleep {
+		i--
+		if m.Asleep {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x54
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Unfit {
 		i--
 		if m.Unfit {
@@ -4045,6 +4057,18 @@ func (m *ListSubmissionsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Asleep != nil {
+		i--
+		if *m.Asleep {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x54
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.State != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.State))
 		i--
@@ -4635,6 +4659,20 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ShelfBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShelfBytes))
+		i--
+		dAtA[i] = 0x54
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.AsleepSubmissions != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AsleepSubmissions))
+		i--
+		dAtA[i] = 0x54
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.Prepared) > 0 {
 		for iNdEx := len(m.Prepared) - 1; iNdEx >= 0; iNdEx-- {
@@ -9866,6 +9904,9 @@ func (m *Submission) SizeVT() (n int) {
 	if m.Unfit {
 		n += 3
 	}
+	if m.Asleep {
+		n += 3
+	}
 	l = len(m.Key)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -10142,6 +10183,9 @@ func (m *ListSubmissionsRequest) SizeVT() (n int) {
 	}
 	if m.State != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.State))
+	}
+	if m.Asleep != nil {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10454,6 +10498,12 @@ func (m *Status) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.AsleepSubmissions != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AsleepSubmissions))
+	}
+	if m.ShelfBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShelfBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -20201,6 +20251,26 @@ func (m *Submission) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unfit = bool(v != 0)
+		case 1350:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Asleep", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Asleep = bool(v != 0)
 		case 1400:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Key", wireType)
@@ -21905,6 +21975,27 @@ func (m *ListSubmissionsRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1350:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Asleep", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Asleep = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23793,6 +23884,44 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1350:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AsleepSubmissions", wireType)
+			}
+			m.AsleepSubmissions = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AsleepSubmissions |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1351:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShelfBytes", wireType)
+			}
+			m.ShelfBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShelfBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -18,6 +18,7 @@ import (
 func submissionsCommand() *cobra.Command {
 	r := &api.ListSubmissionsRequest{}
 	var state string
+	var awake bool
 	cmd := adminCommand("submissions", "List the workflows that were submitted by name and have not ended, or steer one", 0,
 		func(ctx context.Context, o *admin.Operator, _ []string) error {
 			number, known := api.Submission_State_value[strings.ToUpper(state)]
@@ -25,9 +26,13 @@ func submissionsCommand() *cobra.Command {
 				return fmt.Errorf("--state must be waiting, running, awaiting_approval, paused or parked, and not %q", state)
 			}
 			r.State = api.Submission_State(number)
+			if awake {
+				r.Asleep = new(false)
+			}
 			return o.Submissions(ctx, r)
 		})
 	cmd.Flags().StringVar(&state, "state", "", "only those in this `state`, such as paused or parked")
+	cmd.Flags().BoolVar(&awake, "awake", false, "leave out those that are asleep")
 	cmd.Flags().Uint64Var(&r.After, "after", 0, "start after this `position`")
 	cmd.Flags().Uint32Var(&r.Limit, "limit", 100, "the most to list")
 	cmd.AddCommand(submitCommand(), showSubmissionCommand(), cancelCommand(),

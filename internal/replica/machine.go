@@ -120,6 +120,7 @@ func (r *runner) run(task *core.Task) error {
 	}
 	r.flush()
 	r.post(func() { r.node.Applied(at) })
+	r.waker.start(r.applier)
 	return nil
 }
 

@@ -42,6 +42,7 @@ type server struct {
 	gateways        gateways
 	pings           pings
 	machine         *runner
+	waker           waker
 	writing         inlineWork
 	details         *store.Details
 	searching       chan struct{} // held during a search of the history
@@ -80,6 +81,7 @@ func serve(ctx context.Context, cfg Config, sockets <-chan net.Conn) error {
 	s.spawn(s.markComplete)
 	s.spawn(s.tendDetails)
 	s.spawn(s.machine.serve)
+	s.spawn(s.runErrands)
 	s.spawn(func() error { return s.serveSockets(sockets) })
 	for _, p := range s.peers {
 		s.spawn(func() error { return s.dialPeer(p) })
@@ -154,7 +156,7 @@ func newServer(cfg Config, d disk) (*server, error) {
 	for id := range cfg.Peers {
 		s.peers = append(s.peers, &peer{id: id})
 	}
-	s.machine = newRunner(s)
+	s.machine, s.waker.errands = newRunner(s), make(chan core.Errand, 1)
 	s.details, s.searching = store.NewDetails(cfg.FS, cfg.path("history"), cfg.Logger), make(chan struct{}, 1)
 	return s, nil
 }

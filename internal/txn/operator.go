@@ -74,7 +74,7 @@ func (m *Machine) Recover(certain uint64, takenMs, nowMs int64) {
 	}
 	// So much time will pass that every lease ends, and no more, since outcomes expire by this clock too.
 	skippedUs := max(m.log.Settings.LeaseUs, m.log.Settings.RelayLeaseUs) + sweepEveryUs
-	m.submissions.ParkDue("the cluster was restored from a backup, and the history that was lost may have run it", takenMs, skippedUs/1000)
+	m.submissions.ParkDue(takenMs, skippedUs/1000)
 	// Those attempts may have committed, or been undone under other keys. An undo that
 	// seems older than any key's lifetime is parked in doubt rather than sent.
 	loss := &wire.Loss{History: restored, SinceWallMs: takenMs, Certain: certain, Later: true}

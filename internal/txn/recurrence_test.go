@@ -33,6 +33,7 @@ func runSubmission(w *world, starts uint32, play func(w *world, attempt string))
 		}
 		w.step("heartbeat w")
 		w.step("tick 2s")
+		row = w.machine.submissions.Get("a")
 	}
 	w.finish()
 	return attempts, took

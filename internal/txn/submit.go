@@ -34,6 +34,9 @@ func (m *Machine) serveSubmission(gateway uint64, command *wire.Command) (reply 
 		m.releaseGrant(body.PauseWithReads.Release, body.PauseWithReads.Reads)
 	case *wire.Command_Excuse:
 		m.submissions.Excuse(body.Excuse.GetWorkflow(), body.Excuse.GetGrant())
+	case *wire.Command_Wake:
+		m.submissions.Wake(body.Wake)
+		return nil, true // nobody waits for it
 	case *wire.Command_EndedBefore:
 		m.submissions.End(body.EndedBefore, nil)
 	default:

@@ -48,6 +48,9 @@ func (w *world) stepSubmission(verb string, a arguments) bool {
 	case "take":
 		w.takeSubmissions(a.words[0], a)
 		return true
+	case "waker":
+		w.steerWaker(a.words[0] == "lags")
+		return true
 	case "submissions":
 		for _, s := range w.query(&wire.Query{Body: &wire.Query_Submissions{Submissions: &api.ListSubmissionsRequest{}}}).Submissions {
 			w.printf("%s is %s after %d starts, of which %d were lost", s.Workflow, s.State, s.Starts, s.Lost)
@@ -146,5 +149,27 @@ func (f *flow) runOn(worker string) {
 func (w *world) cancelSubmissions() {
 	for _, s := range w.machine.submissions.List(&api.ListSubmissionsRequest{}) {
 		w.stepSubmission("cancel", arguments{words: []string{s.Workflow}})
+	}
+}
+
+// runWaker logs what the leader's waker finds, unless the script holds that back. Its store may be newer than its machine's, as the twin's is.
+func (w *world) runWaker() {
+	errand := w.machine.NextErrand()
+	if errand == nil {
+		return
+	}
+	if wake := errand(w.twinStore); wake != nil && w.wakerIsSlow {
+		w.lateWakes = append(w.lateWakes, wake)
+	} else if wake != nil {
+		w.send(0, wake)
+	}
+}
+
+// steerWaker has the waker's commands held back, or has all those logged.
+func (w *world) steerWaker(slow bool) {
+	late := w.lateWakes
+	w.wakerIsSlow, w.lateWakes = slow, nil
+	for _, wake := range late {
+		w.send(0, wake)
 	}
 }

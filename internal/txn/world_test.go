@@ -42,6 +42,9 @@ type world struct {
 
 	restoredRows table.Memory // from which the machine was last loaded, if it has been
 
+	wakerIsSlow bool
+	lateWakes   []*wire.Command
+
 	commands uint64
 	handlers map[uint64]func(*wire.Reply) // by command
 	gateways map[uint64]bool              // which are alive
@@ -160,6 +163,9 @@ func (w *world) apply(entry *wire.Entry) {
 		w.t.Fatalf("after %v\nthe machine keeps %d bytes, but its restarted twin %d", entry, kept, twins)
 	}
 	w.hear(replies)
+	if len(entry.Batches) != 1 || entry.Batches[0].Gateway != 0 {
+		w.runWaker()
+	}
 }
 
 func (w *world) applyToTwins(machine, twin stateMachine, entry *wire.Entry) []addressed {

@@ -70,6 +70,8 @@ func (c clusterMetrics) Collect(out chan<- prometheus.Metric) {
 	m.gauge("submissions", "Workflows that were submitted by name, and have not ended.", s.Submissions)
 	m.gauge("parked_submissions", "Submitted workflows that wait for an operator.", s.ParkedSubmissions)
 	m.gauge("unfit_submissions", "Parked workflows whose input no live worker can parse.", s.UnfitSubmissions)
+	m.gauge("asleep_submissions", "Submitted workflows that wait on disk for their time.", s.AsleepSubmissions)
+	m.gauge("shelf_bytes", "What the work that waits on disk counts towards its bound of 32 GiB.", s.ShelfBytes)
 	m.gauge("workers", "Workers with a lease.", uint64(s.Workers))
 	m.gauge("gateways", "Gateways with a relay's lease.", uint64(s.Gateways))
 	for _, service := range s.Services {

@@ -42,6 +42,7 @@ type plan struct {
 	Failovers bool // see failover.go
 
 	Submitted submittedPlan
+	Sleepers  sleepersPlan
 	Parallel  parallelPlan
 
 	Hosted           hostedPlan
@@ -80,6 +81,9 @@ func FreshSeed() uint64 {
 	if rand.IntN(10) == 0 {
 		return FirstSeedWithRates + rand.Uint64N(1e12)
 	}
+	if rand.IntN(12) == 0 {
+		return FirstSeedWithSleepers + rand.Uint64N(1e12)
+	}
 	if rand.IntN(8) == 0 {
 		return FirstSeedWithSickNodes + rand.Uint64N(seedsWithSickNodes)
 	}
@@ -117,6 +121,7 @@ func (p *plan) drawLater(seed uint64) {
 	p.drawSubmitted(diceOf(seed ^ 0x5b317))
 	p.drawDeploys(seed)
 	p.drawKeys(seed)
+	p.drawSleepers(seed)
 	p.drawSickNodes(seed)
 }
 

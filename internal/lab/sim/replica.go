@@ -41,6 +41,7 @@ type replica struct {
 
 	writing   *core.Write
 	stepping  bool
+	onErrand  bool
 	incoming  *snapshot
 	installed func()
 
@@ -214,6 +215,7 @@ func (r *replica) run(task *core.Task) {
 	at := r.applier.Apply(&core.Task{}, nil)
 	r.later(0, func() { r.node.Applied(at) })
 	r.checkpoint()
+	r.startErrand()
 }
 
 func (r *replica) install() {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -53,6 +54,8 @@ type submission struct {
 	parent    *workflow // which submits it, or nil if its caller does
 	pauseAt   int       // the step before which it asks a question, or -1
 	cancelAt  time.Duration
+	delay     time.Duration
+	firstSent time.Duration       // its Submit
 	results   map[string][]string // all that its steps have ever returned, by key
 	answered  bool                // its question has been, and the log has said so
 	mayFail   bool                // a worker has given it up for good
@@ -83,7 +86,7 @@ func (w *world) drawSubmission(flow *workflow) {
 }
 
 func (w *world) makeSubmitted(flow *workflow) {
-	s := &submission{pauseAt: -1, results: map[string][]string{}}
+	s := &submission{pauseAt: -1, delay: w.delayOf(flow), results: map[string][]string{}}
 	if w.chance(w.plan.Submitted.Pausing) {
 		s.pauseAt = w.rand.IntN(len(flow.steps))
 	}
@@ -136,10 +139,8 @@ func told(s *api.Submission, err error) response { return respond(response{submi
 func (k *worker) follow(flow *workflow) {
 	w, s := k.world, flow.submitted
 	submit := func(d *session) response {
-		r := &api.SubmitRequest{Workflow: flow.id, Name: workflowName, Key: s.group.key, Priority: s.group.priority}
-		if !w.plan.Submitted.Punctual {
-			r.DelayMs = int64(len(flow.steps) % 3 * 100)
-		}
+		s.firstSent = cmp.Or(s.firstSent, w.now)
+		r := &api.SubmitRequest{Workflow: flow.id, Name: workflowName, Key: s.group.key, Priority: s.group.priority, DelayMs: s.delay.Milliseconds()}
 		return told(d.gateway.Submit(d.ctx, r))
 	}
 	for s.parent == nil && k.insist(submit).err != nil { // no worker has offered the name yet, or a home is down
@@ -396,6 +397,7 @@ func (p *promises) granted(a *api.Assignment) {
 		w.count("submission: resumed")
 	}
 	s.lastGrant = a.Grant
+	p.checkSlept(flow)
 	for _, step := range a.Steps {
 		if !slices.Contains(s.results[string(step.Key)], step.ResultJson) {
 			w.fail("%s is resumed with the step %s, which it never took", flow.id, step.ResultJson)

@@ -34,7 +34,8 @@ const (
 type database struct {
 	*pebble.DB
 	logger  *slog.Logger
-	filters filters
+	filters filters // of the swept rows, and
+	probed  filters // of those under a checkpoint's ProbedPrefix
 
 	largestBatch int // of rows, in bytes
 

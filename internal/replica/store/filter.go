@@ -60,8 +60,8 @@ func (f *filter) lacks(key []byte) bool {
 	return word.Load()&mask != mask
 }
 
-// filters know which of the swept rows are absent, in one trip to memory. The machine asks
-// for the outcome of every new id, and Pebble's own filters take it some dozens of trips.
+// filters know which rows under one prefix are absent, in one trip to memory. The machine asks
+// for the outcome and the submission of every new id, and Pebble's own filters take it some dozens of trips.
 //
 // A filter cannot forget or grow, so when the current one is full the next is filled from
 // the rows, a slice at a time. So is the first, and until then every key is looked for.
@@ -77,6 +77,9 @@ type filters struct {
 // add must come before the rows are written.
 func (f *filters) add(rows core.Rows) error {
 	current := f.current.Load()
+	if current == nil && f.next == nil {
+		return nil
+	}
 	for _, chunk := range rows {
 		err := chunk.Each(func(key, value []byte) error {
 			if value != nil {

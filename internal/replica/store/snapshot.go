@@ -63,6 +63,15 @@ func (s *Store) Browse(prefix, from []byte, visit func(key, value []byte) bool) 
 	return ErrInterrupted
 }
 
+// Lend lets a goroutine other than the machine's make a few reads, for which Install and Close wait. It does nothing after Close.
+func (s *Store) Lend(read func(core.Store)) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.db != nil {
+		read(s)
+	}
+}
+
 // Import is a snapshot that is arriving, in a database beside the current one.
 // There may be one at a time, until it is installed or discarded.
 type Import struct {

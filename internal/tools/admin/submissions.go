@@ -72,6 +72,9 @@ func submissionState(s *api.Submission) string {
 	if s.Unfit {
 		return "PARKED (unfit)"
 	}
+	if s.Asleep {
+		return "WAITING (asleep)"
+	}
 	return s.State.String()
 }
 
@@ -79,6 +82,9 @@ func countSubmissions(s *api.Status) string {
 	text := fmt.Sprintf("%d have not ended, %d parked", s.Submissions, s.ParkedSubmissions)
 	if s.UnfitSubmissions > 0 {
 		text += fmt.Sprintf(" (%d with an input that no worker can parse)", s.UnfitSubmissions)
+	}
+	if s.AsleepSubmissions > 0 {
+		text += fmt.Sprintf(", %d asleep", s.AsleepSubmissions)
 	}
 	return text
 }

@@ -647,6 +647,7 @@ type Command struct {
 	//	*Command_Excuse
 	//	*Command_EndedBefore
 	//	*Command_Tick
+	//	*Command_Wake
 	//	*Command_Join
 	//	*Command_Configure
 	//	*Command_Declare
@@ -928,6 +929,15 @@ func (x *Command) GetTick() *Tick {
 	if x != nil {
 		if x, ok := x.Body.(*Command_Tick); ok {
 			return x.Tick
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetWake() *Wake {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Wake); ok {
+			return x.Wake
 		}
 	}
 	return nil
@@ -1215,6 +1225,10 @@ type Command_Tick struct {
 	Tick *Tick `protobuf:"bytes,1400,opt,name=tick,proto3,oneof"`
 }
 
+type Command_Wake struct {
+	Wake *Wake `protobuf:"bytes,1350,opt,name=wake,proto3,oneof"` // from the leader itself
+}
+
 type Command_Join struct {
 	Join *Join `protobuf:"bytes,11,opt,name=join,proto3,oneof"`
 }
@@ -1342,6 +1356,8 @@ func (*Command_Excuse) isCommand_Body() {}
 func (*Command_EndedBefore) isCommand_Body() {}
 
 func (*Command_Tick) isCommand_Body() {}
+
+func (*Command_Wake) isCommand_Body() {}
 
 func (*Command_Join) isCommand_Body() {}
 
@@ -10714,6 +10730,59 @@ func (x *OwedTo) GetHome() uint32 {
 	return 0
 }
 
+// Wake names shelved submissions, by their births, whose wait seems to be over. The state machine checks each again.
+type Wake struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Asleep        []uint64               `protobuf:"varint,1,rep,packed,name=asleep,proto3" json:"asleep,omitempty"`
+	Unfit         []uint64               `protobuf:"varint,2,rep,packed,name=unfit,proto3" json:"unfit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Wake) Reset() {
+	*x = Wake{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Wake) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Wake) ProtoMessage() {}
+
+func (x *Wake) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Wake.ProtoReflect.Descriptor instead.
+func (*Wake) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{99}
+}
+
+func (x *Wake) GetAsleep() []uint64 {
+	if x != nil {
+		return x.Asleep
+	}
+	return nil
+}
+
+func (x *Wake) GetUnfit() []uint64 {
+	if x != nil {
+		return x.Unfit
+	}
+	return nil
+}
+
 type Standing_Call struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Effect        uint64                 `protobuf:"varint,1,opt,name=effect,proto3" json:"effect,omitempty"`
@@ -10727,7 +10796,7 @@ type Standing_Call struct {
 
 func (x *Standing_Call) Reset() {
 	*x = Standing_Call{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[101]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10739,7 +10808,7 @@ func (x *Standing_Call) String() string {
 func (*Standing_Call) ProtoMessage() {}
 
 func (x *Standing_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[101]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10805,7 +10874,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"leadership\"S\n" +
 	"\x05Batch\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x120\n" +
-	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\x9d\x14\n" +
+	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xc7\x14\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\aattempt\x18\x02 \x01(\v2\x14.sluice.wire.AttemptR\aattempt\x12+\n" +
@@ -10837,7 +10906,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06excuse\x18\xae\x03 \x01(\v2\x13.sluice.wire.ExcuseH\x00R\x06excuse\x12$\n" +
 	"\fended_before\x18\x96\x03 \x01(\tH\x00R\vendedBefore\x12(\n" +
 	"\x04tick\x18\xf8\n" +
-	" \x01(\v2\x11.sluice.wire.TickH\x00R\x04tick\x12'\n" +
+	" \x01(\v2\x11.sluice.wire.TickH\x00R\x04tick\x12(\n" +
+	"\x04wake\x18\xc6\n" +
+	" \x01(\v2\x11.sluice.wire.WakeH\x00R\x04wake\x12'\n" +
 	"\x04join\x18\v \x01(\v2\x11.sluice.wire.JoinH\x00R\x04join\x126\n" +
 	"\tconfigure\x18d \x01(\v2\x16.sluice.wire.ConfigureH\x00R\tconfigure\x121\n" +
 	"\adeclare\x18\x84\x02 \x01(\v2\x14.sluice.wire.DeclareH\x00R\adeclare\x121\n" +
@@ -11810,7 +11881,10 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06OwedTo\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04home\x18\x03 \x01(\rR\x04home*(\n" +
+	"\x04home\x18\x03 \x01(\rR\x04home\"4\n" +
+	"\x04Wake\x12\x16\n" +
+	"\x06asleep\x18\x01 \x03(\x04R\x06asleep\x12\x14\n" +
+	"\x05unfit\x18\x02 \x03(\x04R\x05unfit*(\n" +
 	"\aKeyForm\x12\b\n" +
 	"\x04NAME\x10\x00\x12\b\n" +
 	"\x04UUID\x10\x01\x12\t\n" +
@@ -11829,7 +11903,7 @@ func file_internal_transport_wire_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 102)
+var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 103)
 var file_internal_transport_wire_log_proto_goTypes = []any{
 	(KeyForm)(0),                        // 0: sluice.wire.KeyForm
 	(Base_State)(0),                     // 1: sluice.wire.Base.State
@@ -11939,63 +12013,64 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*Digest)(nil),                      // 105: sluice.wire.Digest
 	(*ServiceError)(nil),                // 106: sluice.wire.ServiceError
 	(*OwedTo)(nil),                      // 107: sluice.wire.OwedTo
-	nil,                                 // 108: sluice.wire.Command.TimeoutsMsEntry
-	nil,                                 // 109: sluice.wire.Command.LifetimesMsEntry
-	(*Standing_Call)(nil),               // 110: sluice.wire.Standing.Call
-	(*api.GetSubmissionRequest)(nil),    // 111: sluice.v1.GetSubmissionRequest
-	(*api.SteerRequest)(nil),            // 112: sluice.v1.SteerRequest
-	(*api.RecordSteps)(nil),             // 113: sluice.v1.RecordSteps
-	(*api.Release)(nil),                 // 114: sluice.v1.Release
-	(*Tick)(nil),                        // 115: sluice.wire.Tick
-	(*api.ResolveRequest)(nil),          // 116: sluice.v1.ResolveRequest
-	(*api.ApprovalDecision)(nil),        // 117: sluice.v1.ApprovalDecision
-	(*Confirmed)(nil),                   // 118: sluice.wire.Confirmed
-	(*Lacking)(nil),                     // 119: sluice.wire.Lacking
-	(*Replay)(nil),                      // 120: sluice.wire.Replay
-	(*api.GetOutcomeRequest)(nil),       // 121: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 122: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 123: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 124: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 125: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 126: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 127: sluice.v1.ListSubmissionsRequest
-	(*api.ListSchedulesRequest)(nil),    // 128: sluice.v1.ListSchedulesRequest
-	(*api.ListResolutionsRequest)(nil),  // 129: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 130: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 131: sluice.v1.ListApprovalsRequest
-	(*Audit)(nil),                       // 132: sluice.wire.Audit
-	(*api.Error)(nil),                   // 133: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 134: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 135: sluice.v1.Status
-	(*api.HotResource)(nil),             // 136: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 137: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 138: sluice.v1.ListWorkflowsResponse
-	(*AuditReply)(nil),                  // 139: sluice.wire.AuditReply
-	(*ReplayReply)(nil),                 // 140: sluice.wire.ReplayReply
-	(*api.Submission)(nil),              // 141: sluice.v1.Submission
-	(*api.ListSchedulesResponse)(nil),   // 142: sluice.v1.ListSchedulesResponse
-	(*DueSchedules)(nil),                // 143: sluice.wire.DueSchedules
-	(*api.Assignment)(nil),              // 144: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 145: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 146: sluice.v1.ListApprovalsResponse
-	(*api.Owed)(nil),                    // 147: sluice.v1.Owed
-	(*api.Preview)(nil),                 // 148: sluice.v1.Preview
-	(*api.SubmitRequest)(nil),           // 149: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 150: sluice.v1.Take
-	(*api.ConfigureRequest)(nil),        // 151: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 152: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 153: sluice.v1.Declaration
-	(*api.Schedule)(nil),                // 154: sluice.v1.Schedule
-	(*api.Invocation)(nil),              // 155: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 156: sluice.v1.Return
+	(*Wake)(nil),                        // 108: sluice.wire.Wake
+	nil,                                 // 109: sluice.wire.Command.TimeoutsMsEntry
+	nil,                                 // 110: sluice.wire.Command.LifetimesMsEntry
+	(*Standing_Call)(nil),               // 111: sluice.wire.Standing.Call
+	(*api.GetSubmissionRequest)(nil),    // 112: sluice.v1.GetSubmissionRequest
+	(*api.SteerRequest)(nil),            // 113: sluice.v1.SteerRequest
+	(*api.RecordSteps)(nil),             // 114: sluice.v1.RecordSteps
+	(*api.Release)(nil),                 // 115: sluice.v1.Release
+	(*Tick)(nil),                        // 116: sluice.wire.Tick
+	(*api.ResolveRequest)(nil),          // 117: sluice.v1.ResolveRequest
+	(*api.ApprovalDecision)(nil),        // 118: sluice.v1.ApprovalDecision
+	(*Confirmed)(nil),                   // 119: sluice.wire.Confirmed
+	(*Lacking)(nil),                     // 120: sluice.wire.Lacking
+	(*Replay)(nil),                      // 121: sluice.wire.Replay
+	(*api.GetOutcomeRequest)(nil),       // 122: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 123: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 124: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 125: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 126: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 127: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 128: sluice.v1.ListSubmissionsRequest
+	(*api.ListSchedulesRequest)(nil),    // 129: sluice.v1.ListSchedulesRequest
+	(*api.ListResolutionsRequest)(nil),  // 130: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 131: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 132: sluice.v1.ListApprovalsRequest
+	(*Audit)(nil),                       // 133: sluice.wire.Audit
+	(*api.Error)(nil),                   // 134: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 135: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 136: sluice.v1.Status
+	(*api.HotResource)(nil),             // 137: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 138: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 139: sluice.v1.ListWorkflowsResponse
+	(*AuditReply)(nil),                  // 140: sluice.wire.AuditReply
+	(*ReplayReply)(nil),                 // 141: sluice.wire.ReplayReply
+	(*api.Submission)(nil),              // 142: sluice.v1.Submission
+	(*api.ListSchedulesResponse)(nil),   // 143: sluice.v1.ListSchedulesResponse
+	(*DueSchedules)(nil),                // 144: sluice.wire.DueSchedules
+	(*api.Assignment)(nil),              // 145: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 146: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 147: sluice.v1.ListApprovalsResponse
+	(*api.Owed)(nil),                    // 148: sluice.v1.Owed
+	(*api.Preview)(nil),                 // 149: sluice.v1.Preview
+	(*api.SubmitRequest)(nil),           // 150: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 151: sluice.v1.Take
+	(*api.ConfigureRequest)(nil),        // 152: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 153: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 154: sluice.v1.Declaration
+	(*api.Schedule)(nil),                // 155: sluice.v1.Schedule
+	(*api.Invocation)(nil),              // 156: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 157: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	10,  // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
 	11,  // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
 	24,  // 2: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
 	15,  // 3: sluice.wire.Command.lookup:type_name -> sluice.wire.Lookup
-	108, // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
-	109, // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
+	109, // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
+	110, // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
 	34,  // 6: sluice.wire.Command.erasing_tools:type_name -> sluice.wire.ErasingTools
 	25,  // 7: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
 	28,  // 8: sluice.wire.Command.read:type_name -> sluice.wire.Read
@@ -12006,212 +12081,213 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	49,  // 13: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
 	50,  // 14: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
 	52,  // 15: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
-	111, // 16: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
-	112, // 17: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
+	112, // 16: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
+	113, // 17: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
 	56,  // 18: sluice.wire.Command.take:type_name -> sluice.wire.Take
-	113, // 19: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
+	114, // 19: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
 	30,  // 20: sluice.wire.Command.gathered_steps:type_name -> sluice.wire.GatheredSteps
-	114, // 21: sluice.wire.Command.release:type_name -> sluice.v1.Release
+	115, // 21: sluice.wire.Command.release:type_name -> sluice.v1.Release
 	54,  // 22: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
 	53,  // 23: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
-	115, // 24: sluice.wire.Command.tick:type_name -> sluice.wire.Tick
-	67,  // 25: sluice.wire.Command.join:type_name -> sluice.wire.Join
-	68,  // 26: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
-	73,  // 27: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
-	86,  // 28: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
-	83,  // 29: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
-	88,  // 30: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	96,  // 31: sluice.wire.Command.send:type_name -> sluice.wire.Send
-	97,  // 32: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
-	100, // 33: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	116, // 34: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
-	12,  // 35: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	77,  // 36: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
-	48,  // 37: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
-	117, // 38: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
-	62,  // 39: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
-	118, // 40: sluice.wire.Command.confirmed:type_name -> sluice.wire.Confirmed
-	119, // 41: sluice.wire.Command.lacking:type_name -> sluice.wire.Lacking
-	120, // 42: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
-	23,  // 43: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
-	16,  // 44: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
-	17,  // 45: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
-	24,  // 46: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
-	15,  // 47: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
-	22,  // 48: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
-	24,  // 49: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
-	27,  // 50: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
-	43,  // 51: sluice.wire.Query.search:type_name -> sluice.wire.Search
-	32,  // 52: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	95,  // 53: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	107, // 54: sluice.wire.Query.owed_to:type_name -> sluice.wire.OwedTo
-	121, // 55: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	122, // 56: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	123, // 57: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	124, // 58: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	125, // 59: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	126, // 60: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	127, // 61: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	128, // 62: sluice.wire.Query.schedules:type_name -> sluice.v1.ListSchedulesRequest
-	129, // 63: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	130, // 64: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	131, // 65: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	132, // 66: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
-	39,  // 67: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
-	14,  // 68: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	133, // 69: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	134, // 70: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
-	26,  // 71: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
-	35,  // 72: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	94,  // 73: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
-	46,  // 74: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	89,  // 75: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
-	55,  // 76: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
-	40,  // 77: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
-	78,  // 78: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	72,  // 79: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	135, // 80: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	136, // 81: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	137, // 82: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	138, // 83: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	90,  // 84: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	139, // 85: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
-	140, // 86: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
-	61,  // 87: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	141, // 88: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	141, // 89: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	142, // 90: sluice.wire.Reply.schedules:type_name -> sluice.v1.ListSchedulesResponse
-	143, // 91: sluice.wire.Reply.due_schedules:type_name -> sluice.wire.DueSchedules
-	144, // 92: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	145, // 93: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	146, // 94: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
-	15,  // 95: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
-	19,  // 96: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
-	23,  // 97: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
-	20,  // 98: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	105, // 99: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
-	99,  // 100: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
-	147, // 101: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
-	18,  // 102: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
-	16,  // 103: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
-	21,  // 104: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
-	20,  // 105: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
-	20,  // 106: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
-	1,   // 107: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	26,  // 108: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	26,  // 109: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	26,  // 110: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	29,  // 111: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
-	31,  // 112: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
-	113, // 113: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
-	42,  // 114: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
-	43,  // 115: sluice.wire.Watched.search:type_name -> sluice.wire.Search
-	24,  // 116: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
-	35,  // 117: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	38,  // 118: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
-	103, // 119: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
-	42,  // 120: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	32,  // 121: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
-	43,  // 122: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
-	45,  // 123: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	52,  // 124: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	133, // 125: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	41,  // 126: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	57,  // 127: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	55,  // 128: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
-	40,  // 129: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
-	38,  // 130: sluice.wire.Seal.told:type_name -> sluice.wire.Told
-	38,  // 131: sluice.wire.Answers.told:type_name -> sluice.wire.Told
-	110, // 132: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	148, // 133: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	26,  // 134: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	44,  // 135: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	2,   // 136: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	65,  // 137: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	47,  // 138: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
-	133, // 139: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	89,  // 140: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
-	133, // 141: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
-	55,  // 142: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	149, // 143: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	114, // 144: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	55,  // 145: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	32,  // 146: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	103, // 147: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	150, // 148: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	3,   // 149: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	60,  // 150: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	59,  // 151: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
-	65,  // 152: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	59,  // 153: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
-	64,  // 154: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	0,   // 155: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
-	44,  // 156: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	103, // 157: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	4,   // 158: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	66,  // 159: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	79,  // 160: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	78,  // 161: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	151, // 162: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	79,  // 163: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	69,  // 164: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	76,  // 165: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	74,  // 166: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	70,  // 167: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	81,  // 168: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	152, // 169: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	75,  // 170: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	76,  // 171: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	74,  // 172: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	69,  // 173: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	71,  // 174: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	153, // 175: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	153, // 176: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	79,  // 177: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	74,  // 178: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	82,  // 179: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	81,  // 180: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	80,  // 181: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	51,  // 182: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
-	154, // 183: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
-	84,  // 184: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	105, // 185: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	106, // 186: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
-	85,  // 187: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	155, // 188: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	156, // 189: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	100, // 190: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	96,  // 191: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	5,   // 192: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	0,   // 193: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
-	92,  // 194: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	93,  // 195: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	103, // 196: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	102, // 197: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	91,  // 198: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	44,  // 199: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	118, // 200: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
-	35,  // 201: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	6,   // 202: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	90,  // 203: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	58,  // 204: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	86,  // 205: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	7,   // 206: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
-	98,  // 207: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
-	103, // 208: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	101, // 209: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	102, // 210: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	103, // 211: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	8,   // 212: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	65,  // 213: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	26,  // 214: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	32,  // 215: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	103, // 216: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	217, // [217:217] is the sub-list for method output_type
-	217, // [217:217] is the sub-list for method input_type
-	217, // [217:217] is the sub-list for extension type_name
-	217, // [217:217] is the sub-list for extension extendee
-	0,   // [0:217] is the sub-list for field type_name
+	116, // 24: sluice.wire.Command.tick:type_name -> sluice.wire.Tick
+	108, // 25: sluice.wire.Command.wake:type_name -> sluice.wire.Wake
+	67,  // 26: sluice.wire.Command.join:type_name -> sluice.wire.Join
+	68,  // 27: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
+	73,  // 28: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
+	86,  // 29: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
+	83,  // 30: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
+	88,  // 31: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	96,  // 32: sluice.wire.Command.send:type_name -> sluice.wire.Send
+	97,  // 33: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
+	100, // 34: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	117, // 35: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	12,  // 36: sluice.wire.Command.query:type_name -> sluice.wire.Query
+	77,  // 37: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	48,  // 38: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
+	118, // 39: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
+	62,  // 40: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
+	119, // 41: sluice.wire.Command.confirmed:type_name -> sluice.wire.Confirmed
+	120, // 42: sluice.wire.Command.lacking:type_name -> sluice.wire.Lacking
+	121, // 43: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
+	23,  // 44: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
+	16,  // 45: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
+	17,  // 46: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
+	24,  // 47: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
+	15,  // 48: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
+	22,  // 49: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
+	24,  // 50: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
+	27,  // 51: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
+	43,  // 52: sluice.wire.Query.search:type_name -> sluice.wire.Search
+	32,  // 53: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
+	95,  // 54: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	107, // 55: sluice.wire.Query.owed_to:type_name -> sluice.wire.OwedTo
+	122, // 56: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	123, // 57: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	124, // 58: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	125, // 59: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	126, // 60: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	127, // 61: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	128, // 62: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	129, // 63: sluice.wire.Query.schedules:type_name -> sluice.v1.ListSchedulesRequest
+	130, // 64: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	131, // 65: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	132, // 66: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	133, // 67: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
+	39,  // 68: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
+	14,  // 69: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
+	134, // 70: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	135, // 71: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	26,  // 72: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
+	35,  // 73: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
+	94,  // 74: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	46,  // 75: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
+	89,  // 76: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
+	55,  // 77: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
+	40,  // 78: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
+	78,  // 79: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	72,  // 80: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	136, // 81: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	137, // 82: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	138, // 83: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	139, // 84: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	90,  // 85: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	140, // 86: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
+	141, // 87: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
+	61,  // 88: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
+	142, // 89: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	142, // 90: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	143, // 91: sluice.wire.Reply.schedules:type_name -> sluice.v1.ListSchedulesResponse
+	144, // 92: sluice.wire.Reply.due_schedules:type_name -> sluice.wire.DueSchedules
+	145, // 93: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	146, // 94: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	147, // 95: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	15,  // 96: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
+	19,  // 97: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
+	23,  // 98: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
+	20,  // 99: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
+	105, // 100: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	99,  // 101: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
+	148, // 102: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
+	18,  // 103: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
+	16,  // 104: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
+	21,  // 105: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
+	20,  // 106: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
+	20,  // 107: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
+	1,   // 108: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
+	26,  // 109: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	26,  // 110: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	26,  // 111: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	29,  // 112: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
+	31,  // 113: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
+	114, // 114: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
+	42,  // 115: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
+	43,  // 116: sluice.wire.Watched.search:type_name -> sluice.wire.Search
+	24,  // 117: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
+	35,  // 118: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
+	38,  // 119: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
+	103, // 120: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	42,  // 121: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	32,  // 122: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
+	43,  // 123: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
+	45,  // 124: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	52,  // 125: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	134, // 126: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	41,  // 127: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	57,  // 128: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	55,  // 129: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	40,  // 130: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
+	38,  // 131: sluice.wire.Seal.told:type_name -> sluice.wire.Told
+	38,  // 132: sluice.wire.Answers.told:type_name -> sluice.wire.Told
+	111, // 133: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	149, // 134: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	26,  // 135: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	44,  // 136: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	2,   // 137: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	65,  // 138: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	47,  // 139: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
+	134, // 140: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	89,  // 141: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
+	134, // 142: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	55,  // 143: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
+	150, // 144: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	115, // 145: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	55,  // 146: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	32,  // 147: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	103, // 148: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	151, // 149: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	3,   // 150: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	60,  // 151: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	59,  // 152: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
+	65,  // 153: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	59,  // 154: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
+	64,  // 155: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	0,   // 156: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
+	44,  // 157: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	103, // 158: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	4,   // 159: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	66,  // 160: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	79,  // 161: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	78,  // 162: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	152, // 163: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	79,  // 164: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	69,  // 165: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	76,  // 166: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	74,  // 167: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	70,  // 168: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	81,  // 169: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	153, // 170: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	75,  // 171: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	76,  // 172: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	74,  // 173: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	69,  // 174: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	71,  // 175: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	154, // 176: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	154, // 177: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	79,  // 178: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	74,  // 179: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	82,  // 180: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	81,  // 181: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	80,  // 182: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	51,  // 183: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
+	155, // 184: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
+	84,  // 185: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	105, // 186: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	106, // 187: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
+	85,  // 188: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	156, // 189: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	157, // 190: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	100, // 191: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	96,  // 192: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	5,   // 193: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	0,   // 194: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
+	92,  // 195: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	93,  // 196: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	103, // 197: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	102, // 198: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	91,  // 199: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	44,  // 200: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	119, // 201: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
+	35,  // 202: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	6,   // 203: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	90,  // 204: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	58,  // 205: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	86,  // 206: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	7,   // 207: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
+	98,  // 208: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
+	103, // 209: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	101, // 210: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	102, // 211: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	103, // 212: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	8,   // 213: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	65,  // 214: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	26,  // 215: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	32,  // 216: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	103, // 217: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	218, // [218:218] is the sub-list for method output_type
+	218, // [218:218] is the sub-list for method input_type
+	218, // [218:218] is the sub-list for extension type_name
+	218, // [218:218] is the sub-list for extension extendee
+	0,   // [0:218] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -12242,6 +12318,7 @@ func file_internal_transport_wire_log_proto_init() {
 		(*Command_Excuse)(nil),
 		(*Command_EndedBefore)(nil),
 		(*Command_Tick)(nil),
+		(*Command_Wake)(nil),
 		(*Command_Join)(nil),
 		(*Command_Configure)(nil),
 		(*Command_Declare)(nil),
@@ -12306,7 +12383,7 @@ func file_internal_transport_wire_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_log_proto_rawDesc), len(file_internal_transport_wire_log_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   102,
+			NumMessages:   103,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -83,9 +83,11 @@ func (Turn_Phase) EnumDescriptor() ([]byte, []int) {
 type ClusterRow struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	Identity              *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
-	LastWallMs            int64                  `protobuf:"varint,840,opt,name=last_wall_ms,json=lastWallMs,proto3" json:"last_wall_ms,omitempty"`     // the time of day in the last entry
-	DueOffsetMs           int64                  `protobuf:"varint,1040,opt,name=due_offset_ms,json=dueOffsetMs,proto3" json:"due_offset_ms,omitempty"` // how far submissions' due times are ahead of clock_us
-	SkippedMs             int64                  `protobuf:"varint,1400,opt,name=skipped_ms,json=skippedMs,proto3" json:"skipped_ms,omitempty"`         // the time that a test has skipped
+	LastWallMs            int64                  `protobuf:"varint,840,opt,name=last_wall_ms,json=lastWallMs,proto3" json:"last_wall_ms,omitempty"`         // the time of day in the last entry
+	DueOffsetMs           int64                  `protobuf:"varint,1040,opt,name=due_offset_ms,json=dueOffsetMs,proto3" json:"due_offset_ms,omitempty"`     // how far submissions' due times are ahead of clock_us
+	SkippedMs             int64                  `protobuf:"varint,1400,opt,name=skipped_ms,json=skippedMs,proto3" json:"skipped_ms,omitempty"`             // the time that a test has skipped
+	Restored              *Watermark             `protobuf:"bytes,1350,opt,name=restored,proto3" json:"restored,omitempty"`                                 // of the latest restore
+	ShelvingBelow         uint64                 `protobuf:"varint,1351,opt,name=shelving_below,json=shelvingBelow,proto3" json:"shelving_below,omitempty"` // submissions that were born before this may still be in memory as level 3 left them
 	Settings              *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
 	Leadership            uint64                 `protobuf:"fixed64,100,opt,name=leadership,proto3" json:"leadership,omitempty"`                                // of the last entry that had one
 	PastLeaderships       []*Mark                `protobuf:"bytes,310,rep,name=past_leaderships,json=pastLeaderships,proto3" json:"past_leaderships,omitempty"` // where each of the latest ended, oldest first
@@ -161,6 +163,20 @@ func (x *ClusterRow) GetDueOffsetMs() int64 {
 func (x *ClusterRow) GetSkippedMs() int64 {
 	if x != nil {
 		return x.SkippedMs
+	}
+	return 0
+}
+
+func (x *ClusterRow) GetRestored() *Watermark {
+	if x != nil {
+		return x.Restored
+	}
+	return nil
+}
+
+func (x *ClusterRow) GetShelvingBelow() uint64 {
+	if x != nil {
+		return x.ShelvingBelow
 	}
 	return 0
 }
@@ -887,6 +903,9 @@ func (x *AttemptRow) GetStandsBackUntilUs() int64 {
 type SubmissionRow struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Workflow          string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	ShelvedAt         uint64                 `protobuf:"varint,1350,opt,name=shelved_at,json=shelvedAt,proto3" json:"shelved_at,omitempty"`                            // the position at which it first went to disk in its present state, or 0
+	Woken             bool                   `protobuf:"varint,1351,opt,name=woken,proto3" json:"woken,omitempty"`                                                     // the waker has made it wait, and it has not been granted since
+	BlobBytes         uint64                 `protobuf:"varint,1352,opt,name=blob_bytes,json=blobBytes,proto3" json:"blob_bytes,omitempty"`                            // of its input, and of its other blobs that are not steps
 	DueBeforeMs       int64                  `protobuf:"varint,845,opt,name=due_before_ms,json=dueBeforeMs,proto3" json:"due_before_ms,omitempty"`                     // unless 0, due_ms as it was before the time of day was put back
 	DueOnceBelievedMs int64                  `protobuf:"varint,860,opt,name=due_once_believed_ms,json=dueOnceBelievedMs,proto3" json:"due_once_believed_ms,omitempty"` // unless 0, due_ms as it was before a step forward of the time of day put it off
 	DueSetMs          int64                  `protobuf:"varint,840,opt,name=due_set_ms,json=dueSetMs,proto3" json:"due_set_ms,omitempty"`                              // the time of day from which due_ms was counted; 0 below level 3
@@ -973,6 +992,27 @@ func (x *SubmissionRow) GetWorkflow() string {
 		return x.Workflow
 	}
 	return ""
+}
+
+func (x *SubmissionRow) GetShelvedAt() uint64 {
+	if x != nil {
+		return x.ShelvedAt
+	}
+	return 0
+}
+
+func (x *SubmissionRow) GetWoken() bool {
+	if x != nil {
+		return x.Woken
+	}
+	return false
+}
+
+func (x *SubmissionRow) GetBlobBytes() uint64 {
+	if x != nil {
+		return x.BlobBytes
+	}
+	return 0
 }
 
 func (x *SubmissionRow) GetDueBeforeMs() int64 {
@@ -5080,11 +5120,210 @@ func (x *RateRow) GetRisenUs() int64 {
 	return 0
 }
 
+// ShelfRow counts the submissions of one name that are on disk.
+type ShelfRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Asleep        int64                  `protobuf:"varint,2,opt,name=asleep,proto3" json:"asleep,omitempty"`
+	Parked        int64                  `protobuf:"varint,3,opt,name=parked,proto3" json:"parked,omitempty"`
+	Unfit         int64                  `protobuf:"varint,4,opt,name=unfit,proto3" json:"unfit,omitempty"`
+	Bytes         int64                  `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShelfRow) Reset() {
+	*x = ShelfRow{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShelfRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShelfRow) ProtoMessage() {}
+
+func (x *ShelfRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShelfRow.ProtoReflect.Descriptor instead.
+func (*ShelfRow) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *ShelfRow) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ShelfRow) GetAsleep() int64 {
+	if x != nil {
+		return x.Asleep
+	}
+	return 0
+}
+
+func (x *ShelfRow) GetParked() int64 {
+	if x != nil {
+		return x.Parked
+	}
+	return 0
+}
+
+func (x *ShelfRow) GetUnfit() int64 {
+	if x != nil {
+		return x.Unfit
+	}
+	return 0
+}
+
+func (x *ShelfRow) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+// ShelfPlaceRow says where an id's submission is on disk.
+type ShelfPlaceRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	State         int32                  `protobuf:"zigzag32,1,opt,name=state,proto3" json:"state,omitempty"`
+	Born          uint64                 `protobuf:"varint,2,opt,name=born,proto3" json:"born,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShelfPlaceRow) Reset() {
+	*x = ShelfPlaceRow{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShelfPlaceRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShelfPlaceRow) ProtoMessage() {}
+
+func (x *ShelfPlaceRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShelfPlaceRow.ProtoReflect.Descriptor instead.
+func (*ShelfPlaceRow) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *ShelfPlaceRow) GetState() int32 {
+	if x != nil {
+		return x.State
+	}
+	return 0
+}
+
+func (x *ShelfPlaceRow) GetBorn() uint64 {
+	if x != nil {
+		return x.Born
+	}
+	return 0
+}
+
+// Watermark says which shelved submissions a history that was lost may have run (W7).
+type Watermark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`           // those that were shelved before this, and, if they sleep,
+	DueMs         int64                  `protobuf:"varint,2,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"`    // have no later due_ms
+	WallMs        int64                  `protobuf:"varint,3,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"` // and no later at_ms
+	LostMs        int64                  `protobuf:"varint,4,opt,name=lost_ms,json=lostMs,proto3" json:"lost_ms,omitempty"` // how long that history is known to have had
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Watermark) Reset() {
+	*x = Watermark{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Watermark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Watermark) ProtoMessage() {}
+
+func (x *Watermark) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
+func (*Watermark) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *Watermark) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Watermark) GetDueMs() int64 {
+	if x != nil {
+		return x.DueMs
+	}
+	return 0
+}
+
+func (x *Watermark) GetWallMs() int64 {
+	if x != nil {
+		return x.WallMs
+	}
+	return 0
+}
+
+func (x *Watermark) GetLostMs() int64 {
+	if x != nil {
+		return x.LostMs
+	}
+	return 0
+}
+
 var File_internal_transport_wire_state_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\n" +
-	"#internal/transport/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\"\xd0\x06\n" +
+	"#internal/transport/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\"\xad\a\n" +
 	"\n" +
 	"ClusterRow\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.sluice.wire.IdentityR\bidentity\x12!\n" +
@@ -5093,7 +5332,11 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\rdue_offset_ms\x18\x90\b \x01(\x03R\vdueOffsetMs\x12\x1e\n" +
 	"\n" +
 	"skipped_ms\x18\xf8\n" +
-	" \x01(\x03R\tskippedMs\x121\n" +
+	" \x01(\x03R\tskippedMs\x123\n" +
+	"\brestored\x18\xc6\n" +
+	" \x01(\v2\x16.sluice.wire.WatermarkR\brestored\x12&\n" +
+	"\x0eshelving_below\x18\xc7\n" +
+	" \x01(\x04R\rshelvingBelow\x121\n" +
 	"\bsettings\x18\x02 \x01(\v2\x15.sluice.wire.SettingsR\bsettings\x12\x1e\n" +
 	"\n" +
 	"leadership\x18d \x01(\x06R\n" +
@@ -5170,9 +5413,17 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\x122\n" +
 	"\bstanding\x18\xdf\x16 \x01(\v2\x15.sluice.wire.StandingR\bstanding\x12\x19\n" +
 	"\ayielded\x18\xae\x03 \x01(\tR\ayielded\x120\n" +
-	"\x14stands_back_until_us\x18\xaf\x03 \x01(\x03R\x11standsBackUntilUs\"\xf3\v\n" +
+	"\x14stands_back_until_us\x18\xaf\x03 \x01(\x03R\x11standsBackUntilUs\"\xca\f\n" +
 	"\rSubmissionRow\x12\x1a\n" +
-	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12#\n" +
+	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x1e\n" +
+	"\n" +
+	"shelved_at\x18\xc6\n" +
+	" \x01(\x04R\tshelvedAt\x12\x15\n" +
+	"\x05woken\x18\xc7\n" +
+	" \x01(\bR\x05woken\x12\x1e\n" +
+	"\n" +
+	"blob_bytes\x18\xc8\n" +
+	" \x01(\x04R\tblobBytes\x12#\n" +
 	"\rdue_before_ms\x18\xcd\x06 \x01(\x03R\vdueBeforeMs\x120\n" +
 	"\x14due_once_believed_ms\x18\xdc\x06 \x01(\x03R\x11dueOnceBelievedMs\x12\x1d\n" +
 	"\n" +
@@ -5604,7 +5855,21 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x05taken\x18\v \x01(\x04R\x05taken\x12\x16\n" +
 	"\x06probes\x18\x0f \x01(\rR\x06probes\x12\x17\n" +
 	"\abusy_us\x18\f \x01(\x03R\x06busyUs\x12\x19\n" +
-	"\brisen_us\x18\r \x01(\x03R\arisenUsB Z\x1esluice/internal/transport/wireb\x06proto3"
+	"\brisen_us\x18\r \x01(\x03R\arisenUs\"z\n" +
+	"\bShelfRow\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06asleep\x18\x02 \x01(\x03R\x06asleep\x12\x16\n" +
+	"\x06parked\x18\x03 \x01(\x03R\x06parked\x12\x14\n" +
+	"\x05unfit\x18\x04 \x01(\x03R\x05unfit\x12\x14\n" +
+	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\"9\n" +
+	"\rShelfPlaceRow\x12\x14\n" +
+	"\x05state\x18\x01 \x01(\x11R\x05state\x12\x12\n" +
+	"\x04born\x18\x02 \x01(\x04R\x04born\"p\n" +
+	"\tWatermark\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x15\n" +
+	"\x06due_ms\x18\x02 \x01(\x03R\x05dueMs\x12\x17\n" +
+	"\awall_ms\x18\x03 \x01(\x03R\x06wallMs\x12\x17\n" +
+	"\alost_ms\x18\x04 \x01(\x03R\x06lostMsB Z\x1esluice/internal/transport/wireb\x06proto3"
 
 var (
 	file_internal_transport_wire_state_proto_rawDescOnce sync.Once
@@ -5619,7 +5884,7 @@ func file_internal_transport_wire_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_internal_transport_wire_state_proto_goTypes = []any{
 	(Turn_Phase)(0),              // 0: sluice.wire.Turn.Phase
 	(*ClusterRow)(nil),           // 1: sluice.wire.ClusterRow
@@ -5675,90 +5940,94 @@ var file_internal_transport_wire_state_proto_goTypes = []any{
 	(*Detour)(nil),               // 51: sluice.wire.Detour
 	(*GivenUpRow)(nil),           // 52: sluice.wire.GivenUpRow
 	(*RateRow)(nil),              // 53: sluice.wire.RateRow
-	(*Identity)(nil),             // 54: sluice.wire.Identity
-	(*Settings)(nil),             // 55: sluice.wire.Settings
-	(*Mark)(nil),                 // 56: sluice.wire.Mark
-	(*api.Resolution)(nil),       // 57: sluice.v1.Resolution
-	(*ErasingTools)(nil),         // 58: sluice.wire.ErasingTools
-	(*Digest)(nil),               // 59: sluice.wire.Digest
-	(*Attempt)(nil),              // 60: sluice.wire.Attempt
-	(*Standing)(nil),             // 61: sluice.wire.Standing
-	(api.Priority)(0),            // 62: sluice.v1.Priority
-	(api.Submission_State)(0),    // 63: sluice.v1.Submission.State
-	(*api.Question)(nil),         // 64: sluice.v1.Question
-	(*api.Offer)(nil),            // 65: sluice.v1.Offer
-	(*Told)(nil),                 // 66: sluice.wire.Told
-	(*BuriedRead)(nil),           // 67: sluice.wire.BuriedRead
-	(*api.ApprovalDecision)(nil), // 68: sluice.v1.ApprovalDecision
-	(*Payload)(nil),              // 69: sluice.wire.Payload
-	(*Base)(nil),                 // 70: sluice.wire.Base
-	(*Watched)(nil),              // 71: sluice.wire.Watched
-	(*api.Error)(nil),            // 72: sluice.v1.Error
-	(*Verdict)(nil),              // 73: sluice.wire.Verdict
-	(*Ask)(nil),                  // 74: sluice.wire.Ask
-	(*Op)(nil),                   // 75: sluice.wire.Op
-	(*Command)(nil),              // 76: sluice.wire.Command
-	(*api.Outcome)(nil),          // 77: sluice.v1.Outcome
-	(*Effect)(nil),               // 78: sluice.wire.Effect
-	(Result_Kind)(0),             // 79: sluice.wire.Result.Kind
-	(*Offers)(nil),               // 80: sluice.wire.Offers
+	(*ShelfRow)(nil),             // 54: sluice.wire.ShelfRow
+	(*ShelfPlaceRow)(nil),        // 55: sluice.wire.ShelfPlaceRow
+	(*Watermark)(nil),            // 56: sluice.wire.Watermark
+	(*Identity)(nil),             // 57: sluice.wire.Identity
+	(*Settings)(nil),             // 58: sluice.wire.Settings
+	(*Mark)(nil),                 // 59: sluice.wire.Mark
+	(*api.Resolution)(nil),       // 60: sluice.v1.Resolution
+	(*ErasingTools)(nil),         // 61: sluice.wire.ErasingTools
+	(*Digest)(nil),               // 62: sluice.wire.Digest
+	(*Attempt)(nil),              // 63: sluice.wire.Attempt
+	(*Standing)(nil),             // 64: sluice.wire.Standing
+	(api.Priority)(0),            // 65: sluice.v1.Priority
+	(api.Submission_State)(0),    // 66: sluice.v1.Submission.State
+	(*api.Question)(nil),         // 67: sluice.v1.Question
+	(*api.Offer)(nil),            // 68: sluice.v1.Offer
+	(*Told)(nil),                 // 69: sluice.wire.Told
+	(*BuriedRead)(nil),           // 70: sluice.wire.BuriedRead
+	(*api.ApprovalDecision)(nil), // 71: sluice.v1.ApprovalDecision
+	(*Payload)(nil),              // 72: sluice.wire.Payload
+	(*Base)(nil),                 // 73: sluice.wire.Base
+	(*Watched)(nil),              // 74: sluice.wire.Watched
+	(*api.Error)(nil),            // 75: sluice.v1.Error
+	(*Verdict)(nil),              // 76: sluice.wire.Verdict
+	(*Ask)(nil),                  // 77: sluice.wire.Ask
+	(*Op)(nil),                   // 78: sluice.wire.Op
+	(*Command)(nil),              // 79: sluice.wire.Command
+	(*api.Outcome)(nil),          // 80: sluice.v1.Outcome
+	(*Effect)(nil),               // 81: sluice.wire.Effect
+	(Result_Kind)(0),             // 82: sluice.wire.Result.Kind
+	(*Offers)(nil),               // 83: sluice.wire.Offers
 }
 var file_internal_transport_wire_state_proto_depIdxs = []int32{
-	54, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
-	55, // 1: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
-	56, // 2: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
-	57, // 3: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
-	58, // 4: sluice.wire.ClusterRow.erasing_tools:type_name -> sluice.wire.ErasingTools
-	59, // 5: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
-	3,  // 6: sluice.wire.WaitingListsRow.lists:type_name -> sluice.wire.WaitingList
-	4,  // 7: sluice.wire.WaitingList.places:type_name -> sluice.wire.Place
-	60, // 8: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
-	33, // 9: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
-	61, // 10: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
-	62, // 11: sluice.wire.SubmissionRow.priority:type_name -> sluice.v1.Priority
-	63, // 12: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
-	23, // 13: sluice.wire.SubmissionRow.obstacle:type_name -> sluice.wire.Obstacle
-	64, // 14: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
-	10, // 15: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
-	10, // 16: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
-	65, // 17: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
-	66, // 18: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
-	67, // 19: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
-	32, // 20: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
-	32, // 21: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
-	41, // 22: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
-	31, // 23: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
-	68, // 24: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
-	41, // 25: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
-	19, // 26: sluice.wire.ApprovalRow.turn:type_name -> sluice.wire.Turn
-	0,  // 27: sluice.wire.Turn.phase:type_name -> sluice.wire.Turn.Phase
-	22, // 28: sluice.wire.ExpiredRow.requests:type_name -> sluice.wire.ExpiredRequest
-	68, // 29: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
-	69, // 30: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
-	68, // 31: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
-	42, // 32: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
-	70, // 33: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
-	71, // 34: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
-	72, // 35: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
-	33, // 36: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
-	73, // 37: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
-	29, // 38: sluice.wire.LaneRow.awaited:type_name -> sluice.wire.AwaitedParticipant
-	74, // 39: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
-	75, // 40: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	76, // 41: sluice.wire.Wait.command:type_name -> sluice.wire.Command
-	40, // 42: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
-	77, // 43: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
-	30, // 44: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
-	13, // 45: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
-	78, // 46: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
-	79, // 47: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
-	80, // 48: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
-	51, // 49: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	57, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
+	56, // 1: sluice.wire.ClusterRow.restored:type_name -> sluice.wire.Watermark
+	58, // 2: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
+	59, // 3: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
+	60, // 4: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
+	61, // 5: sluice.wire.ClusterRow.erasing_tools:type_name -> sluice.wire.ErasingTools
+	62, // 6: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
+	3,  // 7: sluice.wire.WaitingListsRow.lists:type_name -> sluice.wire.WaitingList
+	4,  // 8: sluice.wire.WaitingList.places:type_name -> sluice.wire.Place
+	63, // 9: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
+	33, // 10: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
+	64, // 11: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
+	65, // 12: sluice.wire.SubmissionRow.priority:type_name -> sluice.v1.Priority
+	66, // 13: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
+	23, // 14: sluice.wire.SubmissionRow.obstacle:type_name -> sluice.wire.Obstacle
+	67, // 15: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
+	10, // 16: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
+	10, // 17: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
+	68, // 18: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
+	69, // 19: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
+	70, // 20: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
+	32, // 21: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
+	32, // 22: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
+	41, // 23: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
+	31, // 24: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
+	71, // 25: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
+	41, // 26: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
+	19, // 27: sluice.wire.ApprovalRow.turn:type_name -> sluice.wire.Turn
+	0,  // 28: sluice.wire.Turn.phase:type_name -> sluice.wire.Turn.Phase
+	22, // 29: sluice.wire.ExpiredRow.requests:type_name -> sluice.wire.ExpiredRequest
+	71, // 30: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
+	72, // 31: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
+	71, // 32: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
+	42, // 33: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
+	73, // 34: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
+	74, // 35: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
+	75, // 36: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
+	33, // 37: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
+	76, // 38: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
+	29, // 39: sluice.wire.LaneRow.awaited:type_name -> sluice.wire.AwaitedParticipant
+	77, // 40: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
+	78, // 41: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	79, // 42: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	40, // 43: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
+	80, // 44: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	30, // 45: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
+	13, // 46: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
+	81, // 47: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
+	82, // 48: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
+	83, // 49: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	51, // 50: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_state_proto_init() }
@@ -5775,7 +6044,7 @@ func file_internal_transport_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_state_proto_rawDesc), len(file_internal_transport_wire_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   53,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -8,6 +8,7 @@
 //     used again, so Holds fences a worker that has not noticed.
 //   - A worker hears of each of its grants however many replies are lost, because a Take says what it has heard.
 //   - Whatever the cluster gives up on is parked, and so stays listed. Only somebody's no fails a submission.
+//   - A submission that is asleep or parked lies on disk, on the shelf. A *Row is good only until the end of its entry (rows.go).
 //   - Steps are a cache. Any may be missing, and none is needed for a right answer.
 //
 // transitions.go has a submission's states, and the table of the ways between them.

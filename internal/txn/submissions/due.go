@@ -1,7 +1,5 @@
 package submissions
 
-import "slices"
-
 // A delay is counted by the log's clock, which never runs ahead (W13). The time of day cannot serve:
 //
 //	most clocks are set two days ahead     a refund that is due tomorrow must wait
@@ -34,19 +32,4 @@ func (s *Table) dueWallMs(row *Row, wallMs int64) int64 {
 		return row.DueMs
 	}
 	return max(row.AtMs, wallMs+row.DueMs-s.nowMs())
-}
-
-// ParkDue parks every submission that may have come due in a history which went on from this state at takenMs (W7).
-// skippedMs is how far the restore puts the log's clock forward, which brings the others no nearer.
-func (s *Table) ParkDue(reason string, takenMs, skippedMs int64) {
-	for _, row := range slices.SortedFunc(s.rows.All(), byBirth) {
-		if s.dueWallMs(row, min(takenMs, s.log.LastWallMs)) <= s.log.WallMs {
-			s.Park(row, reason)
-			leftMs := s.dueWallMs(row, s.log.LastWallMs) - s.log.WallMs // takenMs errs early, so some may be left
-			row.DueMs = min(row.DueMs, s.nowMs()+max(leftMs, 0))
-		} else if row.Starts > 0 {
-			s.Park(row, reason)
-		}
-	}
-	s.log.DueOffsetMs -= skippedMs
 }

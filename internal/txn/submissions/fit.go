@@ -54,12 +54,14 @@ func (s *Table) countSchemas(taker *wire.TakerRow, change int) {
 }
 
 // wakeUnfit gives the unfit submissions to those of a worker's schemas that are not yet counted as live.
+// It leaves those on the shelf to the waker.
 func (s *Table) wakeUnfit(taker *wire.TakerRow) {
 	for i, offer := range taker.Offers {
 		q := s.queue(taker.Names[i])
 		if taker.Slots == 0 || q.schemas[offer.Schema] > 0 {
 			continue
 		}
+		q.cursors[fitting].rewind(place{})
 		for _, row := range slices.SortedFunc(maps.Keys(q.unfit), byBirth) {
 			if mayFit(row, offer.Schema) {
 				s.transition(row, schemaOffered, func() {})

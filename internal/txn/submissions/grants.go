@@ -29,6 +29,7 @@ const (
 
 // queue is the submissions of one name that wait, and the Takes that wait for them, oldest first.
 type queue struct {
+	shelved
 	name             string
 	trusted, suspect *line
 	unstarted        *line // trusted too, but held back while the replicas have no room
@@ -240,7 +241,11 @@ func (s *Table) grantsAfter(owner string, taker *wire.TakerRow, after uint64) (u
 }
 
 // EndEntry must be called at the end of each entry.
-func (s *Table) EndEntry() { clear(s.retold) }
+func (s *Table) EndEntry() {
+	clear(s.retold)
+	s.shelveLevel3()
+	s.rows.endEntry()
+}
 
 func (s *Table) joinQueues(taker *wire.TakerRow) {
 	for _, name := range taker.Names {

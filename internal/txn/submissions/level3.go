@@ -20,6 +20,7 @@ func (s *Table) goesByTimeOfDay() bool { return s.log.Level() == 3 }
 // It also ends the Takes that wait, whose offers were not kept. Their workers then ask again.
 func (s *Table) LeaveLevel3() {
 	s.log.DueOffsetMs = s.log.WallMs - s.log.ClockUs/1000
+	s.log.ShelvingBelow = s.log.Position + 1
 	for _, taker := range slices.SortedFunc(s.takers.All(), bySince) {
 		if waiter := s.stopWaiting(taker); waiter != nil {
 			s.owner.Tell(waiter, &wire.Reply{})

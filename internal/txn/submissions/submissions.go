@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/google/btree"
+
 	"sluice/api"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/cluster"
@@ -13,7 +15,7 @@ import (
 )
 
 const (
-	// maxSubmissions bounds the rows, which are all in memory.
+	// maxSubmissions bounds the rows that are in memory.
 	maxSubmissions = 1_000_000
 	// maxWatchers bounds the commands that wait for one submission. Those of lost gateways are never withdrawn.
 	maxWatchers = 16
@@ -54,10 +56,13 @@ type Owner interface {
 type Table struct {
 	log    *cluster.State
 	owner  Owner
-	rows   *table.Table[string, Row, *Row]
+	rows   rows
 	takers *table.Table[uint64, wire.TakerRow, *wire.TakerRow]
 	names  *table.Table[string, wire.WorkflowNameRow, *wire.WorkflowNameRow]
 	blobs  *table.Table[string, wire.BlobRow, *wire.BlobRow]
+
+	shelf shelf
+	waker waker
 
 	limit int // maxSubmissions, but for tests
 
@@ -65,8 +70,9 @@ type Table struct {
 	endedRaces []Race         // likewise
 	contenders contenders     // likewise
 
-	// The rest are indexes.
+	// The rest are indexes, of the rows in memory.
 	queues   []*queue // by name
+	listed   *btree.BTreeG[listing]
 	held     map[uint64]*holding
 	approved map[*Row]bool
 	refused  map[string]map[*Row]bool // those that wait, by RefusedBy
@@ -78,18 +84,20 @@ type Table struct {
 	nonePutBack bool // it is known that no row has a DueBeforeMs
 }
 
-// Load opens the tables, whose prefixes are 'B', 'D', 'F' and 'G'.
+// Load opens the tables, whose prefixes are 'B', 'D', 'F' and 'G', and those of the shelf.
 func Load(set *table.Set, log *cluster.State, owner Owner) *Table {
 	s := &Table{
 		log: log, owner: owner, limit: maxSubmissions, shares: wire.Shares{},
 		held: map[uint64]*holding{}, approved: map[*Row]bool{}, refused: map[string]map[*Row]bool{}, retold: map[string]int{},
-		rows: table.Resident[string, Row](set, 'B'), takers: table.Resident[uint64, wire.TakerRow](set, 'D'),
+		listed: newListing(), takers: table.Resident[uint64, wire.TakerRow](set, 'D'),
 		names: table.Resident[string, wire.WorkflowNameRow](set, 'F'), blobs: table.Spilling[string, wire.BlobRow](set, 'G', blobsInMemory),
 	}
 	s.blobs.SpillAbove(largeBlobBytes)
 	for row := range s.names.All() {
 		s.addQueue(row.Name)
 	}
+	s.rows = rows{table: s, inMemory: table.Resident[string, Row](set, 'B'), read: map[string]*Row{}}
+	s.loadShelf(set)
 	for row := range s.rows.All() {
 		s.index(row)
 	}
@@ -103,13 +111,16 @@ func Load(set *table.Set, log *cluster.State, owner Owner) *Table {
 }
 
 // Len counts the submissions.
-func (s *Table) Len() int { return s.rows.Len() }
+func (s *Table) Len() int { return s.rows.Len() + s.shelf.len() }
+
+// CountAsleep counts those that wait on disk for their time.
+func (s *Table) CountAsleep() int { return int(s.shelf.total.Asleep) }
 
 // CountParked counts those that Sluice has given up on.
-func (s *Table) CountParked() int { return s.parked + s.unfit }
+func (s *Table) CountParked() int { return s.parked + int(s.shelf.total.Parked) + s.CountUnfit() }
 
 // CountUnfit counts those of the parked whose input no live worker can parse.
-func (s *Table) CountUnfit() int { return s.unfit }
+func (s *Table) CountUnfit() int { return s.unfit + int(s.shelf.total.Unfit) }
 
 // CountDetached counts those that have an open attempt and no worker.
 func (s *Table) CountDetached() int { return s.detached }
@@ -117,8 +128,9 @@ func (s *Table) CountDetached() int { return s.detached }
 func detached(row *Row) bool { return row.Attempt != 0 && row.State != running }
 
 // Get returns an id's submission, or nil. It costs nothing while there are none.
+// The row is good until the end of the entry, at which it may go to the shelf.
 func (s *Table) Get(workflow string) *Row {
-	if s.rows.Len() == 0 {
+	if s.Len() == 0 {
 		return nil
 	}
 	return s.rows.Get(workflow)
@@ -126,6 +138,9 @@ func (s *Table) Get(workflow string) *Row {
 
 // Holds returns an id's submission if a grant is its present one, and otherwise nil.
 func (s *Table) Holds(workflow string, grant uint64) *Row {
+	if grant == 0 {
+		return nil
+	}
 	if row := s.Get(workflow); row.GetState() == running && row.Grant == grant {
 		return row
 	}
@@ -154,10 +169,16 @@ func (s *Table) CheckChild(submit *wire.Submit) *api.Error {
 		return nil
 	case s.queue(r.Name) == nil:
 		return api.Errorf(api.Error_NOT_FOUND, "no worker has ever offered a workflow named %q: check its spelling, and start such a worker first", r.Name)
-	case s.Len() >= s.limit && !s.shares.HasRoomFor(wire.OwnerOf(r.Name), s.Len(), s.limit):
-		return api.Errorf(api.Error_OVERLOADED, "%d submitted workflows have not ended", s.Len())
+	case s.sleeps(r):
+		return s.checkShelf(r.Name)
+	case !s.hasMemoryFor(r.Name):
+		return api.Errorf(api.Error_OVERLOADED, "%d submitted workflows have not ended", s.rows.Len())
 	}
 	return nil
+}
+
+func (s *Table) hasMemoryFor(name string) bool {
+	return s.rows.Len() < s.limit || s.shares.HasRoomFor(wire.OwnerOf(name), s.rows.Len(), s.limit)
 }
 
 // Add takes a submission that has passed Check, unless its id is there already. It returns the id's row.
@@ -174,6 +195,12 @@ func (s *Table) Add(submit *wire.Submit) *Row {
 	}
 	row.DueSetMs, row.AtMs = s.log.WallMs, r.AtMs
 	s.setTurn(row, r)
+	if s.shelves() {
+		row.BlobBytes = uint64(len(r.InputJson))
+	}
+	if s.sleeps(r) {
+		row.State = asleep
+	}
 	s.blobs.Insert(blobKey(row, nil)).Text = strings.Clone(r.InputJson)
 	s.index(row)
 	return row
@@ -186,6 +213,7 @@ func (s *Table) End(workflow string, outcome *api.Outcome) {
 	if row == nil {
 		return
 	}
+	s.rows.Edit(workflow)
 	s.unindex(row)
 	s.deleteBlobs(row)
 	for _, w := range row.Watchers {
@@ -199,6 +227,8 @@ func (s *Table) index(row *Row) {
 		s.detached++
 	}
 	s.queue(row.Name).count(row, +1)
+	s.listed.ReplaceOrInsert(listingOf(row))
+	s.queue(row.Name).countWoken(row, +1)
 	s.shares.Count(wire.OwnerOf(row.Name), +1)
 	s.log.CountKept(row.Name, len(row.StepKeys)+row.Obstacle.SizeVT())
 	switch stateOf(row) {
@@ -222,6 +252,8 @@ func (s *Table) unindex(row *Row) {
 		s.detached--
 	}
 	s.queue(row.Name).count(row, -1)
+	s.listed.Delete(listingOf(row))
+	s.queue(row.Name).countWoken(row, -1)
 	s.shares.Count(wire.OwnerOf(row.Name), -1)
 	s.log.CountKept(row.Name, -len(row.StepKeys)-row.Obstacle.SizeVT())
 	switch stateOf(row) {
@@ -264,30 +296,10 @@ func same(a, b *wire.Waiter) bool { return a.Gateway == b.Gateway && a.Command =
 // Describe returns a submission as a caller sees it.
 func (s *Table) Describe(row *Row) *api.Submission {
 	return &api.Submission{
-		Workflow: row.Workflow, State: row.State, Name: row.Name, Position: row.Born, DueMs: s.dueWallMs(row, s.log.LastWallMs), Worker: s.owner.Worker(row.Lease),
-		Starts: row.Starts, Lost: row.Lost, Steps: uint32(len(row.StepKeys) / KeyBytes), Reason: row.Reason, Question: s.question(row),
-		Key: row.Key, Priority: row.Priority, Raised: row.Raised, Unfit: stateOf(row) == unfit,
+		Workflow: row.Workflow, State: shown(row.State), Name: row.Name, Position: row.Born, DueMs: s.dueWallMs(row, s.log.LastWallMs), Worker: s.owner.Worker(row.Lease),
+		Starts: row.Starts, Lost: row.Lost, Steps: uint32(len(row.StepKeys) / KeyBytes), Reason: s.reason(row), Question: s.question(row),
+		Key: row.Key, Priority: row.Priority, Raised: row.Raised, Unfit: stateOf(row) == unfit, Asleep: row.State == asleep,
 	}
-}
-
-// List describes a page of the submissions, oldest first.
-func (s *Table) List(r *api.ListSubmissionsRequest) (list []*api.Submission) {
-	chosen := func(yield func(*Row) bool) {
-		for row := range s.rows.All() {
-			if row.Born > r.After && (r.State == 0 || row.State == r.State) && !yield(row) {
-				return
-			}
-		}
-	}
-	size := 0
-	for _, row := range wire.First(chosen, cluster.PageSize(r.Limit), byBirth) {
-		if size > wire.PageBytes {
-			break // each question may have to be read from disk
-		}
-		list = append(list, s.Describe(row))
-		size += list[len(list)-1].SizeVT()
-	}
-	return cluster.Cut(list)
 }
 
 func bySince(a, b *wire.TakerRow) int { return cmp.Compare(a.Since, b.Since) }

@@ -10,8 +10,9 @@ import (
 
 type state = api.Submission_State
 
-// A submission is in one of these states from Add, which makes it waiting, until End, which may come in any.
+// A submission is in one of these states from Add, which makes it asleep or waiting, until End, which may come in any.
 const (
+	asleep           = -waiting                         // on the shelf, until it is woken. It is shown as waiting
 	waiting          = api.Submission_WAITING           // for its due time and a worker
 	running          = api.Submission_RUNNING           // under a grant
 	awaitingApproval = api.Submission_AWAITING_APPROVAL // its seal waits for a person
@@ -31,10 +32,11 @@ func stateOf(row *Row) state {
 type event int
 
 const (
-	granted     event = iota
-	rescheduled       // its due time moves
-	interrupted       // by an outage, an exception with a try to spare, a lost attempt, or an input that is handed back
-	asked             // a question
+	granted event = iota
+	woke
+	rescheduled // its due time moves
+	interrupted // by an outage, an exception with a try to spare, a lost attempt, or an input that is handed back
+	asked       // a question
 	answered
 	askedForYes
 	gotYes        // or its turn to ask for one
@@ -50,6 +52,7 @@ var transitions = [...]struct {
 	to   state
 }{
 	granted:       {[]state{waiting}, running},
+	woke:          {[]state{asleep}, waiting},
 	rescheduled:   {[]state{waiting}, waiting},
 	interrupted:   {[]state{running, awaitingApproval, approved}, waiting},
 	asked:         {[]state{running}, paused},
@@ -59,7 +62,7 @@ var transitions = [...]struct {
 	foundStale:    {[]state{approved}, waiting},
 	fitsNobody:    {[]state{waiting}, unfit},
 	schemaOffered: {[]state{unfit}, waiting},
-	gaveUp:        {[]state{waiting, running, awaitingApproval, approved, paused, parked, unfit}, parked},
+	gaveUp:        {[]state{asleep, waiting, running, awaitingApproval, approved, paused, parked, unfit}, parked},
 	unparked:      {[]state{parked, unfit}, waiting},
 }
 
@@ -72,6 +75,9 @@ func (s *Table) transition(row *Row, e event, change func()) {
 	s.deleteQuestion(row)
 	if row.Branches > 1 {
 		s.endedRaces = append(s.endedRaces, Race{row.Workflow, row.Grant})
+	}
+	if next.to != stateOf(row) {
+		row.ShelvedAt, row.Woken = 0, false
 	}
 	row.State, row.Grant, row.Lease, row.Question = next.to, 0, 0, nil
 	switch e {
@@ -92,3 +98,6 @@ func (s *Table) transition(row *Row, e event, change func()) {
 }
 
 func needsPerson(row *Row) bool { return row.State == paused || row.State == parked }
+
+// shown is a state as callers know it.
+func shown(in state) state { return max(in, -in) }

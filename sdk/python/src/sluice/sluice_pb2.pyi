@@ -634,7 +634,7 @@ class GetSubmissionRequest(_message.Message):
     def __init__(self, workflow: _Optional[str] = ..., wait_ms: _Optional[int] = ...) -> None: ...
 
 class Submission(_message.Message):
-    __slots__ = ("workflow", "state", "outcome", "name", "position", "due_ms", "worker", "starts", "lost", "steps", "reason", "question", "key", "priority", "raised", "unfit")
+    __slots__ = ("workflow", "state", "outcome", "name", "position", "due_ms", "worker", "starts", "lost", "steps", "reason", "question", "key", "priority", "raised", "unfit", "asleep")
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         STATE_UNSPECIFIED: _ClassVar[Submission.State]
@@ -671,6 +671,7 @@ class Submission(_message.Message):
     PRIORITY_FIELD_NUMBER: _ClassVar[int]
     RAISED_FIELD_NUMBER: _ClassVar[int]
     UNFIT_FIELD_NUMBER: _ClassVar[int]
+    ASLEEP_FIELD_NUMBER: _ClassVar[int]
     workflow: str
     state: Submission.State
     outcome: Outcome
@@ -687,7 +688,8 @@ class Submission(_message.Message):
     priority: Priority
     raised: int
     unfit: bool
-    def __init__(self, workflow: _Optional[str] = ..., state: _Optional[_Union[Submission.State, str]] = ..., outcome: _Optional[_Union[Outcome, _Mapping]] = ..., name: _Optional[str] = ..., position: _Optional[int] = ..., due_ms: _Optional[int] = ..., worker: _Optional[str] = ..., starts: _Optional[int] = ..., lost: _Optional[int] = ..., steps: _Optional[int] = ..., reason: _Optional[str] = ..., question: _Optional[_Union[Question, _Mapping]] = ..., key: _Optional[str] = ..., priority: _Optional[_Union[Priority, str]] = ..., raised: _Optional[int] = ..., unfit: bool = ...) -> None: ...
+    asleep: bool
+    def __init__(self, workflow: _Optional[str] = ..., state: _Optional[_Union[Submission.State, str]] = ..., outcome: _Optional[_Union[Outcome, _Mapping]] = ..., name: _Optional[str] = ..., position: _Optional[int] = ..., due_ms: _Optional[int] = ..., worker: _Optional[str] = ..., starts: _Optional[int] = ..., lost: _Optional[int] = ..., steps: _Optional[int] = ..., reason: _Optional[str] = ..., question: _Optional[_Union[Question, _Mapping]] = ..., key: _Optional[str] = ..., priority: _Optional[_Union[Priority, str]] = ..., raised: _Optional[int] = ..., unfit: bool = ..., asleep: bool = ...) -> None: ...
 
 class Question(_message.Message):
     __slots__ = ("key", "value_json")
@@ -836,14 +838,16 @@ class Acknowledgement(_message.Message):
     def __init__(self) -> None: ...
 
 class ListSubmissionsRequest(_message.Message):
-    __slots__ = ("after", "limit", "state")
+    __slots__ = ("after", "limit", "state", "asleep")
     AFTER_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
+    ASLEEP_FIELD_NUMBER: _ClassVar[int]
     after: int
     limit: int
     state: Submission.State
-    def __init__(self, after: _Optional[int] = ..., limit: _Optional[int] = ..., state: _Optional[_Union[Submission.State, str]] = ...) -> None: ...
+    asleep: bool
+    def __init__(self, after: _Optional[int] = ..., limit: _Optional[int] = ..., state: _Optional[_Union[Submission.State, str]] = ..., asleep: bool = ...) -> None: ...
 
 class ListSchedulesRequest(_message.Message):
     __slots__ = ()
@@ -984,7 +988,7 @@ class GetStatusRequest(_message.Message):
     def __init__(self, members: bool = ..., may_be_owed: bool = ...) -> None: ...
 
 class Status(_message.Message):
-    __slots__ = ("leader", "epoch", "clock_us", "committed", "aborted", "repairs", "open", "waiting", "held_effects", "parked", "workers", "gateways", "services", "commands", "replicas", "connected", "approvals", "submissions", "parked_submissions", "unfit_submissions", "sole_writer_contradicted", "bounds_contradicted", "homes", "level", "finishing_upgrade", "outdated_workers", "prepared")
+    __slots__ = ("leader", "epoch", "clock_us", "committed", "aborted", "repairs", "open", "waiting", "held_effects", "parked", "workers", "gateways", "services", "commands", "replicas", "connected", "approvals", "submissions", "parked_submissions", "unfit_submissions", "asleep_submissions", "shelf_bytes", "sole_writer_contradicted", "bounds_contradicted", "homes", "level", "finishing_upgrade", "outdated_workers", "prepared")
     LEADER_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     CLOCK_US_FIELD_NUMBER: _ClassVar[int]
@@ -1005,6 +1009,8 @@ class Status(_message.Message):
     SUBMISSIONS_FIELD_NUMBER: _ClassVar[int]
     PARKED_SUBMISSIONS_FIELD_NUMBER: _ClassVar[int]
     UNFIT_SUBMISSIONS_FIELD_NUMBER: _ClassVar[int]
+    ASLEEP_SUBMISSIONS_FIELD_NUMBER: _ClassVar[int]
+    SHELF_BYTES_FIELD_NUMBER: _ClassVar[int]
     SOLE_WRITER_CONTRADICTED_FIELD_NUMBER: _ClassVar[int]
     BOUNDS_CONTRADICTED_FIELD_NUMBER: _ClassVar[int]
     HOMES_FIELD_NUMBER: _ClassVar[int]
@@ -1032,6 +1038,8 @@ class Status(_message.Message):
     submissions: int
     parked_submissions: int
     unfit_submissions: int
+    asleep_submissions: int
+    shelf_bytes: int
     sole_writer_contradicted: _containers.RepeatedScalarFieldContainer[str]
     bounds_contradicted: _containers.RepeatedScalarFieldContainer[str]
     homes: _containers.RepeatedCompositeFieldContainer[Home]
@@ -1039,7 +1047,7 @@ class Status(_message.Message):
     finishing_upgrade: bool
     outdated_workers: _containers.RepeatedScalarFieldContainer[str]
     prepared: _containers.RepeatedCompositeFieldContainer[PreparedTransaction]
-    def __init__(self, leader: _Optional[int] = ..., epoch: _Optional[int] = ..., clock_us: _Optional[int] = ..., committed: _Optional[int] = ..., aborted: _Optional[int] = ..., repairs: _Optional[int] = ..., open: _Optional[int] = ..., waiting: _Optional[int] = ..., held_effects: _Optional[int] = ..., parked: _Optional[int] = ..., workers: _Optional[int] = ..., gateways: _Optional[int] = ..., services: _Optional[_Iterable[_Union[ServiceStatus, _Mapping]]] = ..., commands: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., connected: _Optional[_Iterable[_Union[Gateway, _Mapping]]] = ..., approvals: _Optional[int] = ..., submissions: _Optional[int] = ..., parked_submissions: _Optional[int] = ..., unfit_submissions: _Optional[int] = ..., sole_writer_contradicted: _Optional[_Iterable[str]] = ..., bounds_contradicted: _Optional[_Iterable[str]] = ..., homes: _Optional[_Iterable[_Union[Home, _Mapping]]] = ..., level: _Optional[int] = ..., finishing_upgrade: bool = ..., outdated_workers: _Optional[_Iterable[str]] = ..., prepared: _Optional[_Iterable[_Union[PreparedTransaction, _Mapping]]] = ...) -> None: ...
+    def __init__(self, leader: _Optional[int] = ..., epoch: _Optional[int] = ..., clock_us: _Optional[int] = ..., committed: _Optional[int] = ..., aborted: _Optional[int] = ..., repairs: _Optional[int] = ..., open: _Optional[int] = ..., waiting: _Optional[int] = ..., held_effects: _Optional[int] = ..., parked: _Optional[int] = ..., workers: _Optional[int] = ..., gateways: _Optional[int] = ..., services: _Optional[_Iterable[_Union[ServiceStatus, _Mapping]]] = ..., commands: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., connected: _Optional[_Iterable[_Union[Gateway, _Mapping]]] = ..., approvals: _Optional[int] = ..., submissions: _Optional[int] = ..., parked_submissions: _Optional[int] = ..., unfit_submissions: _Optional[int] = ..., asleep_submissions: _Optional[int] = ..., shelf_bytes: _Optional[int] = ..., sole_writer_contradicted: _Optional[_Iterable[str]] = ..., bounds_contradicted: _Optional[_Iterable[str]] = ..., homes: _Optional[_Iterable[_Union[Home, _Mapping]]] = ..., level: _Optional[int] = ..., finishing_upgrade: bool = ..., outdated_workers: _Optional[_Iterable[str]] = ..., prepared: _Optional[_Iterable[_Union[PreparedTransaction, _Mapping]]] = ...) -> None: ...
 
 class PreparedTransaction(_message.Message):
     __slots__ = ("service", "name", "coordinator", "age_ms", "trouble")
