@@ -111,9 +111,7 @@ async function produce(run: Run, key: string, { name, fn, emit }: Step): Promise
   const [{ owner }, start, events] = [run, performance.now(), [] as string[]];
   let ended = false;
   const context: StepContext = {
-    get signal() {
-      return owner.life.signal;
-    },
+    signal: owner.life.signal,
     emit(event) {
       if (ended) throw new SluiceError("INVALID", `step ${name} has ended, so it cannot emit: await its stream inside it`);
       events.push(encodeResult(event ?? null, `an event of step ${name}`));

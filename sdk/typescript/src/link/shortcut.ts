@@ -7,12 +7,12 @@ import { held, ok, type Signature } from "./transcript.js";
 const maxNameBytes = 128;
 const marker = /\{\{sluice:/gi;
 const placeholder = /^\{\{sluice:([\w-]+:)(\d{1,9})(?:\.[\w-]+)*\}\}/;
-const oddInAName = /[{\p{Cc}]/u;
+const oddInAPath = /[{\p{Cc}]|(^|\/)\.{0,2}(\/|$)/u; // a brace, a control, or a segment that is empty, "." or ".."
 // JSON.parse would hide a fraction, an exponent or the sign of a zero, and accepts half of a surrogate pair.
 const oddlySpelled = /":(-0|-?\d+[.eE])|\\ud[89a-f]/;
 
 type Arguments = Record<string, unknown>;
-type Answered = Signature & { answer?: pb.Answer };
+type Answered = Signature & { answer?: pb.Answer; record?: string };
 
 /** What a gateway has said about its tools. */
 export class Shortcuts {
@@ -23,7 +23,7 @@ export class Shortcuts {
   }
 
   /** Answers a call, if the gateway is sure to give that answer and has nothing to fetch for it. */
-  answer(call: Signature, earlier: Answered[], prefix: string): pb.Answer | undefined {
+  answer(call: Answered, earlier: Answered[], prefix: string): pb.Answer | undefined {
     const [tool, shortcut] = this.#find(call);
     if (!shortcut?.maxBytes || earlier.length >= this.welcome.maxCalls || earlier.some(({ answer }) => !answer)) return undefined;
     const args = accepted(shortcut, call.argumentsJson);
@@ -31,7 +31,7 @@ export class Shortcuts {
     if (!args || !referencesOnly(call.argumentsJson, prefix, referable)) return undefined;
     if (tool.held) return held(prefix, earlier.length, 0n);
     if (shortcut.needsNoLoad) return ok(0n);
-    const last = this.#lastAnswerOn(recordOf(shortcut, args), earlier);
+    const last = this.#lastAnswerOn((call.record = recordOf(shortcut, args)), earlier);
     if (!last) return undefined; // the gateway may not have loaded the record, and the commit would wait for that
     if (!shortcut.amount) return ok(0n);
     const amount = args[shortcut.amount];
@@ -55,7 +55,7 @@ export class Shortcuts {
       const { answer, argumentsJson } = calls[i];
       const [tool, shortcut] = this.#find(calls[i]);
       if (!shortcut || (tool.tier === "bufferable" && !shortcut.recordKey)) return undefined; // it may be a write to this record
-      if (shortcut.recordKey && recordOf(shortcut, JSON.parse(argumentsJson)) === record) {
+      if (shortcut.recordKey && (calls[i].record ??= recordOf(shortcut, JSON.parse(argumentsJson))) === record) {
         return answer?.kind === pb.Answer_Kind.FAILED ? undefined : answer;
       }
     }
@@ -90,11 +90,11 @@ function fits({ type, minimum, maximum, minLength, maxLength }: pb.ArgumentRule,
 
 function isPath(value: unknown): boolean {
   if (typeof value !== "string") return typeof value === "number";
-  const proper = value.split("/").every((segment) => segment !== "" && segment !== "." && segment !== "..");
-  return proper && Buffer.byteLength(value) <= maxNameBytes && !oddInAName.test(value);
+  return Buffer.byteLength(value) <= maxNameBytes && !oddInAPath.test(value);
 }
 
 function referencesOnly(json: string, prefix: string, referable: (index: number) => boolean): boolean {
+  if (!json.includes("{{")) return true; // matchAll would copy its expression
   for (const { index } of json.matchAll(marker)) {
     const found = placeholder.exec(json.slice(index));
     if (found?.[1] !== prefix || !referable(Number(found[2]))) return false;

@@ -107,7 +107,7 @@ export class OpenAttempt {
     const stream = this.#stream;
     if (this.#phase !== "open" || !stream || stream !== this.job.link.stream || stream.backlogged) return;
     call.answer = stream.shortcuts?.answer(call, this.run.calls.slice(0, -1), this.#prefix);
-    if (call.answer) stream.note({ ...this.#name, run: 1, made: this.run.unseenBy(stream) });
+    if (call.answer) stream.note({ workflow: this.job.id, attempt: this.info.id, run: 1, made: this.run.unseenBy(stream) });
   }
 
   mayCommit(): boolean {
@@ -139,10 +139,6 @@ export class OpenAttempt {
    */
   inputAccepted(): boolean {
     return this.begun.isSet && causeOf(this.life.cause)?.code !== "ID_REUSED";
-  }
-
-  get #name(): { workflow: string; attempt: number } {
-    return { workflow: this.job.id, attempt: this.info.id };
   }
 
   #hasRequest(): boolean {
@@ -182,11 +178,25 @@ export class OpenAttempt {
     const timeoutMs = this.#deadline === undefined ? 0 : Math.max(milliseconds(this.#deadline - performance.now()), 1);
     const { inputJson, scope, traceparent } = this.job;
     const patient = this.#incarnations === 0 && this.job.link.beginsUnawaited && !this.job.beginFirst;
-    const value = { ...this.#name, inputJson, scope, traceparent, patient, timeoutMs, lease: this.#lease, incarnation: this.#incarnations++, receipts: this.#receipts };
     const given = this.job.assignment?.given;
+    const value = {
+      workflow: this.job.id,
+      attempt: this.info.id,
+      inputJson,
+      scope,
+      traceparent,
+      patient,
+      timeoutMs,
+      lease: this.#lease,
+      incarnation: this.#incarnations++,
+      receipts: this.#receipts,
+      name: given?.name,
+      grant: given?.grant,
+      adopts: !!given?.attempt,
+    };
     this.#stream = stream;
     this.#phase = "beginning";
-    this.#send({ case: "begin", value: { ...value, name: given?.name, grant: given?.grant, adopts: !!given?.attempt } }, (response) => {
+    this.#send({ case: "begin", value }, (response) => {
       const opened = response.case === "begin" && !decided(response.value.outcome);
       this.job.link.opened = opened ? this.job.link.opened + 1 : 0;
       if (response.case === "begin") {
@@ -218,7 +228,7 @@ export class OpenAttempt {
   #sendCall(stream: Stream, call: Call): void {
     call.stream = stream;
     const { index, tool, argumentsJson } = call;
-    const value = { ...this.#name, run: this.run.run, index, tool, argumentsJson, made: this.run.unseenBy(stream) };
+    const value = { workflow: this.job.id, attempt: this.info.id, run: this.run.run, index, tool, argumentsJson, made: this.run.unseenBy(stream) };
     this.#send({ case: "call", value }, (response) => {
       const { answer, outcome } = response.case === "call" ? response.value : ({} as pb.CallResponse);
       if (decided(outcome)) return this.#end(outcome);
@@ -232,7 +242,8 @@ export class OpenAttempt {
   #sendCommit(stream: Stream, commit: Commit): void {
     commit.stream = stream;
     const value = {
-      ...this.#name,
+      workflow: this.job.id,
+      attempt: this.info.id,
       run: this.run.run,
       calls: this.run.calls.length,
       made: this.run.unseenBy(stream),
@@ -266,7 +277,7 @@ export class OpenAttempt {
     this.#stream = stream;
     this.#phase = "aborting";
     const reason = reasonOf(this.life.cause);
-    this.#send({ case: "abort", value: { ...this.#name, reason, grant: this.job.assignment?.given.grant, stepless: !this.stepped } }, (response) => {
+    this.#send({ case: "abort", value: { workflow: this.job.id, attempt: this.info.id, reason, grant: this.job.assignment?.given.grant, stepless: !this.stepped } }, (response) => {
       if (errorIn(response).retryable) return void this.#abortAgain();
       const outcome = response.case === "abort" ? response.value : undefined;
       this.#end(decided(outcome) && (outcome?.state !== COMMITTED || this.inputAccepted()) ? outcome : undefined);

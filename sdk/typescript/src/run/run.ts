@@ -110,8 +110,8 @@ export class Run {
   }
 
   /** Gives a call its place in the run, and sends it or answers it. */
-  start(made: Pick<Call, "tool" | "argumentsJson" | "mayRepeat" | "forRecords">): Call {
-    const call: Call = { ...made, index: this.calls.length, answered: new Latch() };
+  start({ tool, argumentsJson, mayRepeat, forRecords }: Pick<Call, "tool" | "argumentsJson" | "mayRepeat" | "forRecords">): Call {
+    const call: Call = { tool, argumentsJson, mayRepeat, forRecords, index: this.calls.length, answered: new Latch() };
     this.check();
     this.#checkRepeat(call);
     this.check();
