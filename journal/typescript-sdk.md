@@ -25,6 +25,23 @@ Tidewater gained 1 to 12%, which is within the spread between runs. Its worker u
 under eight workflows a second, with about twelve writes for each, so little is batched. The second row is a program that did pay for the guessing. Part of its gain is one call fewer for each later function,
 since a run now keeps the records that it has seen. The parts were not measured separately.
 
+### Towards half
+
+The aim was half of 5.5 ms on `tidewater.toml --scale 0.25`. **It was missed: we gained 9%.** In a profile, protobuf had 14% of the main thread, the bench 9%, socket writes 6% and the collector 5%. No function of the SDK had over 2.2%.
+V8's other threads, which compile and collect, added 23%.
+
+Each version got one process in the same run: `--scale 0.075 --for 45s` on three cores of a busy machine, three seeds, no violation.
+
+| change | ms for each workflow | gain |
+| --- | --- | --- |
+| before | 7.13, 7.59, 6.35 | |
+| a shortcut parses each call's arguments once, and checks a path with one expression | 7.13, 7.33, 6.29 | 1.5% |
+| and requests, calls and a step's context are plain literals, with no spread and no getter | 6.50, 6.79, 5.92 | 7.4% |
+| not kept: and up to eight notes are encoded together | 6.50, 6.73, 6.12 | none |
+| not kept: the third row under `node --single-threaded` | 6.36, 6.74, 5.71 | 2%, and the flag is the application's |
+
+What binds is that a process wakes about 17 times for each workflow, and runs a little of much code each time. Generated encoders could save most of protobuf's share, but would take another library.
+
 ## An agent whose end cannot be seen
 
 `generateText(recorded(tx, settings))` leaves the loop to the caller, so the adapter sees neither its start nor its end.
