@@ -9,7 +9,7 @@ licences=$root/bin/THIRD-PARTY-LICENCES.txt
 
 python3 -m venv "$work/venv"
 "$work/venv/bin/pip" install --quiet --disable-pip-version-check 'wheel>=0.45,<1'
-"$work/venv/bin/pip" wheel --quiet --disable-pip-version-check --no-deps --wheel-dir "$work" ./sdk/python
+SLUICE_SDK_ONLY=1 "$work/venv/bin/pip" wheel --quiet --disable-pip-version-check --no-deps --wheel-dir "$work" ./sdk/python
 wheel=$work/venv/bin/wheel
 
 # wheel_for BINARY TAG: pip puts what is in a wheel's scripts directory on the PATH.

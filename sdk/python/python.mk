@@ -10,7 +10,7 @@ generate: generate-python
 
 # Installs the SDK where the tests with the tag `python` find it.
 python: $(venv)/installed
-	$(venv)/bin/pip install --quiet --no-deps --no-build-isolation --force-reinstall ./sdk/python
+	SLUICE_SDK_ONLY=1 $(venv)/bin/pip install --quiet --no-deps --no-build-isolation --force-reinstall ./sdk/python
 
 test-python: lint-python
 	@go run ./internal/lab/ci sdk guides -run '^TestPython' $(ARGS)
@@ -18,7 +18,7 @@ test-python: lint-python
 lint-python: $(venv)/installed
 	$(venv)/bin/ruff format --check $(all_python)
 	$(venv)/bin/ruff check $(all_python)
-	$(venv)/bin/mypy --config-file sdk/python/pyproject.toml --cache-dir $(venv)/mypy sdk/python/src sdk/python/tests/typed.py
+	$(venv)/bin/mypy --config-file sdk/python/pyproject.toml --cache-dir $(venv)/mypy sdk/python/src sdk/python/hatch_build.py sdk/python/tests/typed.py
 
 $(venv)/installed: sdk/python/requirements-test.txt
 	$(PYTHON) -m venv --clear $(venv)
