@@ -330,3 +330,15 @@ That reading also found four faults in the code.
 | Under row security, a row that another program replaced during both locking reads was taken from an unlocked read, which could lose an update | Mended by a second unlocked read, which must find the same version. It was not reproduced, and has no test |
 | A coordinator that returns alone during a joint commit holds up its own workflows | Open. The manual says so |
 | Purchases are admitted by a service's rate, and not by a lower one that was learned for their key, so they may outlive their holds | Open, and not reproduced |
+
+## The lab's own limits
+
+A reader who wrote none of these changes compared the texts from before and after the lab gained real databases.
+
+| change | verdict |
+| --- | --- |
+| `recovery`, which moved to its own file | Stricter. It has the same 5 s before, the same 90% and both short windows, and the rate must now also hold for 5 s |
+| `leaseLimit` | The same 5 s. The excuse for a database that is down now covers the ledger too, which was no database before |
+| `missedAGrant`, which is gone | Stricter. Those workflows now count towards the waits |
+| the collector's time-outs | The same, in a function of their own |
+| the bench that kills PostgreSQL | The same file, seed and assertions, in a function that a second test shares |
