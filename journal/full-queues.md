@@ -60,7 +60,7 @@ A window in time alone would shrink for ever behind a database whose every trip 
 
 ## Limits
 
-- A lane is known to be stalled only by an intent that waits. If a database dies while its lane is empty, workflows wait in their first read of it, as they do for any service that is down.
+- Submitted workflows that wait in a read of a service that has no lane keep their slots until `retry_timeout`.
 - A workflow that charges before its first call to a closed database has charged. A direct one then waits for up to 30 s, and a submitted one is refunded, once.
 - Calls are paced by turns, and a called workflow may think for a minute before it seals. A long backlog of those can overfill the queue. They then wait there.
 
@@ -86,8 +86,9 @@ Nothing hung, the rows matched the commits, and exactly the committed workflows 
 | the lane is stopped for 40 s, and replayed | 1,260 | 194, each within 10 s | 1 | 1.0 s |
 | PostgreSQL is frozen for 72 s, while its lane is empty | 1,260 | 0 | **2** | **20 s** |
 
-The last row is the first of the limits above. Submitted workflows waited in their reads, and took all of their worker's slots. Those that had charged first were refunded at each `retry_timeout`.
-A cure would have failed reads close a lane too. It was not built, and docs/conditions.md states the cost.
+In the last row no intent waited, so the lane never stalled. Submitted workflows waited in their reads, and took all of their worker's slots. Those that had charged first were refunded at each `retry_timeout`.
+Now a heartbeat names a database that keeps such reads waiting, the lane's relay probes it, and an unanswered probe stalls the lane as an intent does. The waiting reads then give way.
+To fail those reads in the gateway would have needed no protocol, but a backlog would then circle through the workers at every pause. And one gateway's word must not close a lane, since its own link may be at fault.
 
 **The second reader** found the four changed tests as strict about the new rule. `stalled_lane_holds_new_work` has the refusal's text that `lane_changes_its_relay` lost.
 The crowd's test still bites: it fails if a record may refuse a workflow that it has called.

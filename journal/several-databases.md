@@ -129,7 +129,7 @@ All 18,509 commits had their entries, balances and shipments. No refused workflo
 | --- | --- |
 | 90 pairs that each read one database and write the other, through a row, an absent row or SQL | no write skew |
 | a restore of Sluice with a transaction prepared, and either database down | the gateways committed it, and the workflow was parked in doubt |
-| `config apply` drops either database at that moment | refused. With `--park-unroutable` the transaction stays prepared, and `sluice status` no longer shows it. Only `resolve-prepared` on the old file ends it, as the manual now says |
+| `config apply` drops either database at that moment | refused. With `--park-unroutable` the transaction stayed prepared, and `sluice status` no longer showed it. Now a lone database is swept too, and one that shows such a transaction cannot be dropped even by force |
 | a workflow needs more prepared transactions than its server allows | each attempt aborts after `retry_timeout`, with PostgreSQL's words. `tools check` does not foresee it |
 | two services name one database | different rows commit together. A workflow that uses one row through both waits for itself until `retry_timeout`, and blames "another program". `tools check` says nothing |
 | a database loses its half | [three wrong answers](lost-commits.md#the-attempt-to-break-it), now mended |

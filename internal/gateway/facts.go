@@ -128,7 +128,7 @@ func (t *Attempt) adopt(ctx context.Context, c *Call, b *wire.Base, confirmed bo
 }
 
 func (t *Attempt) loadFromService(ctx context.Context, c *Call, position uint64) (loaded *wire.Base, err error) {
-	if err := t.callService(ctx, c, func() (waits []*api.ServiceWait, err *api.Error) {
+	if err := t.readService(ctx, c, func(ctx context.Context) (waits []*api.ServiceWait, err *api.Error) {
 		loaded, waits, err = t.gateway.Relay.Load(ctx, c.Tool.Records, c.Resources[0])
 		return waits, err
 	}); err != nil {
@@ -172,7 +172,7 @@ func (t *Attempt) opaqueRead(ctx context.Context, c *Call) (err error) {
 		}
 	}
 	l.askedAt = t.rechecks.answers
-	if err := t.callService(ctx, c, func() (waits []*api.ServiceWait, err *api.Error) {
+	if err := t.readService(ctx, c, func(ctx context.Context) (waits []*api.ServiceWait, err *api.Error) {
 		l.result, waits, err = t.gateway.Relay.Read(t.asCaller(ctx, c.Call), c.Call)
 		return waits, err
 	}); err != nil {

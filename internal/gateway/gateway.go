@@ -80,6 +80,7 @@ type Gateway struct {
 	answered, logged atomic.Uint64
 	status           atomic.Pointer[api.Status]
 	closedLanes      atomic.Pointer[[]string]
+	laneReads        laneReads
 	prepared         atomic.Pointer[[]*api.PreparedTransaction]
 	digest           atomic.Pointer[wire.Digest]
 	recentWrites     recentWrites
@@ -168,6 +169,7 @@ func (g *Gateway) HeartbeatBatch(ctx context.Context, heartbeats []*api.Heartbea
 	}
 	sent := g.Clock.Now()
 	heartbeatBatch.Errors = g.Relay.TakeErrors(sent)
+	heartbeatBatch.SilentDatabases = g.laneReads.silent(g.clockUs.Load(), g.closedLanes.Load())
 	return g.LeaderClient.Start(ctx, &wire.Command{Body: &wire.Command_HeartbeatBatch{HeartbeatBatch: heartbeatBatch}}, func(reply *wire.Reply, err error) {
 		if err == nil {
 			g.Relay.HearTime(sent, reply.WallMs)

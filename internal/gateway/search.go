@@ -233,7 +233,7 @@ func (t *Attempt) listInDatabase(ctx context.Context, c *Call, query *wire.Searc
 	if l.scan, err = c.BindScan(query.Limit); err != nil {
 		return api.Errorf(api.Error_INVALID, "tool %s: %v", c.Tool.Name, err)
 	}
-	if err := t.callService(ctx, c, func() (waits []*api.ServiceWait, err *api.Error) {
+	if err := t.readService(ctx, c, func(ctx context.Context) (waits []*api.ServiceWait, err *api.Error) {
 		l.result, waits, err = t.gateway.Relay.Read(ctx, l.scan)
 		return waits, err
 	}); err != nil {

@@ -43,6 +43,9 @@ func (m *Machine) heartbeatBatch(gateway uint64, batch *wire.HeartbeatBatch) *wi
 	}
 	reply := &wire.Reply{ClockUs: m.log.ClockUs, WallMs: m.log.WallMs, Status: m.summary(), ConfigurationVersion: m.configurationVersion()}
 	reply.Placement, reply.Digest = m.dispatch.Placement(), m.compareDigest(batch.Digest)
+	for _, service := range batch.SilentDatabases {
+		m.intents.Probe(service)
+	}
 	reply.ClosedLanes = m.closedLanes()
 	m.noteErrors(batch.Errors)
 	m.noteOutdated(batch.OutdatedLeases)

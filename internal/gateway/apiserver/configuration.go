@@ -58,6 +58,9 @@ func (a admin) Configure(ctx context.Context, r *api.ConfigureRequest) (*api.Con
 	if err != nil {
 		return nil, api.Errorf(api.Error_INVALID, "%s", validText(err.Error()))
 	}
+	if err := a.gateway.Relay.CheckNonePrepared(ctx, tools); err != nil {
+		return nil, err
+	}
 	configure.EarlierSchemas = append(before.SchemasChangedBy(tools), before.RequestsChangedBy(tools)...)
 	configure.LoweredLifetimes = before.LifetimesLoweredBy(tools)
 	tools.MarkRestated(configure.Settings.Routes, before)

@@ -95,7 +95,7 @@ func (e *retryLoop) askParticipant(l *lane, mark *wire.ParticipantMark) driver.A
 	case coordinator == nil:
 		return noSuchDatabase(l.service)
 	case participant == nil:
-		return noSuchDatabase(mark.Service)
+		return noSuchParticipant(mark.Service)
 	}
 	e.aim(e.config.Catalog.Services[l.service])
 	return coordinator.Finish(l.life, e.deadline(), e.laneName(l.service, l.incarnation), participant)

@@ -29,6 +29,7 @@ type lane struct {
 	lastServer  string // the server that gave it
 	intents     map[uint64]*wire.Intent
 	dispatching bool
+	probing     bool
 	successors  successors
 	servers     map[string]string                // the last that it has been permitted to use, by their databases
 	finishing   map[string]*wire.ParticipantMark // by the participants that are being asked (joint.go)
@@ -57,6 +58,10 @@ func (p *Pool) takeIntents(grant uint64, news *wire.Intents) {
 		}
 	}
 	p.takeAwaited(l, news.Awaited)
+	if news.Probe && !l.probing {
+		l.probing = true
+		p.spawn(func() { p.probe(l) })
+	}
 	if !l.dispatching && l.intents[l.last+1] != nil {
 		l.dispatching = true
 		p.spawn(func() { p.dispatch(l) })
@@ -163,7 +168,7 @@ func (e *retryLoop) askLane(ctx context.Context, name string, writeSet *driver.B
 		steps, err := e.stepsOf(intent.Steps, intent.Databases...)
 		participants, missing := e.addParticipants(writeSet, intent)
 		if missing != "" {
-			return nil, noSuchDatabase(missing)
+			return nil, noSuchParticipant(missing)
 		}
 		// An intent that was sealed under another configuration is withdrawn, and its gateway seals it anew.
 		outdated := err != nil || intent.ConfigurationVersion != e.config.Catalog.Version

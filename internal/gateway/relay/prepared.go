@@ -57,15 +57,40 @@ func resolveIn(ctx context.Context, service *catalog.Service, drivers map[string
 const leftOverAfter = 2 * time.Second
 
 // SweepPrepared ends the subordinates that no lane has, and returns those that it could not.
+// It looks in a lone database too, whose coordinator may have been dropped from the configuration.
 func (c *Relay) SweepPrepared(ctx context.Context) []*api.PreparedTransaction {
 	config := c.latest.Load().config
-	if len(config.Catalog.Databases()) < 2 {
-		return nil
-	}
 	return slices.DeleteFunc(ResolvePrepared(ctx, config.Catalog, config.Drivers, leftOverAfter), func(p *api.PreparedTransaction) bool {
 		if p.Trouble == "" {
 			slog.Info("ended a prepared transaction as its coordinator had decided", "service", p.Service, "name", p.Name, "coordinator", p.Coordinator)
 		}
 		return p.Trouble == "" || p.Name == ""
 	})
+}
+
+// CheckNonePrepared refuses a configuration that drops a database in which a subordinate cannot be ended, since no sweep would
+// find that again. A database that does not answer can be dropped. Its parked intents then tell the operator (noSuchParticipant).
+func (c *Relay) CheckNonePrepared(ctx context.Context, next *catalog.Catalog) *api.Error {
+	config := c.latest.Load().config
+	ctx, cancel := context.WithTimeout(ctx, leftOverAfter)
+	defer cancel()
+	for _, service := range config.Catalog.Databases() {
+		if kept := next.Services[service.Name]; kept != nil && kept.HasLane {
+			continue
+		}
+		for _, p := range resolveIn(ctx, service, config.Drivers, 0) {
+			if p.Name != "" && p.Trouble != "" {
+				return api.Errorf(api.Error_INVALID, "this configuration drops or renames service %s, where the prepared transaction '%s' keeps rows locked: "+
+					"%s. Try again when service %s answers. If that is gone for good, end the transaction yourself, with COMMIT PREPARED or ROLLBACK PREPARED",
+					p.Service, p.Name, p.Trouble, p.Coordinator)
+			}
+		}
+	}
+	return nil
+}
+
+func noSuchParticipant(name string) driver.Answer {
+	answer := noSuchDatabase(name)
+	answer.Reason += ", where a prepared transaction may keep rows locked: run `sluice resolve-prepared` on the old file"
+	return answer
 }

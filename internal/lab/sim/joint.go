@@ -267,9 +267,10 @@ func (c caller) Finish(ctx context.Context, _ time.Time, _ string, _ driver.Join
 	})
 }
 
-// Prepared implements driver.Joiner. No simulated gateway asks, since sweepPrepared stands for them all.
-func (caller) Prepared(context.Context, time.Time) ([]driver.Subordinate, driver.Answer) {
-	return nil, driver.Answer{Kind: driver.Refused, Reason: "the simulator sweeps by itself"}
+// Prepared implements driver.Joiner. Only a lane's probe asks, since sweepPrepared stands for every gateway's sweep.
+func (c caller) Prepared(ctx context.Context, deadline time.Time) ([]driver.Subordinate, driver.Answer) {
+	c.world.count("a lane probed its database")
+	return nil, c.request(ctx, deadline, true, func() driver.Answer { return driver.Answer{Kind: driver.Done} })
 }
 
 // Hindrance implements driver.Joiner.

@@ -6000,6 +6000,7 @@ type Intents struct {
 	Issued        uint64                 `protobuf:"varint,6,opt,name=issued,proto3" json:"issued,omitempty"`     // the last number that has been given out
 	Awaited       []*ParticipantMark     `protobuf:"bytes,1100,rep,name=awaited,proto3" json:"awaited,omitempty"` // the participants that the relay must ask until they answer
 	Server        string                 `protobuf:"bytes,1250,opt,name=server,proto3" json:"server,omitempty"`   // the one that gave the verdict on `decided`
+	Probe         bool                   `protobuf:"varint,1450,opt,name=probe,proto3" json:"probe,omitempty"`    // the relay must report whether the database answers
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6088,6 +6089,13 @@ func (x *Intents) GetServer() string {
 		return x.Server
 	}
 	return ""
+}
+
+func (x *Intents) GetProbe() bool {
+	if x != nil {
+		return x.Probe
+	}
+	return false
 }
 
 // ParticipantMark stands for a lane's subordinates in one participant, up to an intent's.
@@ -6340,6 +6348,7 @@ type Verdicts struct {
 	Diverged      bool                   `protobuf:"varint,6,opt,name=diverged,proto3" json:"diverged,omitempty"`   // the service's history of the lane is not the log's
 	Finished      *ParticipantMark       `protobuf:"bytes,1100,opt,name=finished,proto3" json:"finished,omitempty"` // in place of verdicts: these have committed, or with `diverged` never will
 	Server        string                 `protobuf:"bytes,1250,opt,name=server,proto3" json:"server,omitempty"`     // the one that gave the verdicts
+	Probed        bool                   `protobuf:"varint,1450,opt,name=probed,proto3" json:"probed,omitempty"`    // in place of verdicts: the database has answered a probe, unless there is `trouble`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6428,6 +6437,13 @@ func (x *Verdicts) GetServer() string {
 		return x.Server
 	}
 	return ""
+}
+
+func (x *Verdicts) GetProbed() bool {
+	if x != nil {
+		return x.Probed
+	}
+	return false
 }
 
 // Steps is what a run did on the service that decides its commit, in the order in which that service must redo it.
@@ -8041,19 +8057,20 @@ func (x *ServiceLimits) GetMixed() bool {
 // HeartbeatBatch renews the sender's relay lease and its workers' leases. The reply has
 // the leases that are lost, and the status.
 type HeartbeatBatch struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Leases         []uint64               `protobuf:"varint,1,rep,packed,name=leases,proto3" json:"leases,omitempty"`
-	ClocksUs       []int64                `protobuf:"varint,2,rep,packed,name=clocks_us,json=clocksUs,proto3" json:"clocks_us,omitempty"`                      // Heartbeat.clock_us of each
-	Owners         []string               `protobuf:"bytes,3,rep,name=owners,proto3" json:"owners,omitempty"`                                                  // who sent each; empty without tokens
-	Offers         *Offers                `protobuf:"bytes,260,opt,name=offers,proto3" json:"offers,omitempty"`                                                // left out if it is the same as lately
-	Level          uint32                 `protobuf:"varint,700,opt,name=level,proto3" json:"level,omitempty"`                                                 // as in Join
-	Digest         *Digest                `protobuf:"bytes,701,opt,name=digest,proto3" json:"digest,omitempty"`                                                // the last that the gateway was told
-	OutdatedLeases []uint64               `protobuf:"varint,1040,rep,packed,name=outdated_leases,json=outdatedLeases,proto3" json:"outdated_leases,omitempty"` // at level 3: see Status.outdated_workers
-	Sick           bool                   `protobuf:"varint,1150,opt,name=sick,proto3" json:"sick,omitempty"`                                                  // from level 4: the gateway is much slower than the others
-	NoRelayLease   bool                   `protobuf:"varint,910,opt,name=no_relay_lease,json=noRelayLease,proto3" json:"no_relay_lease,omitempty"`             // for a home that is unaware_of_restore, and would give out what it must park
-	Errors         []*ServiceError        `protobuf:"bytes,1190,rep,name=errors,proto3" json:"errors,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Leases          []uint64               `protobuf:"varint,1,rep,packed,name=leases,proto3" json:"leases,omitempty"`
+	ClocksUs        []int64                `protobuf:"varint,2,rep,packed,name=clocks_us,json=clocksUs,proto3" json:"clocks_us,omitempty"`                      // Heartbeat.clock_us of each
+	Owners          []string               `protobuf:"bytes,3,rep,name=owners,proto3" json:"owners,omitempty"`                                                  // who sent each; empty without tokens
+	Offers          *Offers                `protobuf:"bytes,260,opt,name=offers,proto3" json:"offers,omitempty"`                                                // left out if it is the same as lately
+	Level           uint32                 `protobuf:"varint,700,opt,name=level,proto3" json:"level,omitempty"`                                                 // as in Join
+	Digest          *Digest                `protobuf:"bytes,701,opt,name=digest,proto3" json:"digest,omitempty"`                                                // the last that the gateway was told
+	OutdatedLeases  []uint64               `protobuf:"varint,1040,rep,packed,name=outdated_leases,json=outdatedLeases,proto3" json:"outdated_leases,omitempty"` // at level 3: see Status.outdated_workers
+	Sick            bool                   `protobuf:"varint,1150,opt,name=sick,proto3" json:"sick,omitempty"`                                                  // from level 4: the gateway is much slower than the others
+	NoRelayLease    bool                   `protobuf:"varint,910,opt,name=no_relay_lease,json=noRelayLease,proto3" json:"no_relay_lease,omitempty"`             // for a home that is unaware_of_restore, and would give out what it must park
+	Errors          []*ServiceError        `protobuf:"bytes,1190,rep,name=errors,proto3" json:"errors,omitempty"`
+	SilentDatabases []string               `protobuf:"bytes,1450,rep,name=silent_databases,json=silentDatabases,proto3" json:"silent_databases,omitempty"` // see gateway/silentreads.go
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HeartbeatBatch) Reset() {
@@ -8152,6 +8169,13 @@ func (x *HeartbeatBatch) GetNoRelayLease() bool {
 func (x *HeartbeatBatch) GetErrors() []*ServiceError {
 	if x != nil {
 		return x.Errors
+	}
+	return nil
+}
+
+func (x *HeartbeatBatch) GetSilentDatabases() []string {
+	if x != nil {
+		return x.SilentDatabases
 	}
 	return nil
 }
@@ -11391,7 +11415,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04Kind\x12\b\n" +
 	"\x04LANE\x10\x00\x12\t\n" +
 	"\x05STORE\x10\x01\x12\b\n" +
-	"\x04CALL\x10\x02\"\x97\x02\n" +
+	"\x04CALL\x10\x02\"\xae\x02\n" +
 	"\aIntents\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -11401,7 +11425,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\aintents\x18\x05 \x03(\v2\x13.sluice.wire.IntentR\aintents\x12\x16\n" +
 	"\x06issued\x18\x06 \x01(\x04R\x06issued\x127\n" +
 	"\aawaited\x18\xcc\b \x03(\v2\x1c.sluice.wire.ParticipantMarkR\aawaited\x12\x17\n" +
-	"\x06server\x18\xe2\t \x01(\tR\x06server\"x\n" +
+	"\x06server\x18\xe2\t \x01(\tR\x06server\x12\x15\n" +
+	"\x05probe\x18\xaa\v \x01(\bR\x05probe\"x\n" +
 	"\x0fParticipantMark\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x123\n" +
@@ -11421,7 +11446,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\adecided\x18\x03 \x01(\x04R\adecided\x12\x10\n" +
 	"\x03ids\x18\x04 \x03(\x06R\x03ids\x12\x16\n" +
-	"\x06number\x18\x05 \x01(\x04R\x06number\"\x98\x02\n" +
+	"\x06number\x18\x05 \x01(\x04R\x06number\"\xb1\x02\n" +
 	"\bVerdicts\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
@@ -11430,7 +11455,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\atrouble\x18\x05 \x01(\tR\atrouble\x12\x1a\n" +
 	"\bdiverged\x18\x06 \x01(\bR\bdiverged\x129\n" +
 	"\bfinished\x18\xcc\b \x01(\v2\x1c.sluice.wire.ParticipantMarkR\bfinished\x12\x17\n" +
-	"\x06server\x18\xe2\t \x01(\tR\x06server\"b\n" +
+	"\x06server\x18\xe2\t \x01(\tR\x06server\x12\x17\n" +
+	"\x06probed\x18\xaa\v \x01(\bR\x06probed\"b\n" +
 	"\x05Steps\x12'\n" +
 	"\x05steps\x18\x01 \x03(\v2\x11.sluice.wire.StepR\x05steps\x120\n" +
 	"\bkey_form\x18\xa6\t \x01(\x0e2\x14.sluice.wire.KeyFormR\akeyForm\"\xd4\x01\n" +
@@ -11575,7 +11601,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"per_second\x18\xe7\t \x01(\x01R\tperSecond\x12'\n" +
 	"\x0fkey_lifetime_ms\x18\xcd\x01 \x01(\x03R\rkeyLifetimeMs\x12\x15\n" +
-	"\x05mixed\x18\xac\x02 \x01(\bR\x05mixed\"\xea\x02\n" +
+	"\x05mixed\x18\xac\x02 \x01(\bR\x05mixed\"\x96\x03\n" +
 	"\x0eHeartbeatBatch\x12\x16\n" +
 	"\x06leases\x18\x01 \x03(\x04R\x06leases\x12\x1b\n" +
 	"\tclocks_us\x18\x02 \x03(\x03R\bclocksUs\x12\x16\n" +
@@ -11586,7 +11612,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x0foutdated_leases\x18\x90\b \x03(\x04R\x0eoutdatedLeases\x12\x13\n" +
 	"\x04sick\x18\xfe\b \x01(\bR\x04sick\x12%\n" +
 	"\x0eno_relay_lease\x18\x8e\a \x01(\bR\fnoRelayLease\x122\n" +
-	"\x06errors\x18\xa6\t \x03(\v2\x19.sluice.wire.ServiceErrorR\x06errors\"L\n" +
+	"\x06errors\x18\xa6\t \x03(\v2\x19.sluice.wire.ServiceErrorR\x06errors\x12*\n" +
+	"\x10silent_databases\x18\xaa\v \x03(\tR\x0fsilentDatabases\"L\n" +
 	"\x06Offers\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12*\n" +
 	"\x06offers\x18\x02 \x03(\v2\x12.sluice.wire.OfferR\x06offers\"7\n" +

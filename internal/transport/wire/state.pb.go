@@ -2677,7 +2677,8 @@ type LaneRow struct {
 	TurnAsked     uint64                `protobuf:"varint,1101,opt,name=turn_asked,json=turnAsked,proto3" json:"turn_asked,omitempty"`
 	TurnDatabases []string              `protobuf:"bytes,1102,rep,name=turn_databases,json=turnDatabases,proto3" json:"turn_databases,omitempty"`
 	Awaited       []*AwaitedParticipant `protobuf:"bytes,1103,rep,name=awaited,proto3" json:"awaited,omitempty"`
-	Server        string                `protobuf:"bytes,1250,opt,name=server,proto3" json:"server,omitempty"` // the one that gave the verdict on `decided`
+	ProbedUs      int64                 `protobuf:"varint,1450,opt,name=probed_us,json=probedUs,proto3" json:"probed_us,omitempty"` // since when its database owes the answer to a probe, or 0
+	Server        string                `protobuf:"bytes,1250,opt,name=server,proto3" json:"server,omitempty"`                      // the one that gave the verdict on `decided`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2885,6 +2886,13 @@ func (x *LaneRow) GetAwaited() []*AwaitedParticipant {
 		return x.Awaited
 	}
 	return nil
+}
+
+func (x *LaneRow) GetProbedUs() int64 {
+	if x != nil {
+		return x.ProbedUs
+	}
+	return 0
 }
 
 func (x *LaneRow) GetServer() string {
@@ -5593,7 +5601,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x04owed\x18\x05 \x03(\tR\x04owed\x12-\n" +
 	"\bdeferred\x18\x06 \x03(\v2\x11.sluice.wire.WaitR\bdeferred\x12\x1c\n" +
 	"\tset_aside\x18\xcc\b \x01(\bR\bsetAside\x12)\n" +
-	"\x04held\x18\xcd\b \x01(\v2\x14.sluice.wire.VerdictR\x04held\"\xbf\x06\n" +
+	"\x04held\x18\xcd\b \x01(\v2\x14.sluice.wire.VerdictR\x04held\"\xdd\x06\n" +
 	"\aLaneRow\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -5628,7 +5636,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"turn_asked\x18\xcd\b \x01(\x04R\tturnAsked\x12&\n" +
 	"\x0eturn_databases\x18\xce\b \x03(\tR\rturnDatabases\x12:\n" +
-	"\aawaited\x18\xcf\b \x03(\v2\x1f.sluice.wire.AwaitedParticipantR\aawaited\x12\x17\n" +
+	"\aawaited\x18\xcf\b \x03(\v2\x1f.sluice.wire.AwaitedParticipantR\aawaited\x12\x1c\n" +
+	"\tprobed_us\x18\xaa\v \x01(\x03R\bprobedUs\x12\x17\n" +
 	"\x06server\x18\xe2\t \x01(\tR\x06server\"\xb2\x01\n" +
 	"\x12AwaitedParticipant\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x19\n" +

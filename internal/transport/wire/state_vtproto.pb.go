@@ -2561,6 +2561,13 @@ func (m *LaneRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ProbedUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProbedUs))
+		i--
+		dAtA[i] = 0x5a
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.Server) > 0 {
 		i -= len(m.Server)
 		copy(dAtA[i:], m.Server)
@@ -6040,6 +6047,9 @@ func (m *LaneRow) SizeVT() (n int) {
 	l = len(m.Server)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ProbedUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProbedUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13932,6 +13942,25 @@ func (m *LaneRow) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Server = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 1450:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbedUs", wireType)
+			}
+			m.ProbedUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProbedUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

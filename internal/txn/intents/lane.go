@@ -47,7 +47,7 @@ func (l *lane) hasRoom() bool {
 }
 
 // idle reports whether the lane's relay has nothing to do.
-func (l *lane) idle() bool { return len(l.intents)+len(l.Awaited) == 0 }
+func (l *lane) idle() bool { return len(l.intents)+len(l.Awaited) == 0 && l.ProbedUs == 0 }
 
 func (in *Table) add(l *lane, t *attempts.Attempt) {
 	l.intents = append(l.intents, t)
@@ -97,7 +97,7 @@ func (in *Table) pushIntents(l *lane, attempts ...*attempts.Attempt) {
 		return
 	}
 	intents := &wire.Intents{Service: l.Service, Incarnation: l.Incarnation, Decided: l.Decided, DecidedId: l.DecidedId, Server: l.Server}
-	intents.Issued = l.Decided + uint64(len(l.intents))
+	intents.Issued, intents.Probe = l.Decided+uint64(len(l.intents)), l.ProbedUs != 0
 	for _, p := range l.Awaited {
 		intents.Awaited = append(intents.Awaited, &wire.ParticipantMark{Service: p.Service, Number: p.Number, ConfigurationVersion: p.ConfigurationVersion})
 	}
@@ -165,6 +165,10 @@ func (in *Table) TakeVerdicts(report *wire.Verdicts) {
 		in.finishSubordinates(l, report)
 		return
 	}
+	if report.Probed {
+		in.takeProbe(l, report)
+		return
+	}
 	in.measure(l, len(report.Verdicts))
 	awaited := len(l.Awaited)
 	for _, v := range report.Verdicts {
@@ -173,6 +177,7 @@ func (in *Table) TakeVerdicts(report *wire.Verdicts) {
 		}
 		t := l.intents[0]
 		l.Decided, l.DecidedId, l.ProgressUs, l.FailingUs = v.Number, intentID(t), in.log.ClockUs, 0
+		l.ProbedUs = 0
 		if l.Server != report.Server {
 			l.Server = strings.Clone(report.Server)
 		}

@@ -88,9 +88,12 @@ func (in *Table) Lanes() (services []string) {
 	return services
 }
 
-// silentUs is for how long a lane's database has owed a verdict, or an answer as another lane's participant.
+// silentUs is for how long a lane's database has owed a verdict, or an answer to a probe or as another lane's participant.
 func (in *Table) silentUs(l *lane) int64 {
 	us := in.oldestAgeUs(l)
+	if l.ProbedUs != 0 {
+		us = max(us, in.log.ClockUs-l.ProbedUs)
+	}
 	for other := range in.lanes.All() {
 		if p := other.awaited(l.Service); p != nil {
 			us = max(us, in.log.ClockUs-p.FirstUs)

@@ -33,3 +33,30 @@ func TestARowThatIsDeletedAndInsertedAgainIsNeverAbsent(t *testing.T) {
 		}
 	}})
 }
+
+// Under row security, a row that a locking read does not get may be one that the role can only see. But this one is
+// replaced during each such read, while the policy for updates holds that up. So no verdict may rest on it.
+func TestAReplacedRowIsNotTakenForOneThatAPolicyKeepsFromBeingLocked(t *testing.T) {
+	runAll(t, map[string]func(*lab){"a check": func(l *lab) {
+		l.start(`CREATE TABLE stock (k text PRIMARY KEY, n int); INSERT INTO stock VALUES ('a', 0); CREATE SEQUENCE asked;
+			CREATE FUNCTION replaced() RETURNS bool LANGUAGE plpgsql SECURITY DEFINER AS $$ DECLARE wanted int := nextval('asked'); BEGIN
+				WHILE (SELECT n FROM stock) < wanted LOOP PERFORM pg_sleep(0.001); END LOOP; RETURN true; END $$;
+			ALTER TABLE stock ENABLE ROW LEVEL SECURITY;
+			CREATE POLICY see ON stock FOR SELECT USING (true); CREATE POLICY change ON stock FOR UPDATE USING (replaced())`, stockConfig)
+		l.asRole("GRANT ALL ON stock TO who")
+		var other sync.WaitGroup
+		defer other.Wait()
+		var decided atomic.Bool
+		defer decided.Store(true)
+		other.Go(func() {
+			for !decided.Load() {
+				if _, err := l.db.Exec(l.Context(), `WITH gone AS (DELETE FROM stock WHERE n < (SELECT last_value FROM asked WHERE is_called) RETURNING k, n + 1)
+					INSERT INTO stock TABLE gone`); err != nil {
+					l.Error(err)
+					return
+				}
+			}
+		})
+		l.one("busy", l.atLeast("stock/a", 0))
+	}})
+}
