@@ -92,7 +92,10 @@ func (t *Attempt) evaluateRecord(c *Call) (*api.Answer, need) {
 	}
 	b := t.bases[c.Resources[0]]
 	if b == nil && t.needsNoBase(c) {
-		return blindAnswer(), needNothing
+		if c.Blind() {
+			return blindAnswer(), needNothing
+		}
+		return ok(nil), needNothing
 	}
 	if b == nil && c.reversible == nil {
 		return nil, needBase

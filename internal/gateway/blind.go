@@ -11,11 +11,20 @@ import (
 
 // A blind write to a service that takes every write is answered, and sealed, with no base. If the log
 // does not know the record either, it defers the write and has a relay make the load: see txn/deferred.go.
+// So is one to a database, if no value of its row could change the answer. The lane makes it on the row as it is then.
 
 // needsNoBase reports whether a call can be answered and committed without its record's value.
 // If a later call on the record needs that, it loads it, and the review answers both from it.
 func (t *Attempt) needsNoBase(c *Call) bool {
+	if c.Tool.InLane() {
+		return record.Blind(c.Op) && !c.Expects() && !c.Tool.Records.Documents && t.gateway.Relay.FitsAnyRecord(c.Tool.Records, c.Resources[0], c.Op)
+	}
 	return c.Tool.NeedsNoLoad() && c.Blind() && !slices.Contains(t.mustLoad, c.Resources[0])
+}
+
+// isUnloaded reports whether a base in a reply only repeats that of a blind write, which has no value.
+func (t *Attempt) isUnloaded(b *wire.Base) bool {
+	return b.Position == 0 && t.bases[b.Resource] == nil && t.gateway.decided(b.Resource)
 }
 
 func blindAnswer() *api.Answer {

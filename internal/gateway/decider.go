@@ -164,7 +164,7 @@ func (t *Attempt) vet(ctx context.Context, c *Call) error {
 	} else if b := t.bases[c.Resources[0]]; b != nil {
 		step.Resource, step.Before = b.Resource, t.valueBefore(c, b)
 	} else {
-		return nil
+		step.Resource = c.Resources[0]
 	}
 	var err *api.Error
 	var hindrance driver.Hindrance
@@ -286,6 +286,9 @@ func (t *Attempt) step(seal *wire.Seal, c *Call) *wire.Step {
 		return step
 	}
 	step := &wire.Step{Resource: c.Resources[0], Op: c.opAsTold()}
+	if t.bases[step.Resource] == nil {
+		return step // a blind write
+	}
 	before := t.valueBefore(c, t.bases[step.Resource])
 	_, isInteger := record.Number(before, c.Op.Field)
 	switch {

@@ -178,6 +178,7 @@ func (t *Attempt) reviewRun(ctx context.Context, e *ending) (_ event, err error)
 func (t *Attempt) clearTheWay(e *ending) (event, error) {
 	e.seal, e.reads = t.footprint()
 	if e.decline != nil {
+		e.seal.Records = slices.DeleteFunc(e.seal.Records, func(a *wire.Access) bool { return t.isUnloaded(a.Base) })
 		decline(e.seal, e.decline)
 	}
 	if unwanted := inTheWay(e.seal); slices.ContainsFunc(t.pendingCalls.list, unwanted) {
@@ -243,6 +244,9 @@ func (t *Attempt) takeFreshFacts(ctx context.Context, e *ending) error {
 	}
 	t.noteUndeferred(seal, reply.Bases)
 	for _, b := range reply.Bases {
+		if t.isUnloaded(b) {
+			continue
+		}
 		if delete(t.bases, b.Resource); b.State == wire.Base_KNOWN {
 			t.bases[b.Resource] = &base{Base: b, confirmed: !t.gateway.decided(b.Resource)}
 		}

@@ -29,6 +29,13 @@ type Decider interface {
 	AwaitUnlocked(ctx context.Context, deadline time.Time, records *catalog.Records, key string) Answer
 }
 
+// BlindWriter is a Decider that can tell, without a request, that a write needs no load.
+type BlindWriter interface {
+	// FitsAnyRecord reports whether Load would take the step's key, and whether its put, delete or
+	// small unbounded add would be granted and pass Vet, whatever the record holds and even if there is none.
+	FitsAnyRecord(step *Step) bool
+}
+
 // Rehearser is a Decider that can try writes out. Every service that decides has one.
 type Rehearser interface {
 	// Rehearse applies the steps and rolls them back. The last is a get, and Done's Value is what that finds.

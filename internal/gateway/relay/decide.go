@@ -125,6 +125,12 @@ func (c *Relay) Vet(ctx context.Context, tool *catalog.Tool, step *wire.Step) *a
 	return nil
 }
 
+// FitsAnyRecord is driver.BlindWriter's, or false for any other driver.
+func (c *Relay) FitsAnyRecord(records *catalog.Records, resource string, op *wire.Op) bool {
+	writer, ok := c.latest.Load().config.Drivers[records.Service.Name].(driver.BlindWriter)
+	return ok && writer.FitsAnyRecord(&driver.Step{Records: records, Key: resource[len(records.Name)+1:], Op: op})
+}
+
 // Rehearse returns what the last of the steps finds in its record, once a database has made the others. It changes nothing.
 func (c *Relay) Rehearse(ctx context.Context, service *catalog.Service, steps []*wire.Step) ([]byte, []*api.ServiceWait, *api.Error) {
 	e := c.newRead(service)

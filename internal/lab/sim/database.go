@@ -160,6 +160,9 @@ func (caller) Vet(context.Context, time.Time, *driver.Step) driver.Answer {
 	return driver.Answer{Kind: driver.Done}
 }
 
+// FitsAnyRecord implements driver.BlindWriter. As a real driver's descriptions expire, it says no for one second in four.
+func (c caller) FitsAnyRecord(*driver.Step) bool { return c.world.timeOn(c.from).Unix()%4 != 0 }
+
 // Rehearse implements driver.Rehearser.
 func (c caller) Rehearse(ctx context.Context, deadline time.Time, steps []driver.Step) driver.Answer {
 	return c.request(ctx, deadline, false, func() driver.Answer {

@@ -147,6 +147,9 @@ func (d *Driver) readRecordsOf(ctx context.Context, conn *pgconn.PgConn, t *tabl
 	} else {
 		err = exchangeAndRollBack(ctx, conn, read)
 	}
+	if err == nil {
+		t.loaded.Store(true)
+	}
 	for i := 0; err == nil && i < len(rows); i++ {
 		values[i], err = rows[i].recordOf(*found[i])
 	}

@@ -113,6 +113,7 @@ type table struct {
 	key, columns []*column
 	described    time.Time
 	text         string                  // of the description
+	loaded       atomic.Bool             // a load has succeeded under this description
 	folding      atomic.Pointer[folding] // once the lane has asked for it
 	manySQL      string                  // see readMany
 	restless     atomic.Int32            // see restlessIntents
