@@ -45,6 +45,9 @@ func (m *Machine) decide(t *attempts.Attempt, gateway uint64, seal *wire.Seal, m
 	if o := m.unsettled(t, seal); o != nil {
 		return nil, o
 	}
+	if !mayRepair && m.letsOthersFollow(seal) {
+		return nil, nil
+	}
 	if o := m.intents.Blocker(t, seal); o != nil {
 		if repair := m.sendAhead(t, seal, o); repair != nil {
 			return repair, nil

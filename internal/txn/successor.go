@@ -16,11 +16,21 @@ import (
 // It is never told what that intent is going to write, since the database may refuse that. It reads a committed row,
 // as any first run does. Its next seal waits for the verdict, and is validated like any other.
 
-// makeWayForSuccessor follows the start of an intent, whose locks take the place of its claims.
-func (m *Machine) makeWayForSuccessor(t *attempts.Attempt, seal *wire.Seal) {
-	if _, behind := m.claims.MostCrowded(seal); behind > 0 && m.hasSuccessor(t) {
+// quickRepairUs is more than a repair takes that calls no model, apart from its wait for the lane.
+const quickRepairUs = 100_000
+
+// makeWayForSuccessor follows the start of an intent, whose locks take the place of its claims. So adds follow it in its own batch.
+// A slow repair keeps its claims. If another program made it stale, those adds would spoil its next run too.
+func (m *Machine) makeWayForSuccessor(t *attempts.Attempt) {
+	if m.hasSuccessor(t) && m.claims.HeldUs(t) < quickRepairUs+m.intents.VerdictWithinUs(t) {
 		m.claims.Release(t)
 	}
+}
+
+// letsOthersFollow reports whether a seal that must wait for a lane to change what it has read should first let all others move.
+// Its claim would stop the adds behind it. Otherwise a backlog of adds and overwrites would drain in the order of its timestamps, with a few adds in each turn.
+func (m *Machine) letsOthersFollow(seal *wire.Seal) bool {
+	return !m.repairsReadersAtOnce() && m.claims.OthersMayMove() && m.intents.WillChangeReadsOf(seal)
 }
 
 // hasSuccessor reports whether an attempt is a repair whose verdict should come soon.

@@ -35,6 +35,14 @@ const untimed = -1
 // HasBudget reports whether the attempt's budget is running.
 func (c *Table) HasBudget(t *attempts.Attempt) bool { return c.of(t).GetClaimsUntilUs() != 0 }
 
+// HeldUs returns for how long the attempt has had its claims, apart from its scope.
+func (c *Table) HeldUs(t *attempts.Attempt) int64 {
+	if !c.HasBudget(t) {
+		return 0
+	}
+	return c.log.ClockUs - c.of(t).ClaimedUs
+}
+
 func (c *Table) keepBudget(h *claimant) {
 	if h.ClaimsUntilUs == 0 {
 		c.StartBudget(h.attempt, 0)

@@ -22,6 +22,9 @@ func (c *Table) WakeLast(t *attempts.Attempt) {
 	}
 }
 
+// OthersMayMove reports whether Next has an attempt to return.
+func (c *Table) OthersMayMove() bool { return len(c.woken)+len(c.stale) > 0 }
+
 // Next returns the attempt whose turn it is to be tried again, and whether that was woken by WakeLast. It returns nil
 // if there is none.
 func (c *Table) Next() (t *attempts.Attempt, last bool) {

@@ -280,6 +280,13 @@ func (in *Table) Blocker(t *attempts.Attempt, seal *wire.Seal) *claims.Blocker {
 	return nil
 }
 
+// WillChangeReadsOf reports whether an intent writes a decider's record that a seal has read exactly.
+func (in *Table) WillChangeReadsOf(seal *wire.Seal) bool {
+	return slices.ContainsFunc(seal.Records, func(a *wire.Access) bool {
+		return a.Decided && record.Exact(a.Ops) && in.locks.Blocker(frontier.Claim{Timestamp: frontier.Newest, Resource: a.Base.Resource, Mode: frontier.Read}) != 0
+	})
+}
+
 // readerOfAnotherValue returns an intent that read an account, or a record of a store that decides, before
 // another program changed it. A seal that has read the new value waits for that intent, which must get the earlier epoch:
 //
