@@ -43,6 +43,7 @@ nav:
       - Use an agent framework: frameworks.md
       - Outlive a worker: durable.md
       - Schedules and fair turns: scheduling.md
+      - Test your workflows: testing.md
       - Connect a service: services.md
       - Serve MCP clients: mcp.md
       - Wait less: waiting.md

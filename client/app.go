@@ -299,6 +299,9 @@ type refusal struct {
 
 func (r refusal) Error() string { return r.reason }
 
+// RefusalData is for package clienttest.
+func (r refusal) RefusalData() any { return r.data }
+
 // Retry returns the error with which a function asks to be run again, no sooner than after.
 // It promises that the function has changed nothing, so it is safe without a key.
 // From a workflow or its step it reports an outage, such as a model provider's 429, which costs a submitted workflow no try.

@@ -2,20 +2,13 @@ package clienttest
 
 import (
 	"context"
-	"log/slog"
-	"net"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"sluice/api"
 	"sluice/client"
-	"sluice/internal/catalog"
-	"sluice/internal/node"
-	"sluice/internal/replica"
+	"sluice/internal/node/throwaway"
 	"sluice/internal/transport/codec"
 )
 
@@ -29,31 +22,21 @@ type Sluice struct {
 	// Gateway is the host:port that serves gRPC and HTTP/JSON, for more clients.
 	Gateway string
 
-	admin api.AdminClient
+	admin   api.AdminClient
+	cluster *throwaway.Cluster
 }
 
 // Start starts a cluster with the services and tools in config, which is the text
 // of a sluice.toml. It fails the test if it cannot.
 func Start(t testing.TB, config string) *Sluice {
 	t.Helper()
-	tools, err := catalog.Parse("config", []byte(config))
-	check(t, err)
-	check(t, tools.CheckStated("config"))
-	peers, workers := listen(t), listen(t)
-	replicas := map[uint64]string{1: peers.Addr().String()}
-	serve(t, func(ctx context.Context) error {
-		return node.RunReplica(ctx, replica.Config{
-			ID: 1, Peers: replicas, Listener: peers, Found: true,
-			FS: vfs.NewMem(), Dir: "replica", Logger: slog.New(slog.DiscardHandler),
-		})
-	})
-	serve(t, func(ctx context.Context) error {
-		return node.RunGateway(ctx, node.GatewayConfig{Catalog: tools, Replicas: replicas, Listener: workers})
-	})
-
-	s := &Sluice{Gateway: workers.Addr().String()}
 	ctx, cancel := context.WithTimeout(t.Context(), maxWait)
 	defer cancel()
+	cluster, err := throwaway.Start(ctx, "config", []byte(config))
+	check(t, err)
+	t.Cleanup(func() { check(t, cluster.Close()) })
+
+	s := &Sluice{Gateway: cluster.Gateway, cluster: cluster}
 	s.Client, err = client.Dial(ctx, client.Config{Gateways: []string{s.Gateway}, Name: "clienttest"})
 	check(t, err)
 	t.Cleanup(s.Client.Close)
@@ -85,26 +68,17 @@ func (s *Sluice) Drain(t testing.TB) {
 	}
 }
 
-func listen(t testing.TB) net.Listener {
+// Skip lets time pass for delays, time-outs of stages, pauses between tries and schedules.
+// It settles at each moment at which one of them is due. No clock of this machine changes.
+func (s *Sluice) Skip(t testing.TB, d time.Duration) {
 	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
-	return listener
+	check(t, s.cluster.Skip(t.Context(), d, maxWait))
 }
 
-// serve runs a part of the cluster until the parts that were started after it have stopped.
-func serve(t testing.TB, run func(context.Context) error) {
-	ctx, stop := context.WithCancel(context.Background())
-	var running sync.WaitGroup
-	running.Go(func() {
-		if err := run(ctx); err != nil {
-			t.Errorf("clienttest: %v", err)
-		}
-	})
-	t.Cleanup(func() {
-		stop()
-		running.Wait()
-	})
+// Settle waits until every submitted workflow that can run has run, and every effect is delivered or parked.
+func (s *Sluice) Settle(t testing.TB) {
+	t.Helper()
+	s.Skip(t, 0)
 }
 
 func check(t testing.TB, err error) {

@@ -48,7 +48,7 @@ func rootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	addGroup(root, "Try it:", demoCommand(), devCommand())
+	addGroup(root, "Try it:", demoCommand(), devCommand(), testClusterCommand())
 	addGroup(root, "Run a cluster:", serveCommand(), mcpCommand(), certsCommand(), tokenCommand(),
 		foundCommand(), replicaCommand(), readyCommand(), backupCommand(), restoreCommand(), recoverCommand(), resolvePreparedCommand())
 	addGroup(root, "See and steer it:", append(adminCommands(), recordsCommand())...)

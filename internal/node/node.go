@@ -79,6 +79,8 @@ type GatewayConfig struct {
 	Local bool
 	// DetailsByDefault is as in gateway.Config.
 	DetailsByDefault bool
+	// Throwaway is nil, except in a cluster for a user's test.
+	Throwaway *Throwaway
 	apiserver.Config
 }
 
@@ -110,9 +112,9 @@ func RunGateway(stop context.Context, config GatewayConfig) error {
 		}
 	})
 	defer slow.Stop()
-	identity := &wire.Identity{Cluster: "sluice-" + rand.Text()[:12], Secret: random(32)}
+	identity := &wire.Identity{Cluster: "sluice-" + rand.Text()[:12], Secret: random(32), Throwaway: config.Throwaway != nil}
 	g, err := join(ctx, config.Local, gateway.Config{
-		ID: groups.gateway, Catalog: config.Catalog, Open: services.Open, LeaderClient: groups.router, Identity: identity,
+		ID: groups.gateway, Catalog: config.Catalog, Open: config.Throwaway.wrapping(services.Open), LeaderClient: groups.router, Identity: identity,
 		Offers: workers.Offers, Health: groups.orderer.Health, DetailsByDefault: config.DetailsByDefault, HasTokens: config.Tokens != nil,
 	})
 	if !startServing() {
@@ -163,6 +165,9 @@ func RunGateway(stop context.Context, config GatewayConfig) error {
 	go g.FollowWrites(ctx, relay.SystemClock{})
 	go g.FollowSchedules(ctx)
 	go func() { fail(g.FollowConfiguration(ctx, watch.Recorder.Use)) }()
+	if config.Throwaway != nil {
+		config.Throwaway.Joined <- g
+	}
 	err = apiserver.Serve(serving, g, sched, auth.ForClients(listener, config.TLS), config.Config, watch)
 	if cause := context.Cause(serving); errors.Is(cause, gateway.ErrConfiguration) {
 		return cause

@@ -167,6 +167,8 @@ func (m *Machine) execute(gateway uint64, command *wire.Command) *wire.Reply {
 	case *wire.Command_Tick:
 		m.tick(body.Tick)
 		return m.blank()
+	case *wire.Command_SkipUntilMs:
+		return m.skipTime(body.SkipUntilMs)
 	case *wire.Command_Declare:
 		return m.declare(body.Declare)
 	case *wire.Command_Forward:

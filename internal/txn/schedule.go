@@ -38,8 +38,12 @@ func (m *Machine) isKnown(workflow string) bool {
 
 func (m *Machine) listSchedules() *api.ListSchedulesResponse {
 	list := m.schedules.List()
+	if len(list) == 0 {
+		return &api.ListSchedulesResponse{}
+	}
+	offered := m.submissions.Offered()
 	for _, s := range list {
-		s.Offered = m.submissions.IsOffered(s.WorkflowName)
+		s.Offered = offered[s.WorkflowName]
 	}
 	return &api.ListSchedulesResponse{Schedules: list}
 }

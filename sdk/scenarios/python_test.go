@@ -49,6 +49,11 @@ func TestPythonFunctionsGuide(t *testing.T) {
 
 func TestPythonDurableGuide(t *testing.T) { testDurableGuide(t, "python", exec.Command(python, "-")) }
 
+func TestPythonTestingGuide(t *testing.T) {
+	const program = "import sys; exec(sys.stdin.read()); test_a_customer_is_reminded_every_week()"
+	testTestingGuide(t, "python", exec.Command(python, "-c", program))
+}
+
 func TestPythonPydanticAI(t *testing.T)   { testAgents(t, python, agentWorker, "pydantic_ai") }
 func TestPythonLangChain(t *testing.T)    { testAgents(t, python, agentWorker, "langchain") }
 func TestPythonOpenAIAgents(t *testing.T) { testAgents(t, python, agentWorker, "openai_agents") }

@@ -42,6 +42,23 @@ func TestTypeScriptDurableGuide(t *testing.T) {
 	testDurableGuide(t, "ts", node)
 }
 
+func TestTypeScriptTestingGuide(t *testing.T) {
+	node := exec.Command("node", "--input-type=module")
+	node.Dir = "../typescript"
+	testTestingGuide(t, "ts", node)
+}
+
+func TestTypeScriptFixture(t *testing.T) {
+	t.Parallel()
+	config := filepath.Join(t.TempDir(), "sluice.toml")
+	must(t, os.WriteFile(config, []byte("runtime.lease = '1m'"), 0o600))
+	cmd := exec.CommandContext(t.Context(), "node", compiled(t, "testing.test.js"))
+	cmd.Env = append(os.Environ(), "SLUICE_BINARY="+Build(t, "sluice/cmd/sluice"), "CONFIG="+config)
+	if output, err := cmd.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+}
+
 func TestTypeScriptVercelAI(t *testing.T) { testAgents(t, "node", compiled(t, "agent_worker.js")) }
 
 func TestTypeScriptFrameworksGuide(t *testing.T) {

@@ -22,7 +22,7 @@ func init() {
 		one("any-grant-holds", table+"submissions.go", " && row.Grant == grant", ""),
 		one("lost-grant-is-not-told-again", table+"grants.go", "if taker.LastGrant <= after {", "if true {"),
 		one("submission-starts-early", table+"grants.go", " || row.DueMs > s.nowMs()", ""),
-		one("delay-goes-by-the-time-of-day", table+"due.go", "return s.log.ClockUs/1000 + s.log.DueOffsetMs", "return s.log.WallMs"),
+		one("delay-goes-by-the-time-of-day", table+"due.go", "return s.log.DueClockMs()", "return s.log.WallMs"),
 		one("restore-goes-by-the-logs-clock", table+"restore.go", "min(takenMs, s.log.LastWallMs)", "s.log.WallMs"),
 		one("late-wake-is-believed", table+"wake.go", "\tcase row.DueMs > s.nowMs():\n", ""),
 		one("sleeper-passes-the-watermark", table+"restore.go", "row.ShelvedAt != 0 &&", "false &&"),

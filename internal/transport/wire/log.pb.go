@@ -648,6 +648,7 @@ type Command struct {
 	//	*Command_EndedBefore
 	//	*Command_Tick
 	//	*Command_Wake
+	//	*Command_SkipUntilMs
 	//	*Command_Join
 	//	*Command_Configure
 	//	*Command_Declare
@@ -943,6 +944,15 @@ func (x *Command) GetWake() *Wake {
 	return nil
 }
 
+func (x *Command) GetSkipUntilMs() int64 {
+	if x != nil {
+		if x, ok := x.Body.(*Command_SkipUntilMs); ok {
+			return x.SkipUntilMs
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetJoin() *Join {
 	if x != nil {
 		if x, ok := x.Body.(*Command_Join); ok {
@@ -1229,6 +1239,10 @@ type Command_Wake struct {
 	Wake *Wake `protobuf:"bytes,1350,opt,name=wake,proto3,oneof"` // from the leader itself
 }
 
+type Command_SkipUntilMs struct {
+	SkipUntilMs int64 `protobuf:"varint,1401,opt,name=skip_until_ms,json=skipUntilMs,proto3,oneof"` // the most that ClusterRow.skipped_ms may become
+}
+
 type Command_Join struct {
 	Join *Join `protobuf:"bytes,11,opt,name=join,proto3,oneof"`
 }
@@ -1358,6 +1372,8 @@ func (*Command_EndedBefore) isCommand_Body() {}
 func (*Command_Tick) isCommand_Body() {}
 
 func (*Command_Wake) isCommand_Body() {}
+
+func (*Command_SkipUntilMs) isCommand_Body() {}
 
 func (*Command_Join) isCommand_Body() {}
 
@@ -1975,6 +1991,7 @@ type Reply struct {
 	Submissions          []*api.Submission            `protobuf:"bytes,401,rep,name=submissions,proto3" json:"submissions,omitempty"`
 	Schedules            *api.ListSchedulesResponse   `protobuf:"bytes,1400,opt,name=schedules,proto3" json:"schedules,omitempty"`
 	DueSchedules         *DueSchedules                `protobuf:"bytes,1401,opt,name=due_schedules,json=dueSchedules,proto3" json:"due_schedules,omitempty"`
+	Skip                 *Skip                        `protobuf:"bytes,1402,opt,name=skip,proto3" json:"skip,omitempty"`
 	Assignments          []*api.Assignment            `protobuf:"bytes,402,rep,name=assignments,proto3" json:"assignments,omitempty"`
 	Resolutions          *api.ListResolutionsResponse `protobuf:"bytes,17,opt,name=resolutions,proto3" json:"resolutions,omitempty"`
 	JobsLeft             uint32                       `protobuf:"varint,18,opt,name=jobs_left,json=jobsLeft,proto3" json:"jobs_left,omitempty"`
@@ -2331,6 +2348,13 @@ func (x *Reply) GetSchedules() *api.ListSchedulesResponse {
 func (x *Reply) GetDueSchedules() *DueSchedules {
 	if x != nil {
 		return x.DueSchedules
+	}
+	return nil
+}
+
+func (x *Reply) GetSkip() *Skip {
+	if x != nil {
+		return x.Skip
 	}
 	return nil
 }
@@ -7594,8 +7618,9 @@ func (*Leave) Descriptor() ([]byte, []int) {
 
 type Identity struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cluster       string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"` // starts every idempotency key
-	Secret        []byte                 `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`   // signs receipts
+	Cluster       string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`         // starts every idempotency key
+	Secret        []byte                 `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`           // signs receipts
+	Throwaway     bool                   `protobuf:"varint,1400,opt,name=throwaway,proto3" json:"throwaway,omitempty"` // a test's fixture has made it, so its time may be skipped
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7642,6 +7667,13 @@ func (x *Identity) GetSecret() []byte {
 		return x.Secret
 	}
 	return nil
+}
+
+func (x *Identity) GetThrowaway() bool {
+	if x != nil {
+		return x.Throwaway
+	}
+	return false
 }
 
 type Settings struct {
@@ -10898,7 +10930,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"leadership\"S\n" +
 	"\x05Batch\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x120\n" +
-	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xc7\x14\n" +
+	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xee\x14\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\aattempt\x18\x02 \x01(\v2\x14.sluice.wire.AttemptR\aattempt\x12+\n" +
@@ -10932,7 +10964,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04tick\x18\xf8\n" +
 	" \x01(\v2\x11.sluice.wire.TickH\x00R\x04tick\x12(\n" +
 	"\x04wake\x18\xc6\n" +
-	" \x01(\v2\x11.sluice.wire.WakeH\x00R\x04wake\x12'\n" +
+	" \x01(\v2\x11.sluice.wire.WakeH\x00R\x04wake\x12%\n" +
+	"\rskip_until_ms\x18\xf9\n" +
+	" \x01(\x03H\x00R\vskipUntilMs\x12'\n" +
 	"\x04join\x18\v \x01(\v2\x11.sluice.wire.JoinH\x00R\x04join\x126\n" +
 	"\tconfigure\x18d \x01(\v2\x16.sluice.wire.ConfigureH\x00R\tconfigure\x121\n" +
 	"\adeclare\x18\x84\x02 \x01(\v2\x14.sluice.wire.DeclareH\x00R\adeclare\x121\n" +
@@ -11005,7 +11039,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"offered_by\x18\x84\x02 \x01(\tH\x00R\tofferedBy\x125\n" +
 	"\vhas_reached\x18\xb6\x02 \x01(\v2\x11.sluice.wire.MarkH\x00R\n" +
 	"hasReachedB\x06\n" +
-	"\x04body\"\xbe\x14\n" +
+	"\x04body\"\xe6\x14\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awall_ms\x18\xc8\x06 \x01(\x03R\x06wallMs\x12&\n" +
@@ -11059,7 +11093,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\tschedules\x18\xf8\n" +
 	" \x01(\v2 .sluice.v1.ListSchedulesResponseR\tschedules\x12?\n" +
 	"\rdue_schedules\x18\xf9\n" +
-	" \x01(\v2\x19.sluice.wire.DueSchedulesR\fdueSchedules\x128\n" +
+	" \x01(\v2\x19.sluice.wire.DueSchedulesR\fdueSchedules\x12&\n" +
+	"\x04skip\x18\xfa\n" +
+	" \x01(\v2\x11.sluice.wire.SkipR\x04skip\x128\n" +
 	"\vassignments\x18\x92\x03 \x03(\v2\x15.sluice.v1.AssignmentR\vassignments\x12D\n" +
 	"\vresolutions\x18\x11 \x01(\v2\".sluice.v1.ListResolutionsResponseR\vresolutions\x12\x1b\n" +
 	"\tjobs_left\x18\x12 \x01(\rR\bjobsLeft\x12\x16\n" +
@@ -11553,10 +11589,12 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"lowered_in\x18\x02 \x01(\x04R\tloweredIn\x12\x0e\n" +
 	"\x02ms\x18\x03 \x01(\x03R\x02ms\"\a\n" +
-	"\x05Leave\"<\n" +
+	"\x05Leave\"[\n" +
 	"\bIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
-	"\x06secret\x18\x02 \x01(\fR\x06secret\"\xa0\x05\n" +
+	"\x06secret\x18\x02 \x01(\fR\x06secret\x12\x1d\n" +
+	"\tthrowaway\x18\xf8\n" +
+	" \x01(\bR\tthrowaway\"\xa0\x05\n" +
 	"\bSettings\x12\x19\n" +
 	"\blease_us\x18\x01 \x01(\x03R\aleaseUs\x12$\n" +
 	"\x0erelay_lease_us\x18\x02 \x01(\x03R\frelayLeaseUs\x12\x17\n" +
@@ -12077,19 +12115,20 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*api.Submission)(nil),              // 142: sluice.v1.Submission
 	(*api.ListSchedulesResponse)(nil),   // 143: sluice.v1.ListSchedulesResponse
 	(*DueSchedules)(nil),                // 144: sluice.wire.DueSchedules
-	(*api.Assignment)(nil),              // 145: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 146: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 147: sluice.v1.ListApprovalsResponse
-	(*api.Owed)(nil),                    // 148: sluice.v1.Owed
-	(*api.Preview)(nil),                 // 149: sluice.v1.Preview
-	(*api.SubmitRequest)(nil),           // 150: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 151: sluice.v1.Take
-	(*api.ConfigureRequest)(nil),        // 152: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 153: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 154: sluice.v1.Declaration
-	(*api.Schedule)(nil),                // 155: sluice.v1.Schedule
-	(*api.Invocation)(nil),              // 156: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 157: sluice.v1.Return
+	(*Skip)(nil),                        // 145: sluice.wire.Skip
+	(*api.Assignment)(nil),              // 146: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 147: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 148: sluice.v1.ListApprovalsResponse
+	(*api.Owed)(nil),                    // 149: sluice.v1.Owed
+	(*api.Preview)(nil),                 // 150: sluice.v1.Preview
+	(*api.SubmitRequest)(nil),           // 151: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 152: sluice.v1.Take
+	(*api.ConfigureRequest)(nil),        // 153: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 154: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 155: sluice.v1.Declaration
+	(*api.Schedule)(nil),                // 156: sluice.v1.Schedule
+	(*api.Invocation)(nil),              // 157: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 158: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	10,  // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
@@ -12185,136 +12224,137 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	142, // 90: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
 	143, // 91: sluice.wire.Reply.schedules:type_name -> sluice.v1.ListSchedulesResponse
 	144, // 92: sluice.wire.Reply.due_schedules:type_name -> sluice.wire.DueSchedules
-	145, // 93: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	146, // 94: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	147, // 95: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
-	15,  // 96: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
-	19,  // 97: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
-	23,  // 98: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
-	20,  // 99: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	105, // 100: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
-	99,  // 101: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
-	148, // 102: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
-	18,  // 103: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
-	16,  // 104: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
-	21,  // 105: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
-	20,  // 106: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
-	20,  // 107: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
-	1,   // 108: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	26,  // 109: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	26,  // 110: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	26,  // 111: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	29,  // 112: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
-	31,  // 113: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
-	114, // 114: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
-	42,  // 115: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
-	43,  // 116: sluice.wire.Watched.search:type_name -> sluice.wire.Search
-	24,  // 117: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
-	35,  // 118: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	38,  // 119: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
-	103, // 120: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
-	42,  // 121: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	32,  // 122: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
-	43,  // 123: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
-	45,  // 124: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	52,  // 125: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	134, // 126: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	41,  // 127: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	57,  // 128: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	55,  // 129: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
-	40,  // 130: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
-	38,  // 131: sluice.wire.Seal.told:type_name -> sluice.wire.Told
-	38,  // 132: sluice.wire.Answers.told:type_name -> sluice.wire.Told
-	111, // 133: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	149, // 134: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	26,  // 135: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	44,  // 136: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	2,   // 137: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	65,  // 138: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	47,  // 139: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
-	134, // 140: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	89,  // 141: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
-	134, // 142: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
-	55,  // 143: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	150, // 144: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	115, // 145: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	55,  // 146: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	32,  // 147: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	103, // 148: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	151, // 149: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	3,   // 150: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	60,  // 151: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	59,  // 152: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
-	65,  // 153: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	59,  // 154: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
-	64,  // 155: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	0,   // 156: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
-	44,  // 157: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	103, // 158: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	4,   // 159: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	66,  // 160: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	79,  // 161: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	78,  // 162: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	152, // 163: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	79,  // 164: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	69,  // 165: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	76,  // 166: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	74,  // 167: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	70,  // 168: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	81,  // 169: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	153, // 170: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	75,  // 171: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	76,  // 172: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	74,  // 173: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	69,  // 174: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	71,  // 175: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	154, // 176: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	154, // 177: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	79,  // 178: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	74,  // 179: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	82,  // 180: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	81,  // 181: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	80,  // 182: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	51,  // 183: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
-	155, // 184: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
-	84,  // 185: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	105, // 186: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	106, // 187: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
-	85,  // 188: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	156, // 189: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	157, // 190: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	100, // 191: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	96,  // 192: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	5,   // 193: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	0,   // 194: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
-	92,  // 195: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	93,  // 196: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	103, // 197: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	102, // 198: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	91,  // 199: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	44,  // 200: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	119, // 201: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
-	35,  // 202: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	6,   // 203: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	90,  // 204: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	58,  // 205: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	86,  // 206: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	7,   // 207: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
-	98,  // 208: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
-	103, // 209: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	101, // 210: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	102, // 211: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	103, // 212: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	8,   // 213: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	65,  // 214: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	26,  // 215: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	32,  // 216: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	103, // 217: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	218, // [218:218] is the sub-list for method output_type
-	218, // [218:218] is the sub-list for method input_type
-	218, // [218:218] is the sub-list for extension type_name
-	218, // [218:218] is the sub-list for extension extendee
-	0,   // [0:218] is the sub-list for field type_name
+	145, // 93: sluice.wire.Reply.skip:type_name -> sluice.wire.Skip
+	146, // 94: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	147, // 95: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	148, // 96: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	15,  // 97: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
+	19,  // 98: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
+	23,  // 99: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
+	20,  // 100: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
+	105, // 101: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	99,  // 102: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
+	149, // 103: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
+	18,  // 104: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
+	16,  // 105: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
+	21,  // 106: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
+	20,  // 107: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
+	20,  // 108: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
+	1,   // 109: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
+	26,  // 110: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	26,  // 111: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	26,  // 112: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	29,  // 113: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
+	31,  // 114: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
+	114, // 115: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
+	42,  // 116: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
+	43,  // 117: sluice.wire.Watched.search:type_name -> sluice.wire.Search
+	24,  // 118: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
+	35,  // 119: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
+	38,  // 120: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
+	103, // 121: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	42,  // 122: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	32,  // 123: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
+	43,  // 124: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
+	45,  // 125: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	52,  // 126: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	134, // 127: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	41,  // 128: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	57,  // 129: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	55,  // 130: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	40,  // 131: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
+	38,  // 132: sluice.wire.Seal.told:type_name -> sluice.wire.Told
+	38,  // 133: sluice.wire.Answers.told:type_name -> sluice.wire.Told
+	111, // 134: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	150, // 135: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	26,  // 136: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	44,  // 137: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	2,   // 138: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	65,  // 139: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	47,  // 140: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
+	134, // 141: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	89,  // 142: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
+	134, // 143: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	55,  // 144: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
+	151, // 145: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	115, // 146: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	55,  // 147: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	32,  // 148: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	103, // 149: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	152, // 150: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	3,   // 151: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	60,  // 152: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	59,  // 153: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
+	65,  // 154: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	59,  // 155: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
+	64,  // 156: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	0,   // 157: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
+	44,  // 158: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	103, // 159: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	4,   // 160: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	66,  // 161: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	79,  // 162: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	78,  // 163: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	153, // 164: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	79,  // 165: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	69,  // 166: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	76,  // 167: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	74,  // 168: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	70,  // 169: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	81,  // 170: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	154, // 171: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	75,  // 172: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	76,  // 173: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	74,  // 174: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	69,  // 175: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	71,  // 176: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	155, // 177: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	155, // 178: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	79,  // 179: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	74,  // 180: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	82,  // 181: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	81,  // 182: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	80,  // 183: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	51,  // 184: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
+	156, // 185: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
+	84,  // 186: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	105, // 187: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	106, // 188: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
+	85,  // 189: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	157, // 190: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	158, // 191: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	100, // 192: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	96,  // 193: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	5,   // 194: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	0,   // 195: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
+	92,  // 196: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	93,  // 197: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	103, // 198: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	102, // 199: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	91,  // 200: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	44,  // 201: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	119, // 202: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
+	35,  // 203: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	6,   // 204: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	90,  // 205: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	58,  // 206: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	86,  // 207: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	7,   // 208: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
+	98,  // 209: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
+	103, // 210: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	101, // 211: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	102, // 212: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	103, // 213: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	8,   // 214: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	65,  // 215: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	26,  // 216: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	32,  // 217: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	103, // 218: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	219, // [219:219] is the sub-list for method output_type
+	219, // [219:219] is the sub-list for method input_type
+	219, // [219:219] is the sub-list for extension type_name
+	219, // [219:219] is the sub-list for extension extendee
+	0,   // [0:219] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -12346,6 +12386,7 @@ func file_internal_transport_wire_log_proto_init() {
 		(*Command_EndedBefore)(nil),
 		(*Command_Tick)(nil),
 		(*Command_Wake)(nil),
+		(*Command_SkipUntilMs)(nil),
 		(*Command_Join)(nil),
 		(*Command_Configure)(nil),
 		(*Command_Declare)(nil),

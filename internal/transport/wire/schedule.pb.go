@@ -291,6 +291,59 @@ func (x *Tick) GetNextMs() int64 {
 	return 0
 }
 
+// Skip says how far a test's skip has got.
+type Skip struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SkippedMs     int64                  `protobuf:"varint,1,opt,name=skipped_ms,json=skippedMs,proto3" json:"skipped_ms,omitempty"` // as in ClusterRow
+	Busy          string                 `protobuf:"bytes,2,opt,name=busy,proto3" json:"busy,omitempty"`                             // what it waits for, if anything
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Skip) Reset() {
+	*x = Skip{}
+	mi := &file_internal_transport_wire_schedule_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Skip) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Skip) ProtoMessage() {}
+
+func (x *Skip) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_schedule_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Skip.ProtoReflect.Descriptor instead.
+func (*Skip) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_schedule_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Skip) GetSkippedMs() int64 {
+	if x != nil {
+		return x.SkippedMs
+	}
+	return 0
+}
+
+func (x *Skip) GetBusy() string {
+	if x != nil {
+		return x.Busy
+	}
+	return ""
+}
+
 type ScheduleRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -310,7 +363,7 @@ type ScheduleRow struct {
 
 func (x *ScheduleRow) Reset() {
 	*x = ScheduleRow{}
-	mi := &file_internal_transport_wire_schedule_proto_msgTypes[4]
+	mi := &file_internal_transport_wire_schedule_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -322,7 +375,7 @@ func (x *ScheduleRow) String() string {
 func (*ScheduleRow) ProtoMessage() {}
 
 func (x *ScheduleRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_schedule_proto_msgTypes[4]
+	mi := &file_internal_transport_wire_schedule_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -335,7 +388,7 @@ func (x *ScheduleRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleRow.ProtoReflect.Descriptor instead.
 func (*ScheduleRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_schedule_proto_rawDescGZIP(), []int{4}
+	return file_internal_transport_wire_schedule_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ScheduleRow) GetName() string {
@@ -427,7 +480,7 @@ type ScheduleRow_Span struct {
 
 func (x *ScheduleRow_Span) Reset() {
 	*x = ScheduleRow_Span{}
-	mi := &file_internal_transport_wire_schedule_proto_msgTypes[5]
+	mi := &file_internal_transport_wire_schedule_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +492,7 @@ func (x *ScheduleRow_Span) String() string {
 func (*ScheduleRow_Span) ProtoMessage() {}
 
 func (x *ScheduleRow_Span) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_schedule_proto_msgTypes[5]
+	mi := &file_internal_transport_wire_schedule_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +505,7 @@ func (x *ScheduleRow_Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleRow_Span.ProtoReflect.Descriptor instead.
 func (*ScheduleRow_Span) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_schedule_proto_rawDescGZIP(), []int{4, 0}
+	return file_internal_transport_wire_schedule_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *ScheduleRow_Span) GetFirstMs() int64 {
@@ -500,7 +553,11 @@ const file_internal_transport_wire_schedule_proto_rawDesc = "" +
 	"\x05at_ms\x18\x05 \x01(\x03R\x04atMs\x12*\n" +
 	"\x03run\x18\x06 \x01(\v2\x18.sluice.v1.SubmitRequestR\x03run\x12\x16\n" +
 	"\x06digest\x18\a \x01(\x06R\x06digest\x12\x17\n" +
-	"\anext_ms\x18\b \x01(\x03R\x06nextMs\"\x96\x03\n" +
+	"\anext_ms\x18\b \x01(\x03R\x06nextMs\"9\n" +
+	"\x04Skip\x12\x1d\n" +
+	"\n" +
+	"skipped_ms\x18\x01 \x01(\x03R\tskippedMs\x12\x12\n" +
+	"\x04busy\x18\x02 \x01(\tR\x04busy\"\x96\x03\n" +
 	"\vScheduleRow\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05times\x18\x02 \x01(\tR\x05times\x12\x1a\n" +
@@ -532,22 +589,23 @@ func file_internal_transport_wire_schedule_proto_rawDescGZIP() []byte {
 	return file_internal_transport_wire_schedule_proto_rawDescData
 }
 
-var file_internal_transport_wire_schedule_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_transport_wire_schedule_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_transport_wire_schedule_proto_goTypes = []any{
 	(*Moment)(nil),            // 0: sluice.wire.Moment
 	(*DueSchedules)(nil),      // 1: sluice.wire.DueSchedules
 	(*DueSchedule)(nil),       // 2: sluice.wire.DueSchedule
 	(*Tick)(nil),              // 3: sluice.wire.Tick
-	(*ScheduleRow)(nil),       // 4: sluice.wire.ScheduleRow
-	(*ScheduleRow_Span)(nil),  // 5: sluice.wire.ScheduleRow.Span
-	(*api.SubmitRequest)(nil), // 6: sluice.v1.SubmitRequest
+	(*Skip)(nil),              // 4: sluice.wire.Skip
+	(*ScheduleRow)(nil),       // 5: sluice.wire.ScheduleRow
+	(*ScheduleRow_Span)(nil),  // 6: sluice.wire.ScheduleRow.Span
+	(*api.SubmitRequest)(nil), // 7: sluice.v1.SubmitRequest
 }
 var file_internal_transport_wire_schedule_proto_depIdxs = []int32{
 	0, // 0: sluice.wire.DueSchedules.now:type_name -> sluice.wire.Moment
 	2, // 1: sluice.wire.DueSchedules.schedules:type_name -> sluice.wire.DueSchedule
 	0, // 2: sluice.wire.Tick.now:type_name -> sluice.wire.Moment
-	6, // 3: sluice.wire.Tick.run:type_name -> sluice.v1.SubmitRequest
-	5, // 4: sluice.wire.ScheduleRow.past:type_name -> sluice.wire.ScheduleRow.Span
+	7, // 3: sluice.wire.Tick.run:type_name -> sluice.v1.SubmitRequest
+	6, // 4: sluice.wire.ScheduleRow.past:type_name -> sluice.wire.ScheduleRow.Span
 	5, // [5:5] is the sub-list for method output_type
 	5, // [5:5] is the sub-list for method input_type
 	5, // [5:5] is the sub-list for extension type_name
@@ -566,7 +624,7 @@ func file_internal_transport_wire_schedule_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_schedule_proto_rawDesc), len(file_internal_transport_wire_schedule_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -15,15 +15,15 @@ func (s *Table) nowMs() int64 {
 	if s.goesByTimeOfDay() {
 		return s.log.WallMs
 	}
-	return s.log.ClockUs/1000 + s.log.DueOffsetMs
+	return s.log.DueClockMs()
 }
 
 // earlyByMs is how much longer a due submission must wait for the time of day that its caller named, if that is positive.
 func (s *Table) earlyByMs(row *Row) int64 {
-	if row.Starts > 0 || row.AtMs <= s.log.WallMs || s.goesByTimeOfDay() {
+	if row.Starts > 0 || row.AtMs <= s.log.TimeOfDayMs() || s.goesByTimeOfDay() {
 		return 0
 	}
-	return min(row.AtMs-s.log.WallMs, recheckTimeMs)
+	return min(row.AtMs-s.log.TimeOfDayMs(), recheckTimeMs)
 }
 
 // dueWallMs is the time of day at which a submission is due, if it is now wallMs and the cluster stays up.

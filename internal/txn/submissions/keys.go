@@ -112,10 +112,15 @@ func (s *Table) HasRoomForRun(r *api.SubmitRequest) bool {
 	return s.learnNames(wire.OwnerOf(r.Name), []string{r.Name}) == nil && s.Check(&wire.Submit{Request: r}) == nil
 }
 
-// IsOffered reports whether a live worker offers a name.
-func (s *Table) IsOffered(name string) bool {
-	q := s.queue(name)
-	return q != nil && len(q.schemas) > 0
+// Offered returns the names that live workers offer, if only with no slots, as they do while they start.
+func (s *Table) Offered() map[string]bool {
+	names := map[string]bool{}
+	for taker := range s.takers.All() {
+		for _, name := range taker.Names {
+			names[name] = true
+		}
+	}
+	return names
 }
 
 // Inherit returns a workflow's children, with its key and its priority where they have none. Call it before the parent's End.

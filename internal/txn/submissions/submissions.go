@@ -191,7 +191,7 @@ func (s *Table) Add(submit *wire.Submit) *Row {
 	row := s.rows.Insert(r.Workflow)
 	*row = Row{
 		Workflow: strings.Clone(r.Workflow), Name: s.queue(r.Name).name, Digest: submit.Digest, Born: s.log.Next(),
-		State: waiting, DueMs: s.nowMs() + max(r.AtMs, s.log.WallMs+r.DelayMs) - s.log.WallMs,
+		State: waiting, DueMs: s.nowMs() + max(max(r.AtMs, 0)-s.log.TimeOfDayMs(), r.DelayMs),
 	}
 	row.DueSetMs, row.AtMs = s.log.WallMs, r.AtMs
 	s.setTurn(row, r)
@@ -296,7 +296,7 @@ func same(a, b *wire.Waiter) bool { return a.Gateway == b.Gateway && a.Command =
 // Describe returns a submission as a caller sees it.
 func (s *Table) Describe(row *Row) *api.Submission {
 	return &api.Submission{
-		Workflow: row.Workflow, State: shown(row.State), Name: row.Name, Position: row.Born, DueMs: s.dueWallMs(row, s.log.LastWallMs), Worker: s.owner.Worker(row.Lease),
+		Workflow: row.Workflow, State: shown(row.State), Name: row.Name, Position: row.Born, DueMs: s.dueWallMs(row, s.log.LastTimeOfDayMs()), Worker: s.owner.Worker(row.Lease),
 		Starts: row.Starts, Lost: row.Lost, Steps: uint32(len(row.StepKeys) / KeyBytes), Reason: s.reason(row), Question: s.question(row),
 		Key: row.Key, Priority: row.Priority, Raised: row.Raised, Unfit: stateOf(row) == unfit, Asleep: row.State == asleep,
 	}

@@ -45,6 +45,7 @@ export class App {
   #started?: Promise<Client>;
   #host?: Host;
   #stopped = false;
+  #testGateway?: string;
 
   /** Does not connect, so an app can be made while a module loads. */
   constructor(config: AppConfig = {}) {
@@ -164,7 +165,8 @@ export class App {
     const { gateways, token = process.env.SLUICE_TOKEN, signal = AbortSignal.timeout(connectMs), slots = 16 } = this.#config;
     const addresses = gateways ?? (process.env.SLUICE_GATEWAY || "127.0.0.1:7420").split(",").map((address) => address.trim());
     const tls = this.#config.tls ?? (process.env.SLUICE_CA ? { ca: readFileSync(process.env.SLUICE_CA, "utf8") } : undefined);
-    const client = await connect({ ...this.#config, gateways: addresses, tls, token, signal });
+    const config = this.#testGateway ? { name: this.#config.name, gateways: [this.#testGateway] } : { ...this.#config, gateways: addresses, tls, token };
+    const client = await connect({ ...config, logger: this.#config.logger, signal });
     this.#host = new Host(client.parts.link, client.parts.tools, slots, this.logger);
     try {
       if (this.#declarations.length > 0) await this.#host.register(this.#declarations, this.#handlers, signal);
@@ -192,6 +194,12 @@ export class App {
   async run<T>(fn: (tx: Tx) => T | Promise<T>, workflow: Partial<Workflow> = {}): Promise<Result<T>> {
     refuseInsideAWorkflow("app.run", "pass that workflow's tx on instead");
     return (await this.client()).run({ ...workflow, id: workflow.id ?? randomUUID() }, fn);
+  }
+
+  /** @internal Has the app connect to a test's cluster, or to its own again. */
+  redirect(gateway: string | undefined): void {
+    if (this.#started) throw new TypeError("the app is connected to another cluster: stop it first");
+    this.#testGateway = gateway;
   }
 
   /** @internal Throws if the cluster has refused the app's contracts. */

@@ -72,14 +72,14 @@ def submit_request(id: str, name: str, input: Any, options: SubmitOptions) -> pb
         name=name,
         input_json="" if input is None else encode(input),
         unset_json=unset,
-        delay_ms=_ms(options.delay),
+        delay_ms=milliseconds(options.delay),
         at_ms=_unix_ms(options.at),
         key=options.key,
         priority=options.priority and options.priority.upper(),
     )
 
 
-def _ms(delay: Delay) -> int:
+def milliseconds(delay: Delay) -> int:
     return math.ceil((delay.total_seconds() if isinstance(delay, timedelta) else delay) * 1000)
 
 

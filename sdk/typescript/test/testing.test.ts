@@ -1,0 +1,56 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { z } from "zod";
+import { App, Refused, Retry } from "../src/index.js";
+import { Cluster, type Fake } from "../src/testing.js";
+
+const app = new App({ gateways: ["nowhere.invalid:1"] });
+const never = (): string => assert.fail("the real function has run");
+const charge = app.reversible("charge", z.object({ cents: z.number() }), never, { undo: never, undoLeavesTrace: false, dedupe: "key", resources: [], version: 2 });
+const buy = app.workflow("buy", z.array(z.number()), async (tx, prices) => {
+  const receipts = [];
+  for (const cents of prices) receipts.push(await charge(tx, { cents }));
+  return receipts;
+});
+
+function withCluster(name: string, body: (cluster: Cluster) => Promise<void>) {
+  void test(name, async () => {
+    const cluster = await Cluster.start({ apps: [app], config: process.env.CONFIG });
+    await body(cluster).finally(() => cluster.stop());
+  });
+}
+
+withCluster("a fake answers, refuses and is undone", async (cluster) => {
+  const charges: Fake = await cluster.fake(charge, ({ cents }) => {
+    if (charges.calls.length === 1) throw new Retry();
+    if (cents > 100) throw new Refused("too much");
+    return `${cents} EUR`;
+  });
+  assert.deepEqual(await (await buy.start([5])).result(), ["5 EUR"]);
+  await assert.rejects((await buy.start([7, 500])).result(), /too much/);
+  await cluster.settle();
+  assert.deepEqual(charges.calls.map(({ cents }) => cents), [5, 5, 7, 500]);
+  assert.deepEqual(charges.undone, [{ cents: 7 }]);
+});
+
+withCluster("an error in a fake fails the test", async (cluster) => {
+  await cluster.fake(charge, () => assert.fail("a wrong amount"));
+  await buy.start([5], { delayMs: 3_600_000 });
+  await cluster.settle();
+  await assert.rejects(cluster.skip(3_600_000), /a wrong amount/);
+});
+
+withCluster("a submission has its key and its priority", async (cluster) => {
+  const { id } = await buy.start([], { delayMs: 3_600_000, key: "acme", priority: "low" });
+  const asked = { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify({ workflow: id }) };
+  const { key, priority }: any = await (await fetch(`http://${cluster.gateway}/v1/GetSubmission`, asked)).json();
+  assert.deepEqual([key, priority], ["acme", "LOW"]);
+  await assert.rejects(buy.start([], { priority: "urgent" as any }), /priority must be/);
+});
+
+withCluster("mistakes are named", async (cluster) => {
+  await assert.rejects(cluster.fake("chrage"), /no tool named/);
+  await assert.rejects(cluster.skip(-1), /backwards/);
+  await assert.rejects(Cluster.start({ apps: [app] }), /stop it first/);
+  await assert.rejects(Cluster.start({ config: "missing.toml" }), /missing.toml/);
+});
