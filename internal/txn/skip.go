@@ -46,7 +46,7 @@ func (m *Machine) nextSubmission() (busy string, nextMs int64) {
 			return "", nextMs
 		}
 		for _, s := range page {
-			waits := s.State == api.Submission_WAITING && offered[s.Name]
+			waits := s.State == api.Submission_WAITING && offered[s.Name] && s.DueMs != 0
 			// The short pause after an outage or a deadlock is waited out. To skip those would take a step for every two seconds.
 			if waits && s.DueMs > m.log.TimeOfDayMs() && m.submissions.Get(s.Workflow).Retries == 0 {
 				nextMs = min(nextMs, s.DueMs)

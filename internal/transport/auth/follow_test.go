@@ -59,6 +59,20 @@ func TestAnEditedTokenIsRevokedOnlyIfItLosesSomething(t *testing.T) {
 	}
 }
 
+func TestATokenThatLosesTheHighPriorityIsNarrowed(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "tokens.toml")
+	plain := Caller{Name: "ann", Role: Worker, Tools: []string{"*"}, MaxOpen: 5, MaxStreams: 5}
+	urgent := plain
+	urgent.HighPriority = true
+	token, err := AddToken(path, urgent)
+	check(t, err)
+	tokens, err := LoadTokens(path)
+	check(t, err)
+	if found := tokens.Find("Bearer " + token); !found.MayUseHighPriority() || plain.MayUseHighPriority() || plain.covers(found) || !found.covers(&plain) {
+		t.Errorf("it was read as %+v", found)
+	}
+}
+
 func TestANodeKeepsItsCertificateUntilTheNewOneHasItsKeyAndItsAuthority(t *testing.T) {
 	dir, err := Issue(t.TempDir(), "node")
 	check(t, err)

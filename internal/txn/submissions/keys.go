@@ -98,7 +98,7 @@ func (s *Table) TakeSettings() {
 //
 //	a key has its share, and each of its workflows submits the next stage     every commit is refused, so none ends to make room
 func (s *Table) checkKey(r *api.SubmitRequest) *api.Error {
-	if r.Key == "" {
+	if r.Key == "" || s.sleeps(r) {
 		return nil
 	}
 	if q := s.queue(r.Name); q == nil || int(q.counts[r.Key].rows) < s.limit/keysShare || s.Get(r.Workflow) != nil {

@@ -93,11 +93,40 @@ func TestOneKeyCannotTakeAllTheRoomButMayHaveChildren(t *testing.T) {
 	if err := k.table.CheckChild(&wire.Submit{Request: &api.SubmitRequest{Workflow: "child", Name: "job", Key: "hog"}}); err != nil {
 		t.Error(err)
 	}
+	if err := k.table.Check(&wire.Submit{Request: &api.SubmitRequest{Workflow: "sleeper", Name: "job", Key: "hog", DelayMs: 1}}); err != nil {
+		t.Error(err)
+	}
 	for k.table.Len() > 0 {
 		k.runNext()
 	}
 	if left := k.table.queue("job").counts; len(left) > 0 {
 		t.Errorf("these keys are left: %v", left)
+	}
+}
+
+func TestOneKeysWokenBacklogDoesNotKeepAnothersTimerOnDisk(t *testing.T) {
+	r := newRoom(t, wire.Level)
+	for i := range 2 * maxWoken {
+		r.Add(&wire.Submit{Request: &api.SubmitRequest{Workflow: fmt.Sprint(i), Name: "job", Key: "bulk", DelayMs: 1}})
+	}
+	r.Add(&wire.Submit{Request: &api.SubmitRequest{Workflow: "urgent", Name: "job", Key: "other", DelayMs: 2}})
+	r.restart()
+	if r.runWakerFor(1000); r.Get("urgent").State != waiting {
+		t.Error(r.Describe(r.Get("urgent")))
+	}
+}
+
+func TestEachOwnerHasItsOwnKeysAndTheSameLimit(t *testing.T) {
+	k := newOneSlot("ann:job", "eve:job")
+	k.table.log.Settings.Workflows = []*wire.WorkflowLimits{{Name: "job", Concurrency: 1}}
+	k.table.TakeSettings()
+	for i := range 4 {
+		k.submit(k.names[i%2], "acme", 0)
+	}
+	k.table.Take(&wire.Take{Request: &api.Take{Lease: 1, Names: k.names, Slots: 4}}, &wire.Waiter{})
+	k.table.Dispatch()
+	if held := k.table.holding(1).byGrant(); len(held) != 2 || held[0].Name == held[1].Name {
+		t.Errorf("these are running: %v", held)
 	}
 }
 

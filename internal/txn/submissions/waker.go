@@ -21,6 +21,8 @@ const (
 	wakeEveryUs, wakeBurstUs = 200, 60_000
 	// maxWoken is how many of a name's submissions may be woken and wait for a worker. The rest of a stampede stays on disk.
 	maxWoken = 1000
+	// maxWokenWithKeys is the same for those that have keys. They take turns only in memory, and one key's may wait long for its concurrency.
+	maxWokenWithKeys = maxSubmissions / keysShare / 2
 	// An errand reads on past what it may wake, by so many rows and so long, so that followers have those before their Wake.
 	readAheadRows, readAheadMs = 300, 200
 	// maxSearches and maxPassed bound an errand, and the submissions that one of its searches reads in vain.
@@ -40,12 +42,14 @@ const (
 // shelved is what a name's queue knows of the shelf.
 type shelved struct {
 	sleepers, unfitShelved int64
-	woken                  int
+	woken, wokenWithKeys   int
 	cursors                [purposes]cursor
 }
 
 func (sh *shelved) countWoken(row *Row, change int) {
-	if row.Woken {
+	if row.Woken && row.Key != "" {
+		sh.wokenWithKeys += change
+	} else if row.Woken {
 		sh.woken += change
 	}
 }
@@ -138,7 +142,7 @@ func (s *Table) planSearches(queue int) {
 		wants := func(row *Row) bool { return mayHaveRun(restored, row) }
 		plan(belowWatermark, search{in: asleep, wants: wants, dueMs: restored.DueMs, lastMs: restored.DueMs, room: math.MaxInt})
 	}
-	room := maxWoken - q.woken
+	room := min(maxWoken-q.woken, maxWokenWithKeys-q.wokenWithKeys)
 	if room <= 0 || !s.hasMemoryFor(q.name) {
 		return
 	}

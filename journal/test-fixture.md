@@ -1,0 +1,30 @@
+# A cluster for users' own tests
+
+## The problem
+
+A workflow that waits for a week could not be tested. Python and TypeScript users had to keep `sluice dev` running, and shared its ids and records between tests. Go had a cluster in the process, but a fake had to be an HTTP server.
+
+## Skipping time
+
+| option | what is wrong with it |
+| --- | --- |
+| set or fake the machine's clock | a delay goes by the log's clock, precisely so that this starts nothing |
+| put the log's clock forward | every lease expires, and every outcome is forgotten after a day |
+| add to the leader's time of day | keys and holds would seem too old to the relays, whose own clocks have not moved |
+| **an offset on the two clocks that submissions and schedules use** | chosen. The price is that the expiry of an approval or a hold cannot be skipped |
+
+The first plan was one jump. But a stage submits the next only when it has run, so a jump of a week runs one stage, and one night of seven. A skip therefore goes from one due time to the next.
+The orderer decides in one command whether anything is at work and how far to go. Were those two requests, a commit between them could submit something that the step then passes.
+
+A test found one mistake in that. A name counted as offered only once its worker had slots, and a worker first offers its names with none. So a skip just after the start passed over everything.
+
+**Production cannot skip,** for two separate reasons. No method of the API logs the command: the fixture's process does so itself. And the log refuses it unless the cluster's identity, which the first Join fixes, says that it is a test's.
+
+## Faking a tool
+
+A fake sits where a service's driver does. So it is the same for HTTP, SMTP, MCP and hosted functions, and all above it is real: tiers, undos, placeholders and the checks of arguments.
+A fake in each SDK would have been three mechanisms, and would have missed the configuration's tools. A service that decides is never wrapped, since its driver takes part in the commit.
+
+## The process
+
+Python and TypeScript start `sluice test-cluster`, and exchange lines of JSON on its pipes. That needs no second port, and the cluster ends when its input does, even if the test is killed.
