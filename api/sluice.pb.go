@@ -2847,7 +2847,10 @@ type BeginRequest struct {
 	// The client does not expect to wait for the answer, since its workflows start with a slow step.
 	// A busy gateway may then take a few milliseconds longer, which costs the cluster less. The client
 	// may also hold such a request back, as it does a Note, until a call needs the answer.
-	Patient       bool   `protobuf:"varint,10,opt,name=patient,proto3" json:"patient,omitempty"`
+	Patient bool `protobuf:"varint,10,opt,name=patient,proto3" json:"patient,omitempty"`
+	// An answer that opens the attempt may wait for the stream's next response, which is a heartbeat's at the
+	// latest. The client sends a WorkRequest with no request in it if it comes to need the answer sooner.
+	AnswerMayWait bool   `protobuf:"varint,1440,opt,name=answer_may_wait,json=answerMayWait,proto3" json:"answer_may_wait,omitempty"`
 	Grant         uint64 `protobuf:"varint,400,opt,name=grant,proto3" json:"grant,omitempty"`   // for a submitted workflow, Assignment.grant
 	Name          string `protobuf:"bytes,402,opt,name=name,proto3" json:"name,omitempty"`      // and Assignment.name, which counts as a part of its input
 	Adopts        bool   `protobuf:"varint,401,opt,name=adopts,proto3" json:"adopts,omitempty"` // the attempt is Assignment.attempt, which was begun under an earlier grant
@@ -2951,6 +2954,13 @@ func (x *BeginRequest) GetTraceparent() string {
 func (x *BeginRequest) GetPatient() bool {
 	if x != nil {
 		return x.Patient
+	}
+	return false
+}
+
+func (x *BeginRequest) GetAnswerMayWait() bool {
+	if x != nil {
+		return x.AnswerMayWait
 	}
 	return false
 }
@@ -5047,6 +5057,7 @@ func (x *RecordedStep) GetResultJson() string {
 }
 
 // RecordSteps keeps results for the workflow's next worker. Nobody waits for it, and it may be dropped in an overload.
+// Its answer goes with the stream's next response, which is a heartbeat's at the latest.
 // It is logged ahead of the stream's later requests. If the stream ends before it is answered, send it on the next.
 type RecordSteps struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -10225,7 +10236,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\aREFUSED\x10\x02\x12\t\n" +
 	"\x05RETRY\x10\x03\"\n" +
 	"\n" +
-	"\bReturned\"\xed\x02\n" +
+	"\bReturned\"\x96\x03\n" +
 	"\fBeginRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1d\n" +
@@ -10239,7 +10250,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\breceipts\x18\b \x03(\fR\breceipts\x12 \n" +
 	"\vtraceparent\x18\t \x01(\tR\vtraceparent\x12\x18\n" +
 	"\apatient\x18\n" +
-	" \x01(\bR\apatient\x12\x15\n" +
+	" \x01(\bR\apatient\x12'\n" +
+	"\x0fanswer_may_wait\x18\xa0\v \x01(\bR\ranswerMayWait\x12\x15\n" +
 	"\x05grant\x18\x90\x03 \x01(\x04R\x05grant\x12\x13\n" +
 	"\x04name\x18\x92\x03 \x01(\tR\x04name\x12\x17\n" +
 	"\x06adopts\x18\x91\x03 \x01(\bR\x06adopts\"\xc4\x01\n" +

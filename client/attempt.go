@@ -31,6 +31,7 @@ type attempt struct {
 
 	mu           sync.Mutex
 	ahead        bool   // the function did not wait for begun; fixed by start
+	patient      bool   // its last Begin, or the answer to that, may be waiting for company
 	lease        uint64 // fixed by the first Begin
 	incarnations uint32
 	prefix       string      // of its placeholders, once a Begin is acknowledged
@@ -117,7 +118,7 @@ func (t *attempt) advanceLocked() {
 	case t.phase == open:
 		t.sendRun()
 	case t.run.unanswered > 0:
-		t.stream.flush() // a call is waiting for a Begin that may be patient
+		t.hurryBeginLocked()
 	}
 }
 
@@ -188,6 +189,7 @@ func (t *attempt) sendBegin(l *link) {
 		Lease: t.lease, Incarnation: t.incarnations, Receipts: t.receipts,
 		Patient: t.incarnations == 0 && t.ahead && t.client.beginsUnawaited.Load(),
 	}
+	t.patient, begin.AnswerMayWait = begin.Patient, begin.Patient && l.stream.busy()
 	if a := t.workflow.assignment; a != nil {
 		begin.Name, begin.Grant, begin.Adopts = a.Name, a.Grant, a.Attempt != 0
 	}

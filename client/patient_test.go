@@ -40,7 +40,7 @@ func TestAPatientBeginLeavesAsSoonAsItsFunctionNeedsIt(t *testing.T) {
 		play(t, func(s *script) {
 			close(s.startPatientWorkflow(fn))
 			asked := time.Now()
-			s.expect(`begin{lease:1 patient:true}`).reply(`begin{outcome{state:COMMITTED result_json:"7"}}`)
+			s.expect(`begin{lease:1 patient:true answer_may_wait:true}`).reply(`begin{outcome{state:COMMITTED result_json:"7"}}`)
 			if waited := time.Since(asked); waited > 0 {
 				s.Errorf("it waited %s more", waited)
 			}
@@ -54,6 +54,6 @@ func TestAPatientBeginLeavesAsSoonAsItsFunctionNeedsIt(t *testing.T) {
 func TestAPatientBeginLeavesWithTheNextHeartbeat(t *testing.T) {
 	play(t, func(s *script) {
 		defer close(s.startPatientWorkflow(one))
-		s.expect(`begin{lease:1 patient:true}`).reply(`begin{outcome{state:COMMITTED result_json:"7"}}`)
+		s.expect(`begin{lease:1 patient:true answer_may_wait:true}`).reply(`begin{outcome{state:COMMITTED result_json:"7"}}`)
 	})
 }

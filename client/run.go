@@ -129,12 +129,17 @@ func (t *attempt) awaitBegun() bool {
 	return true
 }
 
-// hurryBegin has a patient Begin written, if it is still waiting for another request.
+// hurryBegin has a patient Begin written, and answered, without waiting for company.
 func (t *attempt) hurryBegin() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.stream != nil {
-		t.stream.flush()
+	t.hurryBeginLocked()
+}
+
+func (t *attempt) hurryBeginLocked() {
+	if t.patient && t.stream != nil {
+		t.patient = false
+		t.stream.hurry()
 	}
 }
 

@@ -54,6 +54,7 @@ type stream struct {
 	mu        sync.Mutex
 	lastID    uint64
 	lastBatch time.Time    // when it was taken
+	hurried   bool         // an empty batch is to follow the queue
 	heartbeat *api.Request // goes ahead of the queue
 	queue     []queued     // at most one for each caller that is waiting, and each call that was noted
 	handlers  map[uint64]func(*api.Response)
@@ -108,12 +109,26 @@ func (s *stream) send(request *api.Request, handle func(*api.Response)) *api.Err
 	s.mu.Lock()
 	s.queue = append(s.queue, queued{request, bytes})
 	s.expect(request, handle)
-	mayWait := request.GetRecordSteps() != nil || request.GetBegin().GetPatient() && time.Since(s.lastBatch) < busyWithin
+	mayWait := request.GetRecordSteps() != nil || request.GetBegin().GetAnswerMayWait()
 	s.mu.Unlock()
 	if !mayWait {
 		s.flush()
 	}
 	return nil
+}
+
+func (s *stream) busy() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Since(s.lastBatch) < busyWithin
+}
+
+// hurry has the queue written, and then an empty batch, on which the gateway holds back no answer to any of that.
+func (s *stream) hurry() {
+	defer s.flush()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.hurried = true
 }
 
 // note queues a request that has no response. It goes with the next that has, which is a heartbeat at the latest.
@@ -199,8 +214,8 @@ func (s *stream) catchUp() {
 
 // writeBatch does not block. It reports whether some requests did not fit.
 func (s *stream) writeBatch() (more bool) {
-	more = s.takeBatch(&s.batch)
-	if len(s.batch.Requests) == 0 {
+	taken, more := s.takeBatch(&s.batch)
+	if !taken {
 		return false
 	}
 	if err := s.conn.Write(&s.batch); err != nil {
@@ -210,8 +225,8 @@ func (s *stream) writeBatch() (more bool) {
 	return more
 }
 
-// takeBatch moves what is ready into an empty batch, and reports whether some did not fit.
-func (s *stream) takeBatch(batch *api.WorkRequest) (more bool) {
+// takeBatch moves what is ready into an empty batch, and reports whether that is to be written, and whether another is.
+func (s *stream) takeBatch(batch *api.WorkRequest) (taken, more bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.heartbeat != nil {
@@ -225,7 +240,11 @@ func (s *stream) takeBatch(batch *api.WorkRequest) (more bool) {
 	if n > 0 {
 		s.queue, s.lastBatch = slices.Delete(s.queue, 0, n), time.Now()
 	}
-	return len(s.queue) > 0
+	if len(batch.Requests) == 0 {
+		taken, s.hurried = s.hurried, false
+		return taken, false
+	}
+	return true, len(s.queue) > 0 || s.hurried
 }
 
 // read hands responses over until the stream is of no more use.

@@ -22,6 +22,12 @@ var errTooManyHeartbeats = api.Errorf(api.Error_UNAVAILABLE, "this stream has %d
 // holdFor is the longest that a response waits to share a write, in an overload.
 const holdFor = 50 * time.Millisecond
 
+// sweepAfter is the longest that a response waits if nobody needs it.
+const sweepAfter = 2 * time.Second
+
+// maxWaiting keeps the responses that wait for company from taking all of a stream's room, in which case none would come.
+const maxWaiting = 256
+
 // transport is a *workstream.Conn. One goroutine at a time may read, and one may write.
 type transport interface {
 	Read(workstream.Message) error
@@ -41,6 +47,8 @@ type stream struct {
 	old     oldWorker
 	// These count requests that are not answered yet.
 	takes, heartbeats atomic.Int32
+	// hurries counts the empty batches with which the worker has asked for the responses that wait for company.
+	hurries atomic.Uint64
 	// replaceTake ends the wait of the latest Take for admission control.
 	replaceTake atomic.Pointer[context.CancelFunc]
 
@@ -49,6 +57,7 @@ type stream struct {
 	sending bool
 	batch   api.WorkResponse // belongs to whoever is sending
 	held    *time.Timer      // nil unless a response waits for company
+	sweep   *time.Timer      // for a client that sends no heartbeats. It is never stopped, which would cost more than it does
 	// unwritten counts ready and batch. It has no caller on a gateway without tokens.
 	unwritten charge
 }
@@ -60,6 +69,9 @@ func (st *stream) read() {
 	for st.ctx.Err() == nil {
 		if st.conn.Read(&batch) != nil {
 			return
+		}
+		if len(batch.Requests) == 0 {
+			st.hurry()
 		}
 		for _, request := range batch.Requests {
 			if st.ctx.Err() != nil || !st.takeRoom() {
@@ -191,14 +203,20 @@ func (st *stream) serveLater(request *api.Request, serve func(*stream, *api.Requ
 }
 
 func (st *stream) serveBegin(id uint64, r *api.BeginRequest) {
+	hurries := st.hurries.Load()
 	st.admit(r, func(begin func() (*api.BeginResponse, error), refusal error) {
 		if refusal != nil {
 			st.buffer(&api.Response{Id: id, Body: &api.Response_Error{Error: asError(refusal)}})
 			return
 		}
 		st.sched.Go(func() {
-			response, err := begin()
-			st.respond(&api.Response{Id: id, Body: &api.Response_Begin{Begin: response}}, err)
+			begun, err := begin()
+			response := &api.Response{Id: id, Body: &api.Response_Begin{Begin: begun}}
+			if r.AnswerMayWait && begun.GetOutcome().GetState() == api.Outcome_OPEN {
+				st.sendWithNext(response, hurries)
+			} else {
+				st.respond(response, err)
+			}
 		})
 	})
 }
@@ -253,6 +271,29 @@ func (st *stream) buffer(response *api.Response) {
 	if st.held == nil {
 		st.held = time.AfterFunc(holdFor, st.flush)
 	}
+}
+
+// sendWithNext spares a write, and a wake-up of the worker, for a response that nobody waits for. It does not block.
+// If the worker has hurried since the given count, the response is written at once.
+func (st *stream) sendWithNext(response *api.Response, hurries uint64) {
+	st.out.Lock()
+	defer st.out.Unlock()
+	st.enqueue(response)
+	if st.hurries.Load() != hurries || len(st.ready) == maxWaiting {
+		go st.flush()
+	} else if st.sweep == nil {
+		st.sweep = time.AfterFunc(sweepAfter, func() {
+			st.out.Lock()
+			defer st.out.Unlock()
+			st.sweep = nil
+			st.flushLocked()
+		})
+	}
+}
+
+func (st *stream) hurry() {
+	st.hurries.Add(1)
+	st.flush()
 }
 
 // enqueue is called with st.out held. It hangs up on a worker that asks for far more than it reads.

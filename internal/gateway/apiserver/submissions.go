@@ -174,7 +174,7 @@ func (st *stream) recordSteps(id uint64, r *api.RecordSteps, release func()) {
 	r.Workflow = st.caller.Workflow(r.Workflow)
 	first := st.gateway.RecordSteps(r, func() {
 		release()
-		st.buffer(&api.Response{Id: id, Body: acknowledged}) // nobody waits for it
+		st.sendWithNext(&api.Response{Id: id, Body: acknowledged}, st.hurries.Load())
 	})
 	if first {
 		time.AfterFunc(gatherStepsFor, func() { st.gateway.FlushSteps(st.ctx) })

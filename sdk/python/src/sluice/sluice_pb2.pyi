@@ -324,7 +324,7 @@ class Returned(_message.Message):
     def __init__(self) -> None: ...
 
 class BeginRequest(_message.Message):
-    __slots__ = ("workflow", "attempt", "input_json", "scope", "timeout_ms", "lease", "incarnation", "receipts", "traceparent", "patient", "grant", "name", "adopts")
+    __slots__ = ("workflow", "attempt", "input_json", "scope", "timeout_ms", "lease", "incarnation", "receipts", "traceparent", "patient", "answer_may_wait", "grant", "name", "adopts")
     WORKFLOW_FIELD_NUMBER: _ClassVar[int]
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     INPUT_JSON_FIELD_NUMBER: _ClassVar[int]
@@ -335,6 +335,7 @@ class BeginRequest(_message.Message):
     RECEIPTS_FIELD_NUMBER: _ClassVar[int]
     TRACEPARENT_FIELD_NUMBER: _ClassVar[int]
     PATIENT_FIELD_NUMBER: _ClassVar[int]
+    ANSWER_MAY_WAIT_FIELD_NUMBER: _ClassVar[int]
     GRANT_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     ADOPTS_FIELD_NUMBER: _ClassVar[int]
@@ -348,10 +349,11 @@ class BeginRequest(_message.Message):
     receipts: _containers.RepeatedScalarFieldContainer[bytes]
     traceparent: str
     patient: bool
+    answer_may_wait: bool
     grant: int
     name: str
     adopts: bool
-    def __init__(self, workflow: _Optional[str] = ..., attempt: _Optional[int] = ..., input_json: _Optional[str] = ..., scope: _Optional[_Iterable[str]] = ..., timeout_ms: _Optional[int] = ..., lease: _Optional[int] = ..., incarnation: _Optional[int] = ..., receipts: _Optional[_Iterable[bytes]] = ..., traceparent: _Optional[str] = ..., patient: bool = ..., grant: _Optional[int] = ..., name: _Optional[str] = ..., adopts: bool = ...) -> None: ...
+    def __init__(self, workflow: _Optional[str] = ..., attempt: _Optional[int] = ..., input_json: _Optional[str] = ..., scope: _Optional[_Iterable[str]] = ..., timeout_ms: _Optional[int] = ..., lease: _Optional[int] = ..., incarnation: _Optional[int] = ..., receipts: _Optional[_Iterable[bytes]] = ..., traceparent: _Optional[str] = ..., patient: bool = ..., answer_may_wait: bool = ..., grant: _Optional[int] = ..., name: _Optional[str] = ..., adopts: bool = ...) -> None: ...
 
 class BeginResponse(_message.Message):
     __slots__ = ("attempt", "outcome", "placeholder_prefix", "input_digest", "details")

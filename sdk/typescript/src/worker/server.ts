@@ -175,7 +175,8 @@ export class Server {
     };
     const release = releaseFor(assignment, failure);
     if (!assignment.pause && this.#link.isRegistering()) release.kind = pb.Release_Kind.RETRY; // the cluster may be about to refuse its functions
-    await Promise.allSettled([...assignment.unsaved.keys()].map((request) => this.#link.ask("RecordSteps", () => request)));
+    // The steps go ahead of the release on its stream, and their answers may wait for its own.
+    void Promise.allSettled([...assignment.unsaved.keys()].map((request) => this.#link.ask("RecordSteps", () => request)));
     const released = send(release).catch((error) => assignment.pause && send(refusedPause(release.attempt, error)));
     await released.catch(() => {}); // the client has closed, so the lease's end frees the workflow
   }
