@@ -13,17 +13,14 @@ import (
 // cold read need not wait to be told so, a gateway follows the leader's list of writes, and for a record that is not
 // on it asks both at once. The leader's answer still decides, so a wrong guess costs a needless request and nothing else.
 
-const (
-	followWritesEvery = 100 * time.Millisecond
-	maxRecentWrites   = 1 << 20 // in a generation. With more, every read asks the leader first
-)
+const followWritesEvery = 100 * time.Millisecond
 
 // recentWrites says which records the leader probably knows.
 type recentWrites struct {
 	mu       sync.Mutex
 	position uint64 // that the writes were followed to
 	// generations hold hashed names, the newest first. Together they span a little more than the record memory.
-	generations [3]map[uint32]struct{}
+	generations [3]nameFilter
 	turnedUs    int64
 }
 
@@ -93,13 +90,11 @@ func (w *recentWrites) follow(reply *wire.Reply, memory time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if reply.ClockUs-w.turnedUs > memory.Microseconds()*11/20 {
-		oldest := w.generations[len(w.generations)-1]
-		clear(oldest)
 		copy(w.generations[1:], w.generations[:])
-		w.generations[0], w.turnedUs = oldest, reply.ClockUs
+		w.generations[0], w.turnedUs = w.generations[1].next(), reply.ClockUs
 	}
 	for _, name := range reply.Written {
-		w.add(name)
+		w.generations[0].add(name)
 	}
 	w.position = max(w.position, reply.Position)
 }
@@ -108,16 +103,7 @@ func (w *recentWrites) follow(reply *wire.Reply, memory time.Duration) {
 func (w *recentWrites) learn(resource string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.add(wire.HashName(resource))
-}
-
-func (w *recentWrites) add(name uint32) {
-	if w.generations[0] == nil {
-		w.generations[0] = map[uint32]struct{}{}
-	}
-	if len(w.generations[0]) < maxRecentWrites {
-		w.generations[0][name] = struct{}{}
-	}
+	w.generations[0].add(wire.HashName(resource))
 }
 
 // cold returns a position that the log has passed, or 0 if the leader may well know the record.
@@ -126,7 +112,7 @@ func (w *recentWrites) cold(resource string) (position uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, names := range w.generations {
-		if _, found := names[name]; found || len(names) == maxRecentWrites {
+		if names.mayHave(name) {
 			return 0
 		}
 	}
