@@ -98,7 +98,7 @@ func (s *SQLTable) check(key string, value []byte) error {
 	if !row.IsObject() {
 		return fmt.Errorf("the value must be an object with the members %v", s.Columns)
 	}
-	for _, name := range row.Get("@keys").Array() {
+	for name := range row.ForEach {
 		if !slices.Contains(s.Columns, name.Str) {
 			return fmt.Errorf("the value has a member %q, but the columns are %v", name.Str, s.Columns)
 		}

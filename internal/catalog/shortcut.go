@@ -26,8 +26,8 @@ func (t *Tool) Shortcut() *api.Shortcut {
 		s.RecordPrefix, s.RecordKey = t.Records.Name+"/"+prefix, key.Name
 	}
 	if (t.Blind() || t.takesHeadroom()) && t.schema.flat != nil && t.Undo == nil && t.describeChecks(s) {
-		rules := t.schema.flat.Rules()
-		if t.Records != nil && !t.op.narrowRules(rules) {
+		rules, ok := t.schema.flat.Rules()
+		if !ok || t.Records != nil && !t.op.narrowRules(rules) {
 			return s
 		}
 		s.MaxBytes, s.Arguments, s.NeedsNoLoad = uint32(min(t.maxArguments, maxShortcutBytes)), rules, t.NeedsNoLoad()

@@ -1,10 +1,12 @@
 package fastcheck
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/tidwall/gjson"
@@ -12,7 +14,7 @@ import (
 	"sluice/api"
 )
 
-// Schema is the usual JSON Schema: an object of strings, integers and booleans with simple bounds.
+// Schema is the usual JSON Schema: an object of strings, numbers and booleans with simple bounds, and of lists and objects of those.
 type Schema struct {
 	properties map[string]*rule
 	required   int
@@ -23,11 +25,21 @@ type rule struct {
 	required             bool
 	minimum, maximum     int64
 	minLength, maxLength int64
+
+	// An api.ArgumentRule cannot say these.
+	enum    map[string]bool
+	members *Schema // of an object
+	items   *rule   // of a list
+	orNull  *rule   // for any value but null
 }
 
+// maxDepth is well within the nesting that the full check allows.
+const maxDepth = 16
+
 // Parse returns nil if a schema uses anything that the fast path does not know.
-func Parse(source string) *Schema {
-	schema := gjson.Parse(source)
+func Parse(source string) *Schema { return parseObject(gjson.Parse(source), 0) }
+
+func parseObject(schema gjson.Result, depth int) *Schema {
 	flat := &Schema{properties: map[string]*rule{}}
 	for keyword, value := range schema.ForEach {
 		switch keyword.Str {
@@ -42,7 +54,7 @@ func Parse(source string) *Schema {
 		}
 	}
 	for name, property := range schema.Get("properties").ForEach {
-		flat.properties[name.Str] = parseRule(property)
+		flat.properties[name.Str] = parseRule(property, depth+1)
 	}
 	for _, name := range schema.Get("required").Array() {
 		property := flat.properties[name.Str]
@@ -55,8 +67,14 @@ func Parse(source string) *Schema {
 	return flat
 }
 
-func parseRule(schema gjson.Result) *rule {
-	if !schema.IsObject() {
+func parseRule(schema gjson.Result, depth int) *rule {
+	if !schema.IsObject() || depth > maxDepth {
+		return nil
+	}
+	if schema.Get("properties").Exists() {
+		if members := parseObject(schema, depth); members != nil {
+			return &rule{kind: "object", members: members}
+		}
 		return nil
 	}
 	p := &rule{minimum: math.MinInt64, maximum: math.MaxInt64, maxLength: math.MaxInt64}
@@ -69,6 +87,19 @@ func parseRule(schema gjson.Result) *rule {
 			p.kind = value.Str
 		case bounds[name] != nil && err == nil:
 			*bounds[name] = bound
+		case name == "enum":
+			p.enum = map[string]bool{}
+			for _, choice := range value.ForEach {
+				p.enum[choice.Raw] = true
+			}
+		case name == "items":
+			if p.items = parseRule(value, depth+1); p.items == nil {
+				return nil
+			}
+		case name == "anyOf" && value.Get("1|@ugly").Raw == `{"type":"null"}`: // as Pydantic and Zod write what is optional
+			if p.orNull = parseRule(value.Get("0"), depth+1); p.orNull == nil {
+				return nil
+			}
 		default:
 			return nil
 		}
@@ -77,11 +108,13 @@ func parseRule(schema gjson.Result) *rule {
 }
 
 // Accepts checks a valid JSON object, whose names are distinct.
-func (f *Schema) Accepts(arguments string) bool {
+func (f *Schema) Accepts(arguments string) bool { return f.accepts(gjson.Parse(arguments)) }
+
+func (f *Schema) accepts(object gjson.Result) bool {
 	required := 0
-	for name, value := range gjson.Parse(arguments).ForEach {
+	for name, value := range object.ForEach {
 		property := f.properties[name.Str]
-		if property == nil || !property.accepts(value) {
+		if !property.accepts(value) {
 			return false
 		}
 		if property.required {
@@ -91,37 +124,82 @@ func (f *Schema) Accepts(arguments string) bool {
 	return required == f.required
 }
 
+// accepts takes a nil rule for one that the fast path does not know.
 func (p *rule) accepts(value gjson.Result) bool {
+	if p == nil || p.enum != nil && !p.enum[value.Raw] {
+		return false
+	}
+	if p.orNull != nil && value.Type != gjson.Null && !p.orNull.accepts(value) {
+		return false
+	}
 	switch value.Type {
 	case gjson.String:
-		return (p.kind == "" || p.kind == "string") && p.acceptsLength(value.Str)
+		return p.allows("string") && p.acceptsLength(value.Str)
 	case gjson.Number:
-		n, err := strconv.ParseInt(value.Raw, 10, 64)
-		return (p.kind == "" || p.kind == "integer" || p.kind == "number") && err == nil && p.minimum <= n && n <= p.maximum
+		return p.acceptsNumber(value)
 	case gjson.True, gjson.False:
-		return p.kind == "" || p.kind == "boolean"
+		return p.allows("boolean")
+	case gjson.Null: // a rule that says nothing leaves these to the full check, as the SDKs do
+		return p.kind == "null" || p.kind == "" && p.orNull != nil
 	}
-	return false
+	switch {
+	case p.members != nil:
+		return value.IsObject() && p.members.accepts(value)
+	case p.items != nil:
+		return value.IsArray() && p.allows("array") && p.items.acceptsEach(value)
+	}
+	return p.kind == "" && p.orNull != nil
 }
 
-// Rules lists the properties that the fast path can accept, by name, for the SDKs in other languages.
-func (f *Schema) Rules() (rules []*api.ArgumentRule) {
+func (p *rule) allows(kind string) bool { return p.kind == "" || p.kind == kind }
+
+func (p *rule) acceptsEach(list gjson.Result) bool {
+	for _, item := range list.ForEach {
+		if !p.accepts(item) {
+			return false
+		}
+	}
+	return true
+}
+
+// acceptsNumber takes a fraction only if it is short, and so cannot be rounded across a bound.
+func (p *rule) acceptsNumber(value gjson.Result) bool {
+	if p.kind == "number" && len(value.Raw) <= 15 && strings.Contains(value.Raw, ".") && !strings.ContainsAny(value.Raw, "eE") {
+		return float64(p.minimum) <= value.Num && value.Num <= float64(p.maximum)
+	}
+	n, err := strconv.ParseInt(value.Raw, 10, 64)
+	return (p.allows("integer") || p.allows("number")) && err == nil && p.minimum <= n && n <= p.maximum
+}
+
+// Rules lists the properties that the fast path can accept, by name, for the SDKs. It is not ok if it leaves out a required one.
+func (f *Schema) Rules() (rules []*api.ArgumentRule, ok bool) {
 	for _, name := range slices.Sorted(maps.Keys(f.properties)) {
-		if p := f.properties[name]; p != nil {
+		switch p := f.properties[name]; {
+		case p == nil:
+		case p.enum != nil || p.members != nil || p.items != nil || p.orNull != nil:
+			if p.required {
+				return nil, false
+			}
+		default:
 			rules = append(rules, &api.ArgumentRule{
 				Name: name, Type: p.kind, Required: p.required,
 				Minimum: p.minimum, Maximum: p.maximum, MinLength: p.minLength, MaxLength: p.maxLength,
 			})
 		}
 	}
-	return rules
+	return rules, true
 }
+
+// inShortcuts keeps fractions and nulls from the calls that an SDK answers. The checks of names and amounts rely on that.
+var inShortcuts = map[string]string{"number": "integer", "null": "nothing"}
 
 // fromRules reverses Rules. A gateway may have made them narrower than the tool's schema.
 func fromRules(rules []*api.ArgumentRule) *Schema {
 	flat := &Schema{properties: map[string]*rule{}}
 	for _, r := range rules {
-		flat.properties[r.Name] = &rule{r.Type, r.Required, r.Minimum, r.Maximum, r.MinLength, r.MaxLength}
+		flat.properties[r.Name] = &rule{
+			kind: cmp.Or(inShortcuts[r.Type], r.Type), required: r.Required, minimum: r.Minimum, maximum: r.Maximum, minLength: r.MinLength, maxLength: r.MaxLength,
+		}
 		if r.Required {
 			flat.required++
 		}
