@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"sluice/internal/gotune/goroutines"
 	"sluice/internal/transport/socket"
 )
 
@@ -40,7 +41,7 @@ var perStarvedRound = [classes]int{tasks: 2, Connections: 1, Requests: 8, FirstR
 
 // Scheduler is safe for concurrent use. Its callers bound how many tasks wait in it.
 type Scheduler struct {
-	goroutines goroutines
+	goroutines goroutines.Pool
 	in         io.WriteCloser // a pipe, with out
 	out        io.ReadCloser
 
@@ -70,7 +71,7 @@ func (t *Scheduler) Go(task func()) {
 	if !t.enter(task) {
 		return
 	}
-	t.goroutines.start(task)
+	t.goroutines.Go(task)
 }
 
 // Pass returns when it is the caller's turn.
@@ -99,7 +100,7 @@ func (t *Scheduler) Yield(class Class) (late bool) {
 
 // Deliver starts a delivery on a goroutine of its own, which yields first. It does not block.
 func (t *Scheduler) Deliver(delivery func()) {
-	t.goroutines.start(func() {
+	t.goroutines.Go(func() {
 		t.Yield(Deliveries)
 		delivery()
 	})
@@ -124,7 +125,7 @@ func (t *Scheduler) Close() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.closed = true
-	t.goroutines.close()
+	t.goroutines.Close()
 	for class := range classes {
 		t.start(class, len(t.waiting[class]))
 	}
@@ -222,7 +223,7 @@ func (t *Scheduler) endRound() {
 
 func (t *Scheduler) start(class Class, n int) {
 	for _, task := range t.waiting[class][:n] {
-		t.goroutines.start(task)
+		t.goroutines.Go(task)
 	}
 	clear(t.waiting[class][:n])
 	t.waiting[class] = t.waiting[class][n:]

@@ -90,8 +90,9 @@ func (d *Driver) joinLoad(records *catalog.Records, key string) (*load, int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.next == nil || len(l.next.keys) == maxLoadKeys {
-		l.next = &load{done: make(chan struct{})}
-		go d.runLoad(records, l, l.next)
+		next := &load{done: make(chan struct{})}
+		l.next = next
+		d.goroutines.Go(func() { d.runLoad(records, l, next) })
 	}
 	l.next.keys = append(l.next.keys, key)
 	return l.next, len(l.next.keys) - 1
@@ -100,10 +101,8 @@ func (d *Driver) joinLoad(records *catalog.Records, key string) (*load, int) {
 // runLoad has a deadline of its own, so that no caller's cancellation fails the others.
 func (d *Driver) runLoad(records *catalog.Records, l *loader, next *load) {
 	defer close(next.done)
-	select {
-	case l.inFlight <- struct{}{}:
+	if l.takePlace() {
 		defer func() { <-l.inFlight }()
-	case <-time.After(maxLoadDelay):
 	}
 	leave := func() []string {
 		l.mu.Lock()
@@ -117,6 +116,21 @@ func (d *Driver) runLoad(records *catalog.Records, l *loader, next *load) {
 	ctx, cancel := context.WithTimeout(d.background, d.service.Timeout)
 	defer cancel()
 	next.values, next.err = d.readRecords(ctx, records, leave)
+}
+
+// takePlace reports false if a load has waited for maxLoadDelay, and must leave without a place.
+func (l *loader) takePlace() bool {
+	select {
+	case l.inFlight <- struct{}{}: // which spares a timer
+		return true
+	default:
+	}
+	select {
+	case l.inFlight <- struct{}{}:
+		return true
+	case <-time.After(maxLoadDelay):
+		return false
+	}
 }
 
 // readRecords reads committed records. It asks for their keys only once it has a connection.

@@ -19,6 +19,7 @@ import (
 
 	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
+	"sluice/internal/gotune/goroutines"
 )
 
 //go:embed schema.sql
@@ -74,6 +75,7 @@ type Driver struct {
 	absence atomic.Pointer[absence] // as a participant (part.go)
 	ability ability                 // to prepare (hindrance.go)
 
+	goroutines goroutines.Pool // for loads
 	background context.Context // ends at Close
 	stop       context.CancelFunc
 }
@@ -123,6 +125,7 @@ func New(service *catalog.Service) (*Driver, error) {
 // Close drops the connections.
 func (d *Driver) Close() {
 	d.stop()
+	d.goroutines.Close()
 	d.idleSession.Swap(nil).close()
 	d.waiters.closeIdle()
 	d.closeCanceller()

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	transport "sluice/internal/transport/socket"
 )
 
 // socket is a connection of one of the driver's sessions, from the start of its dialling. The primary's lock guards its plain fields.
@@ -48,7 +50,7 @@ func (p *primary) dial(ctx context.Context, network, address string) (net.Conn, 
 		p.remove(s)
 		return nil, err
 	}
-	s.Conn = conn
+	s.Conn = transport.Quiet(conn)
 	context.AfterFunc(life, func() { _ = conn.Close() }) // it may be closed already
 	return s, nil
 }

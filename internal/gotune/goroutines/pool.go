@@ -1,21 +1,23 @@
-package scheduler
+// Package goroutines reuses goroutines, and so their stacks, for the tasks of a gateway or a worker.
+package goroutines
 
 import "sync"
 
 // maxIdle bounds the goroutines that are kept. It is well above the swing in the number of tasks under a steady load.
 const maxIdle = 512
 
-// goroutines runs each task on a goroutine that an earlier one has finished with, if there is one.
+// Pool runs each task on a goroutine that an earlier one has finished with, if there is one.
 //
 // A request's goroutine outgrows its first stack on its way to a socket. Go then copies the stack,
 // and frees the larger one when the goroutine ends. That was 4% of a gateway's CPU.
-type goroutines struct {
+type Pool struct {
 	mu     sync.Mutex
 	idle   []chan func() // the last to finish is the first to be used, while its stack is in the processor's cache
 	closed bool
 }
 
-func (p *goroutines) start(task func()) {
+// Go does not block.
+func (p *Pool) Go(task func()) {
 	if next := p.take(); next != nil {
 		next <- task
 		return
@@ -23,8 +25,8 @@ func (p *goroutines) start(task func()) {
 	go p.serve(task)
 }
 
-// close ends the idle goroutines, and each of the others with its task. Tasks still start afterwards.
-func (p *goroutines) close() {
+// Close ends the idle goroutines, and each of the others with its task. Tasks still start afterwards.
+func (p *Pool) Close() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, next := range p.idle {
@@ -33,7 +35,7 @@ func (p *goroutines) close() {
 	p.idle, p.closed = nil, true
 }
 
-func (p *goroutines) serve(task func()) {
+func (p *Pool) serve(task func()) {
 	next := make(chan func(), 1)
 	for ; task != nil; task = <-next {
 		task()
@@ -43,7 +45,7 @@ func (p *goroutines) serve(task func()) {
 	}
 }
 
-func (p *goroutines) take() chan func() {
+func (p *Pool) take() chan func() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	last := len(p.idle) - 1
@@ -55,7 +57,7 @@ func (p *goroutines) take() chan func() {
 	return next
 }
 
-func (p *goroutines) keep(next chan func()) bool {
+func (p *Pool) keep(next chan func()) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.closed || len(p.idle) >= maxIdle {
