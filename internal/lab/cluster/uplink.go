@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"sluice/internal/lab/cluster/delay"
+	"sluice/internal/transport/socket"
 )
 
 // An Uplink adds a round trip to the connections that one process dials, by holding back all that the process sends.
@@ -36,7 +37,7 @@ func (u *Uplink) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return heldConn{conn, u}, nil
+	return heldConn{socket.Quiet(conn), u}, nil
 }
 
 func (u *Uplink) deliver() {
@@ -63,9 +64,23 @@ type heldConn struct {
 
 func (c heldConn) Write(data []byte) (int, error) {
 	select {
-	case c.uplink.sent <- heldWrite{c.Conn, segment{bytes.Clone(data), time.Now().Add(c.uplink.rtt)}}:
+	case c.uplink.sent <- c.hold(data):
 		return len(data), nil
 	case <-c.uplink.ctx.Done():
 		return 0, net.ErrClosed
 	}
+}
+
+// WriteNow lets an SDK's sender write for itself, as it does to a real socket.
+func (c heldConn) WriteNow(data []byte) int {
+	select {
+	case c.uplink.sent <- c.hold(data):
+		return len(data)
+	default:
+		return 0
+	}
+}
+
+func (c heldConn) hold(data []byte) heldWrite {
+	return heldWrite{c.Conn, segment{bytes.Clone(data), time.Now().Add(c.uplink.rtt)}}
 }
