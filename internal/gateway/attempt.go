@@ -30,6 +30,7 @@ type Attempt struct {
 	patient bool
 	graceUs atomic.Int64
 	asked   atomic.Bool
+	timers  lateTimers
 
 	// mu is held except while waiting for the leader, a service or another call.
 	mu              sync.Mutex

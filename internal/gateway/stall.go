@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"time"
-
 	"sluice/internal/transport/wire"
 )
 
@@ -24,12 +22,12 @@ func (t *Attempt) WatchForStall(c *Call) (stop func()) {
 		return func() {}
 	}
 	counted := make(chan struct{})
-	timer := time.AfterFunc(t.timeout/4, func() {
+	stopTimer := t.AfterFunc(t.timeout/4, func() {
 		t.countStall(+1)
 		close(counted)
 	})
 	return func() {
-		if timer.Stop() {
+		if stopTimer() {
 			t.excuseIfFailed(c)
 			return
 		}

@@ -212,6 +212,7 @@ func (d *session) removeLocked(key attemptKey) {
 			t.liveness.stop()
 		}
 		t.details.AbandonRun(nil, d.isUnary())
+		t.StopTimers()
 		t.kept.release(d.caller)
 		delete(d.attempts, key)
 		d.open.Add(-1)
@@ -263,7 +264,7 @@ func (d *session) answer(key attemptKey, t *openAttempt, call *gateway.Call, res
 		respond(response, err)
 	}
 	if !call.Instant() {
-		overdue := time.AfterFunc(t.Remaining(), func() {
+		stop := t.AfterFunc(t.Remaining(), func() {
 			// The log's clock decides, and it stands still while there is no leader.
 			for ; !responded.Load() && d.ctx.Err() == nil; time.Sleep(heartbeatBatchEvery) {
 				if outcome := t.Expire(d.ctx); outcome != nil {
@@ -271,7 +272,7 @@ func (d *session) answer(key attemptKey, t *openAttempt, call *gateway.Call, res
 				}
 			}
 		})
-		defer overdue.Stop()
+		defer stop()
 		defer t.WatchForStall(call)()
 	}
 	first(t.Answer(d.ctx, call))

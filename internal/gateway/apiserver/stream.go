@@ -52,12 +52,13 @@ type stream struct {
 	// replaceTake ends the wait of the latest Take for admission control.
 	replaceTake atomic.Pointer[context.CancelFunc]
 
-	out     sync.Mutex
-	ready   []*api.Response
-	sending bool
-	batch   api.WorkResponse // belongs to whoever is sending
-	held    *time.Timer      // nil unless a response waits for company
-	sweep   *time.Timer      // for a client that sends no heartbeats. It is never stopped, which would cost more than it does
+	out      sync.Mutex
+	ready    []*api.Response
+	sending  bool
+	batch    api.WorkResponse // belongs to whoever is sending
+	deadline time.Time        // of writes; likewise
+	held     *time.Timer      // nil unless a response waits for company
+	sweep    *time.Timer      // for a client that sends no heartbeats. It is never stopped, which would cost more than it does
 	// unwritten counts ready and batch. It has no caller on a gateway without tokens.
 	unwritten charge
 }
@@ -110,7 +111,10 @@ func recycle[T any](list []*T) []*T {
 
 // write hangs up on a worker that does not read, so that its responses cannot pile up.
 func (st *stream) write(message workstream.Message) {
-	st.conn.SetWriteDeadline(time.Now().Add(st.maxWait))
+	if time.Until(st.deadline) < st.maxWait*7/8 { // since moving a timer costs a trip to memory or several
+		st.deadline = time.Now().Add(st.maxWait)
+		st.conn.SetWriteDeadline(st.deadline)
+	}
 	if st.conn.Write(message) != nil {
 		st.hangUp()
 	}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -26,14 +27,19 @@ func Quiet(conn net.Conn) net.Conn {
 	if err != nil {
 		return conn
 	}
-	return &quiet{Conn: conn, raw: raw, in: newDirection(syscall.SYS_READ, raw.Read), out: newDirection(syscall.SYS_WRITE, raw.Write)}
+	q := &quiet{Conn: conn, raw: raw, in: direction{trap: syscall.SYS_READ}, out: direction{trap: syscall.SYS_WRITE}}
+	q.in.attempt, q.out.attempt = q.in.try, q.out.try
+	return q
 }
 
 type quiet struct {
 	net.Conn
 	raw     syscall.RawConn
-	in, out *direction
+	in, out direction
 	scrap   [1]byte
+
+	setting       sync.Mutex
+	writeDeadline time.Time
 }
 
 func (q *quiet) Read(p []byte) (int, error) {
@@ -42,7 +48,7 @@ func (q *quiet) Read(p []byte) (int, error) {
 	}
 	q.in.Lock()
 	defer q.in.Unlock()
-	n, err := q.in.move(p, true)
+	n, err := q.in.move(q.raw.Read, p, true)
 	if n == 0 && err == nil {
 		return 0, io.EOF
 	}
@@ -53,7 +59,7 @@ func (q *quiet) Write(p []byte) (written int, err error) {
 	q.out.Lock()
 	defer q.out.Unlock()
 	for n := 0; written < len(p) && err == nil; written += n {
-		n, err = q.out.move(p[written:], true)
+		n, err = q.out.move(q.raw.Write, p[written:], true)
 	}
 	return written, q.explain("write", err)
 }
@@ -62,7 +68,7 @@ func (q *quiet) Write(p []byte) (written int, err error) {
 func (q *quiet) WriteNow(p []byte) int {
 	q.out.Lock()
 	defer q.out.Unlock()
-	n, _ := q.out.move(p, false)
+	n, _ := q.out.move(q.raw.Write, p, false)
 	return n
 }
 
@@ -70,8 +76,26 @@ func (q *quiet) WriteNow(p []byte) int {
 func (q *quiet) Silent() bool {
 	q.in.Lock()
 	defer q.in.Unlock()
-	_, err := q.in.move(q.scrap[:], false)
+	_, err := q.in.move(q.raw.Read, q.scrap[:], false)
 	return err == syscall.EAGAIN
+}
+
+// SetWriteDeadline does nothing if the deadline stays as it is. The WebSocket library calls it before every write.
+func (q *quiet) SetWriteDeadline(deadline time.Time) error {
+	q.setting.Lock()
+	defer q.setting.Unlock()
+	if deadline.Equal(q.writeDeadline) {
+		return nil
+	}
+	q.writeDeadline = deadline
+	return q.Conn.SetWriteDeadline(deadline)
+}
+
+func (q *quiet) SetDeadline(deadline time.Time) error {
+	q.setting.Lock()
+	defer q.setting.Unlock()
+	q.writeDeadline = deadline
+	return q.Conn.SetDeadline(deadline)
 }
 
 func (q *quiet) hungUp() bool {
@@ -94,8 +118,8 @@ func (q *quiet) explain(op string, err error) error {
 // direction holds a system call's arguments and results, which a closure would allocate each time.
 type direction struct {
 	sync.Mutex
-	poll    func(func(fd uintptr) (done bool)) error
-	attempt func(fd uintptr) (done bool)
+	trap    uintptr
+	attempt func(fd uintptr) (done bool) // try
 
 	bytes []byte
 	wait  bool
@@ -103,20 +127,16 @@ type direction struct {
 	errno syscall.Errno
 }
 
-func newDirection(trap uintptr, poll func(func(uintptr) bool) error) *direction {
-	d := &direction{poll: poll}
-	d.attempt = func(fd uintptr) bool {
-		for d.errno = syscall.EINTR; d.errno == syscall.EINTR; {
-			d.moved, _, d.errno = syscall.RawSyscall(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(d.bytes))), uintptr(len(d.bytes)))
-		}
-		return d.errno != syscall.EAGAIN || !d.wait
+func (d *direction) try(fd uintptr) (done bool) {
+	for d.errno = syscall.EINTR; d.errno == syscall.EINTR; {
+		d.moved, _, d.errno = syscall.RawSyscall(d.trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(d.bytes))), uintptr(len(d.bytes)))
 	}
-	return d
+	return d.errno != syscall.EAGAIN || !d.wait
 }
 
-func (d *direction) move(p []byte, wait bool) (int, error) {
+func (d *direction) move(poll func(func(fd uintptr) bool) error, p []byte, wait bool) (int, error) {
 	d.bytes, d.wait = p[:min(len(p), maxCallBytes)], wait
-	err := d.poll(d.attempt)
+	err := poll(d.attempt)
 	d.bytes = nil
 	switch {
 	case err != nil:
