@@ -1,4 +1,4 @@
-package scheduler
+package goroutines
 
 import (
 	"sync"
@@ -10,12 +10,12 @@ import (
 func TestNoTaskWaitsForAnotherAndNoGoroutineOutlivesClose(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const count = 2 * maxIdle
-		var p goroutines
+		var p Pool
 		for range 3 {
 			var started sync.WaitGroup
 			started.Add(count)
 			for range count {
-				p.start(func() {
+				p.Go(func() {
 					started.Done()
 					started.Wait()
 				})
@@ -27,9 +27,9 @@ func TestNoTaskWaitsForAnotherAndNoGoroutineOutlivesClose(t *testing.T) {
 			}
 		}
 		release := make(chan struct{})
-		p.start(func() { <-release })
-		p.close()
-		p.start(func() { close(release) })
+		p.Go(func() { <-release })
+		p.Close()
+		p.Go(func() { close(release) })
 		synctest.Wait()
 	})
 }
