@@ -6,10 +6,10 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -31,15 +31,46 @@ type assignment struct {
 	recorded map[string][]byte // by key
 
 	mu       sync.Mutex
-	attempt  uint32                        // the one whose end is the assignment's
-	unsaved  map[*api.RecordedStep]*stream // where each was last sent
+	attempt  uint32 // the one whose end is the assignment's
+	unsaved  []*unsavedStep
 	question *api.Question
 	number   uint32 // of the question in its run
 }
 
+// An unsavedStep is one that the cluster has not acknowledged.
+type unsavedStep struct {
+	api.RecordedStep
+	sentOn *stream // last
+}
+
+// digestOf hashes what fmt's %q makes of its parts, as the keys of steps that are recorded already were made.
 func digestOf(parts ...string) []byte {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%q", parts))
+	text := append(make([]byte, 0, 256), '[')
+	for i, part := range parts {
+		if i > 0 {
+			text = append(text, ' ')
+		}
+		text = appendQuoted(text, part)
+	}
+	sum := sha256.Sum256(append(text, ']'))
 	return sum[:keyBytes]
+}
+
+// appendQuoted is strconv.AppendQuote, but several times as quick for the JSON of a long prompt.
+func appendQuoted(text []byte, s string) []byte {
+	quoted := append(slices.Grow(text, len(s)+len(s)/8+2), '"')
+	for i := range len(s) {
+		switch c := s[i]; {
+		case c < ' ' || c > '~':
+			rest := strconv.AppendQuote(quoted, s[i:])
+			return slices.Delete(rest, len(quoted), len(quoted)+1)
+		case c == '"' || c == '\\':
+			quoted = append(quoted, '\\', c)
+		default:
+			quoted = append(quoted, c)
+		}
+	}
+	return append(quoted, '"')
 }
 
 // Submitted reports whether the workflow was submitted by name. Only then does it outlive its worker, and may pause.
@@ -53,17 +84,17 @@ func (t *attempt) record(key, result []byte) {
 		return
 	}
 	a.mu.Lock()
-	a.unsaved[&api.RecordedStep{Key: key, ResultJson: string(result)}] = nil
+	a.unsaved = append(a.unsaved, &unsavedStep{RecordedStep: api.RecordedStep{Key: key, ResultJson: string(result)}})
 	a.mu.Unlock()
 	t.advanceLocked()
 }
 
 func (a *assignment) hasUnsaved() bool { return a != nil && len(a.unsavedSteps()) > 0 }
 
-func (a *assignment) unsavedSteps() []*api.RecordedStep {
+func (a *assignment) unsavedSteps() []*unsavedStep {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return slices.Collect(maps.Keys(a.unsaved))
+	return slices.Clone(a.unsaved)
 }
 
 // saveOn queues the steps that a stream has not carried, ahead of the attempt's next request.
@@ -73,21 +104,23 @@ func (a *assignment) saveOn(s *stream) {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for step, sentOn := range a.unsaved {
-		if sentOn == s {
+	for _, step := range a.unsaved {
+		if step.sentOn == s {
 			continue
 		}
-		a.unsaved[step] = s
+		step.sentOn = s
 		_ = s.send(a.recording(step), func(*api.Response) { // it is not too large
 			a.mu.Lock()
 			defer a.mu.Unlock()
-			delete(a.unsaved, step)
+			if i := slices.Index(a.unsaved, step); i >= 0 {
+				a.unsaved = slices.Delete(a.unsaved, i, i+1)
+			}
 		})
 	}
 }
 
-func (a *assignment) recording(step *api.RecordedStep) *api.Request {
-	r := &api.RecordSteps{Workflow: a.Workflow, Grant: a.Grant, Steps: []*api.RecordedStep{step}}
+func (a *assignment) recording(step *unsavedStep) *api.Request {
+	r := &api.RecordSteps{Workflow: a.Workflow, Grant: a.Grant, Steps: []*api.RecordedStep{&step.RecordedStep}}
 	return &api.Request{Body: &api.Request_RecordSteps{RecordSteps: r}}
 }
 

@@ -47,7 +47,7 @@ type attempt struct {
 	commit       *commit // nil unless a commit is unanswered
 	outcome      *api.Outcome
 
-	steps       map[stepKey][]byte
+	steps       smallMap[stepKey, []byte]
 	slowestStep time.Duration
 }
 
@@ -235,7 +235,7 @@ func (t *attempt) handleBegin(resp *api.Response) {
 // first of them carries the answered calls that this gateway has not seen.
 func (t *attempt) sendRun() {
 	t.workflow.assignment.saveOn(t.stream)
-	for _, c := range t.run.calls {
+	for _, c := range t.run.fromFirstUnanswered() {
 		if t.phase == open && c.answer == nil && c.stream != t.stream {
 			t.sendCall(c)
 		}

@@ -12,7 +12,8 @@ import (
 
 type call struct {
 	signature
-	decoded   any // see decodedArguments
+	listed    *api.Tool // nil if the run's list lacks it
+	decoded   any       // see decodedArguments
 	index     uint32
 	answer    *api.Answer
 	answered  chan struct{} // nil if the SDK answered
@@ -99,13 +100,13 @@ func (tx *Tx) Call(ctx context.Context, tool string, arguments json.RawMessage) 
 	if tx == nil {
 		return Answer{}, errNoTx(tool)
 	}
-	reads, collection := tx.run.describe(tool)
-	isNewer := tx.run.tools[tool] == nil && !isCollectionTool(tool) // than the list, so only its answer says whether it reads
+	c := tx.run.newCall(signatureOf(tool, arguments))
+	reads, collection := c.describe()
+	isNewer := c.listed == nil && !isCollectionTool(tool) // than the list, so only its answer says whether it reads
 	if err := tx.hold(ctx, tool, reads || isNewer); err != nil {
 		return Answer{}, err
 	}
 	defer tx.release()
-	c := &call{signature: signatureOf(tool, arguments)}
 	err := tx.send(ctx, c, reads, collection)
 	if err == nil {
 		err = tx.run.await(ctx, c)
@@ -153,20 +154,22 @@ func (tx *Tx) send(ctx context.Context, c *call, reads bool, collection string) 
 	return nil
 }
 
-// describe says whether a tool only reads, and which collection it uses. A tool that is newer than the list may do anything.
-func (r *run) describe(tool string) (reads bool, collection string) {
-	switch listed, verb := r.tools[tool], path.Ext(tool); {
-	case listed != nil:
-		return listed.Tier == "read", listed.Collection
-	case isCollectionTool(tool):
-		return verb == ".get" || verb == ".find", strings.TrimSuffix(tool, verb)
+func (r *run) newCall(sig signature) *call { return &call{signature: sig, listed: r.tools[sig.tool]} }
+
+// describe says whether a call's tool only reads, and which collection it uses. A tool that is newer than the list may do anything.
+func (c *call) describe() (reads bool, collection string) {
+	switch verb := path.Ext(c.tool); {
+	case c.listed != nil:
+		return c.listed.Tier == "read", c.listed.Collection
+	case isCollectionTool(c.tool):
+		return verb == ".get" || verb == ".find", strings.TrimSuffix(c.tool, verb)
 	}
 	return false, anyCollection
 }
 
 // hasChanged reports whether a call has changed something, or may yet. Its answer knows better than the list of tools.
 func (r *run) hasChanged(c *call) bool {
-	reads, _ := r.describe(c.tool)
+	reads, _ := c.describe()
 	if kind := c.answer.GetToolKind(); kind != api.Answer_TOOL_KIND_UNSPECIFIED {
 		reads = kind == api.Answer_READS
 	}
@@ -178,7 +181,7 @@ func (r *run) start(c *call) {
 	c.index = uint32(len(r.calls))
 	r.calls = append(withRoom(r.calls), c)
 	if r.transcript != nil {
-		c.answer = r.transcript.answer(c, r.tools[c.tool])
+		c.answer = r.transcript.answer(c, c.listed)
 		c.recalled = c.answer != nil
 	} else {
 		r.takeShortcut(c)
@@ -223,13 +226,30 @@ func (r *run) answer(c *call, answer *api.Answer) {
 	close(c.answered)
 }
 
+// fromFirstUnanswered spares a look at the earlier calls, which no cache has any more.
+func (r *run) fromFirstUnanswered() []*call {
+	first := len(r.calls)
+	for left := r.unanswered; left > 0; {
+		if first--; r.calls[first].answer == nil {
+			left--
+		}
+	}
+	return r.calls[first:]
+}
+
 // unseenBy lists the answered calls that s has not carried, which it is about to.
 func (r *run) unseenBy(s *stream) []*api.MadeCall {
 	var made []*api.MadeCall
-	for _, c := range r.calls {
+	if r.carrier != s {
+		r.carrier, r.carried = s, 0
+	}
+	for _, c := range r.calls[r.carried:] {
 		if c.answer != nil && c.stream != s {
 			c.stream = s
 			made = append(made, &api.MadeCall{Index: c.index, Tool: c.tool, ArgumentsJson: c.arguments, Tag: c.answer.Tag})
+		}
+		if c.stream == s && int(c.index) == r.carried {
+			r.carried++
 		}
 	}
 	return made

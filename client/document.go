@@ -104,7 +104,7 @@ func (r *run) ask(ctx context.Context, tool string, arguments any) (*call, error
 }
 
 func (r *run) askWith(ctx context.Context, sig signature) (c *call, err error) {
-	c = &call{signature: sig}
+	c = r.newCall(sig)
 	r.attempt.mu.Lock()
 	if err = r.usable(); err == nil {
 		r.start(c)

@@ -20,6 +20,9 @@ func encode(value any) ([]byte, error) { return new(inspection).marshal(value) }
 // from stale data, and an id would report another input's commit. So here even a field that is
 // tagged `json:"-"` must be empty. The types name each struct in the value, with its place.
 func encodeIdentity(value any) (text, types string, err error) {
+	if value == nil {
+		return "null", "", nil
+	}
 	in := inspection{identity: true}
 	data, err := in.marshal(value)
 	slices.Sort(in.types)

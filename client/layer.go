@@ -175,7 +175,7 @@ func (r *run) startWrites(writes []write) (calls []*call, err error) {
 		if w.document == noRecord {
 			sig = signature{w.collection + ".delete", fmt.Sprintf(`{"key":%s}`, key)}
 		}
-		c := &call{signature: sig}
+		c := r.newCall(sig)
 		r.start(c)
 		r.learn(w.address, w.document, c)
 		calls = append(calls, c)

@@ -23,7 +23,7 @@ func Repeat(ctx context.Context) context.Context { return context.WithValue(ctx,
 // A function stops waiting for a goroutine's charge without cancelling it, and charges again. The SDK
 // sees just what it would see of two charges that were both meant, so the function has to say when they are.
 func (r *run) checkRepeat(ctx context.Context, next *call) error {
-	switch tool := r.tools[next.tool]; {
+	switch tool := next.listed; {
 	case ctx.Value(repeatKey{}) != nil:
 	case tool == nil || tool.Tier == "read":
 		next.unchecked = true
@@ -47,7 +47,7 @@ func (r *run) checkLateRepeats() {
 // arguments, which has changed something, of a tool that does not declare `repeat`. Give that to a model which repeats itself.
 func (tx *Tx) Repeated(tool string, arguments json.RawMessage) (first Answer, found bool) {
 	tx.locked(func() {
-		if c := tx.run.original(&call{signature: signatureOf(tool, arguments)}, tx.run.calls); c != nil && c.answer != nil {
+		if c := tx.run.original(tx.run.newCall(signatureOf(tool, arguments)), tx.run.calls); c != nil && c.answer != nil {
 			first, _ = c.result() // it has changed something, so it has no error
 			found = true
 		}
@@ -66,7 +66,7 @@ func isCollectionTool(name string) bool {
 
 // original returns the earlier call whose change next would make again, or nil.
 func (r *run) original(next *call, earlier []*call) *call {
-	if r.tools[next.tool].GetRepeat() || isCollectionTool(next.tool) {
+	if next.listed.GetRepeat() || isCollectionTool(next.tool) {
 		return nil
 	}
 	for _, made := range earlier {

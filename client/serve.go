@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"sluice/api"
+	"sluice/internal/gotune/goroutines"
 )
 
 const (
@@ -86,13 +87,14 @@ func (a *assignment) input() []byte { return []byte(cmp.Or(a.InputJson, "null"))
 
 // Server runs the submitted workflows that the cluster gives to one worker.
 type Server struct {
-	client   *Client
-	handlers map[string]Handler
-	ctx      context.Context // ends when it stops
-	cancel   context.CancelCauseFunc
-	heard    uint64 // the highest grant
-	taking   sync.WaitGroup
-	running  sync.WaitGroup
+	client     *Client
+	handlers   map[string]Handler
+	ctx        context.Context // ends when it stops
+	cancel     context.CancelCauseFunc
+	heard      uint64 // the highest grant
+	taking     sync.WaitGroup
+	running    sync.WaitGroup
+	goroutines goroutines.Pool
 	// releasing outlasts ctx, so that what was running can be handed back.
 	releasing     context.Context
 	stopReleasing context.CancelFunc
@@ -144,6 +146,7 @@ func (s *Server) Stop() {
 }
 
 func (s *Server) keepTaking(slots int) {
+	defer s.goroutines.Close()
 	for s.ctx.Err() == nil {
 		if s.outdated() {
 			sleep(s.ctx, heartbeatInterval)
@@ -156,7 +159,11 @@ func (s *Server) keepTaking(slots int) {
 		}
 		for _, a := range assignments {
 			s.heard = a.Grant
-			s.running.Go(func() { s.run(a) })
+			s.running.Add(1)
+			s.goroutines.Go(func() {
+				defer s.running.Done()
+				s.run(a)
+			})
 		}
 	}
 }
@@ -192,10 +199,9 @@ func (s *Server) run(given *api.Assignment) {
 	handler := s.handlers[given.Name]
 	a := &assignment{
 		Assignment: given, attempt: given.Attempt, branches: uint32(max(handler.Branches, 1)),
-		recorded: map[string][]byte{}, unsaved: map[*api.RecordedStep]*stream{},
 	}
 	for _, step := range given.Steps {
-		a.recorded[string(step.Key)] = []byte(cmp.Or(step.ResultJson, "null"))
+		put(&a.recorded, string(step.Key), []byte(cmp.Or(step.ResultJson, "null")))
 	}
 	failure := errNoReturn
 	defer func() {

@@ -212,8 +212,14 @@ func runStep[T any](ctx context.Context, tx *Tx, s declaredStep, input any, prod
 
 // copyResult passes a result through JSON, so that the run which made it sees what a run that reuses it will.
 func copyResult[T any](step string, fresh T) (value T, text []byte, err error) {
-	if text, err = encode(fresh); err == nil {
-		err = decode(text, &value)
+	text, err = encode(fresh)
+	switch any((*T)(nil)).(type) {
+	case *string, *bool, *int: // which come back as they were
+		value = fresh
+	default:
+		if err == nil {
+			err = decode(text, &value)
+		}
 	}
 	if err != nil {
 		err = fmt.Errorf("the result of step %s: %w", step, err)
@@ -224,7 +230,7 @@ func copyResult[T any](step string, fresh T) (value T, text []byte, err error) {
 // recall returns what an earlier run or worker left under a key, or nil. It is called with t.mu held.
 func (t *attempt) recall(key stepKey) []byte {
 	a := t.workflow.assignment
-	if result := t.steps[key]; result != nil || a == nil || len(a.recorded) == 0 {
+	if result := t.steps.get(key); result != nil || a == nil || len(a.recorded) == 0 {
 		return result
 	}
 	return a.recorded[string(key.digest())]
@@ -232,7 +238,7 @@ func (t *attempt) recall(key stepKey) []byte {
 
 // remember leaves a result for later runs and workers. It is called with t.mu held.
 func (t *attempt) remember(key stepKey, result []byte) {
-	put(&t.steps, key, result)
+	t.steps.set(key, result)
 	if t.workflow.assignment != nil {
 		t.record(key.digest(), result)
 	}

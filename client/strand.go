@@ -14,7 +14,7 @@ import (
 // how goroutines are scheduled. The attempt's lock guards it.
 type strand struct {
 	path   string
-	counts map[[3]string]int
+	counts smallMap[[3]string, int]
 
 	// All that its code has been told, as a sum, since reads that overlap are answered in any order.
 	// Most workflows never need the sum, so it is worked out late.
@@ -32,8 +32,9 @@ type news struct {
 
 // count returns how often the strand has come to something, with this time.
 func (s *strand) count(what [3]string) int {
-	put(&s.counts, what, s.counts[what]+1)
-	return s.counts[what]
+	n := s.counts.get(what) + 1
+	s.counts.set(what, n)
+	return n
 }
 
 // place names the strand's next occurrence of something.

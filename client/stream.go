@@ -57,7 +57,7 @@ type stream struct {
 	hurried   bool         // an empty batch is to follow the queue
 	heartbeat *api.Request // goes ahead of the queue
 	queue     []queued     // at most one for each caller that is waiting, and each call that was noted
-	handlers  map[uint64]func(*api.Response)
+	handlers  handlers
 }
 
 type queued struct {
@@ -67,7 +67,7 @@ type queued struct {
 
 // openStream does not wait for the connection. Requests are queued until it is made.
 func openStream(ctx context.Context, address string, config Config) *stream {
-	s := &stream{ready: make(chan struct{}, 1), beats: make(chan beat, maxSilentBeats), handlers: map[uint64]func(*api.Response){}}
+	s := &stream{ready: make(chan struct{}, 1), beats: make(chan beat, maxSilentBeats)}
 	s.ctx, s.fail = context.WithCancelCause(ctx)
 	go func() {
 		err := s.connect(address, config)
@@ -144,7 +144,7 @@ func (s *stream) sendHeartbeat(heartbeat *api.Heartbeat) {
 	defer s.flush()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	delete(s.handlers, s.heartbeat.GetId())
+	s.handlers.take(s.heartbeat.GetId())
 	s.heartbeat = &api.Request{Body: &api.Request_Heartbeat{Heartbeat: heartbeat}}
 	s.expect(s.heartbeat, func(resp *api.Response) {
 		select {
@@ -158,7 +158,7 @@ func (s *stream) sendHeartbeat(heartbeat *api.Heartbeat) {
 func (s *stream) expect(request *api.Request, handle func(*api.Response)) {
 	s.lastID++
 	request.Id = s.lastID
-	s.handlers[request.Id] = handle
+	s.handlers.add(request.Id, handle)
 }
 
 // flush has the queued requests written, without blocking.
@@ -270,7 +270,5 @@ func (s *stream) read() error {
 func (s *stream) takeHandler(id uint64) func(*api.Response) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	handle := s.handlers[id]
-	delete(s.handlers, id)
-	return handle
+	return s.handlers.take(id)
 }
