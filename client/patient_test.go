@@ -57,3 +57,24 @@ func TestAPatientBeginLeavesWithTheNextHeartbeat(t *testing.T) {
 		s.expect(`begin{lease:1 patient:true answer_may_wait:true}`).reply(`begin{outcome{state:COMMITTED result_json:"7"}}`)
 	})
 }
+
+func TestAnAnswerThatMayWaitIsHurriedOnceItIsNeeded(t *testing.T) {
+	for _, fn := range []workflowFunc{one, get} {
+		play(t, func(s *script) {
+			wantHurries := func(want int) {
+				synctest.Wait()
+				s.locked(func() {
+					if s.hurries != want {
+						s.Errorf("the client has hurried %d times, and not %d", s.hurries, want)
+					}
+				})
+			}
+			resume := s.startPatientWorkflow(fn)
+			begin := s.expect(`begin{lease:1 patient:true answer_may_wait:true}`)
+			wantHurries(0)
+			close(resume)
+			wantHurries(1)
+			begin.reply(`begin{outcome{state:COMMITTED result_json:"7"}}`)
+		})
+	}
+}

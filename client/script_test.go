@@ -32,6 +32,7 @@ type script struct {
 	streams    []*gatewayStream
 	leases     uint64 // the newest; all others have expired
 	heartbeats []*api.Heartbeat
+	hurries    int // empty batches
 	leaderless bool
 	backlogged bool
 	busy       bool
@@ -101,6 +102,9 @@ func (s *script) serve(gateway string, w http.ResponseWriter, r *http.Request) {
 		defer close(left)
 		for batch := new(api.WorkRequest); conn.Read(batch) == nil; batch = new(api.WorkRequest) {
 			var gate chan struct{}
+			if len(batch.Requests) == 0 {
+				s.locked(func() { s.hurries++ })
+			}
 			for _, r := range batch.Requests {
 				s.locked(func() { s.receive(&request{r, s, stream}); gate = stream.gate })
 			}
