@@ -16,7 +16,7 @@ import (
 
 const keyed = `{"type":"object","properties":{"key":{"type":"string"},"text":{"type":"string"}}}`
 
-var keyedRules = fastcheck.Parse(keyed).Rules()
+var keyedRules, _ = fastcheck.Parse(keyed).Rules()
 
 var withShortcuts = &api.Welcome{
 	MaxCalls: 4,
