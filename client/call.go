@@ -240,8 +240,8 @@ func (r *run) fromFirstUnanswered() []*call {
 // unseenBy lists the answered calls that s has not carried, which it is about to.
 func (r *run) unseenBy(s *stream) []*api.MadeCall {
 	var made []*api.MadeCall
-	if r.carrier != s {
-		r.carrier, r.carried = s, 0
+	if r.carriedBy != s {
+		r.carriedBy, r.carried = s, 0
 	}
 	for _, c := range r.calls[r.carried:] {
 		if c.answer != nil && c.stream != s {

@@ -25,8 +25,8 @@ type run struct {
 	layer        layer // of the workflow's own function
 	calls        []*call
 	unanswered   int
-	carrier      *stream
-	carried      int // how many of the first calls carrier is known to have carried
+	carriedBy    *stream
+	carried      int // how many of the first calls that stream is known to have carried
 	sealed       bool
 	failure      error // of a function that could not be dropped, which ends the workflow
 	notedSteps   []notedStep
