@@ -73,14 +73,14 @@ func tokenAtItsBound(t *testing.T) {
 }
 
 func TestABeginThatWasOvertakenDoesNotDisplaceTheLaterIncarnation(t *testing.T) {
-	d, key, later := overloadedServer().sessionOf("ann", 2), attemptKey{"w", 1}, &openAttempt{incarnation: 2}
+	d, key, later := overloadedServer().sessionOf("ann", 2), attemptKey{"w", 1}, &openAttempt{Attempt: new(gateway.Attempt), incarnation: 2}
 	d.attempts = map[attemptKey]*openAttempt{key: later}
 	d.ctx, later.refresh = t.Context(), time.NewTimer(time.Hour)
 	d.gateway.Catalog().Runtime = catalog.Runtime{Idle: time.Hour, RecordMemory: time.Hour}
-	if err := d.add(key, &openAttempt{incarnation: 1}); err == nil || d.find(key) != later {
+	if err := d.add(key, &openAttempt{Attempt: new(gateway.Attempt), incarnation: 1}); err == nil || d.find(key) != later {
 		t.Errorf("incarnation %d is open, and incarnation 1 was told %v", d.find(key).incarnation, err)
 	}
-	if err := d.add(key, &openAttempt{incarnation: 3}); err != nil || d.find(key).incarnation != 3 {
+	if err := d.add(key, &openAttempt{Attempt: new(gateway.Attempt), incarnation: 3}); err != nil || d.find(key).incarnation != 3 {
 		t.Errorf("incarnation %d is open, and incarnation 3 was told %v", d.find(key).incarnation, err)
 	}
 	d.remove(key, d.find(key))
