@@ -90,7 +90,7 @@ func TestTheEndOfAnEarlierGrantDoesNotRemoveTheAdoptedAttempt(t *testing.T) {
 	d, key := overloadedServer().sessionOf("ann", 2), attemptKey{"w", 1}
 	d.ctx, d.attempts = t.Context(), map[attemptKey]*openAttempt{}
 	d.gateway.Catalog().Runtime = catalog.Runtime{Idle: time.Hour, RecordMemory: time.Hour}
-	paused, adopted := &openAttempt{grant: 1}, &openAttempt{grant: 2}
+	paused, adopted := &openAttempt{Attempt: new(gateway.Attempt), grant: 1}, &openAttempt{Attempt: new(gateway.Attempt), grant: 2}
 	if err := errors.Join(d.add(key, paused), d.add(key, adopted)); err != nil {
 		t.Fatal(err)
 	}
