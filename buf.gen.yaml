@@ -12,3 +12,6 @@ plugins:
   - local: bin/protoc-gen-go-vtproto
     out: .
     opt: [paths=source_relative, features=marshal+unmarshal+size]
+  - local: [go, run, ./internal/transport/wire/usual]
+    out: .
+    strategy: all

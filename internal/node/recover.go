@@ -132,7 +132,8 @@ func (r *recovery) compare(ctx context.Context, machine replica.Machine, pull *w
 	}
 	pulled.Chunks.Chunks = nil // the cursors tell
 	take := &wire.Command{Body: &wire.Command_Chunks{Chunks: pulled.Chunks}}
-	machine.Apply(&wire.Entry{Batches: []*wire.Batch{{Commands: []*wire.Command{take}}}}, nil)
+	entry := &wire.Entry{Batches: []*wire.Batch{{Commands: []*wire.Command{take}}}}
+	machine.ApplyInParts(entry, entry.InOnePart(), nil)
 	if trouble := machine.Query(query).Chunks.GetTrouble(); trouble != "" {
 		return fmt.Errorf("%s has seen more of the lost history than this disk has (%s). "+
 			"Recover a survivor whose log ends later, or restore all groups from a backup", replica.GroupName(other), trouble)

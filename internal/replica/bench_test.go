@@ -86,8 +86,8 @@ func commit(b *testing.B, link *leaderclient.Link, callers int) {
 // sink is a machine that only answers.
 type sink struct{ replica.Machine }
 
-func (sink) Apply(e *wire.Entry, reply func(uint64, *wire.Reply)) {
-	for _, batch := range e.Batches {
+func (sink) ApplyInParts(e *wire.Entry, parts wire.Parts, reply func(uint64, *wire.Reply)) {
+	for batch := range parts.Batches {
 		for _, c := range batch.Commands {
 			if reply != nil {
 				reply(batch.Gateway, &wire.Reply{Id: c.Id})

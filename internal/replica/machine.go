@@ -246,7 +246,7 @@ func (r *runner) encoded(reply *wire.Reply) func([]byte) []byte {
 	if reply.Status != nil {
 		reply.Status.Leader = r.cfg.ID // which the machine, being the same everywhere, cannot know
 	}
-	return link.Proto(reply)
+	return reply.Append
 }
 
 func (r *runner) touch(conn *link.Conn) {

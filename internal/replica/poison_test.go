@@ -18,9 +18,9 @@ type fragile struct {
 	answered, fail chan struct{}
 }
 
-func (m fragile) Apply(e *wire.Entry, reply func(uint64, *wire.Reply)) {
-	m.Machine.Apply(e, reply)
-	if len(e.Batches) > 0 {
+func (m fragile) ApplyInParts(e *wire.Entry, parts wire.Parts, reply func(uint64, *wire.Reply)) {
+	m.Machine.ApplyInParts(e, parts, reply)
+	if len(wire.Whole(e, parts).Batches) > 0 {
 		close(m.answered)
 		<-m.fail
 		panic("an invariant is broken")

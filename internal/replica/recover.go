@@ -168,7 +168,7 @@ type timedMachine struct {
 	last time.Time
 }
 
-func (m *timedMachine) Apply(e *wire.Entry, reply func(uint64, *wire.Reply)) {
+func (m *timedMachine) ApplyInParts(e *wire.Entry, parts wire.Parts, reply func(uint64, *wire.Reply)) {
 	m.last = time.UnixMilli(e.WallMs)
-	m.Machine.Apply(e, reply)
+	m.Machine.ApplyInParts(e, parts, reply)
 }

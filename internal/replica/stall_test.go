@@ -43,9 +43,9 @@ type stallingMachine struct {
 	pass func()
 }
 
-func (m stallingMachine) Apply(e *wire.Entry, reply func(uint64, *wire.Reply)) {
+func (m stallingMachine) ApplyInParts(e *wire.Entry, parts wire.Parts, reply func(uint64, *wire.Reply)) {
 	m.pass()
-	m.Machine.Apply(e, reply)
+	m.Machine.ApplyInParts(e, parts, reply)
 }
 
 // A follower's log is written by the goroutine that reads from the leader.

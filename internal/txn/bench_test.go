@@ -24,7 +24,6 @@ import (
 
 	"sluice/internal/gotune/heap"
 	"sluice/internal/replica/core"
-	"sluice/internal/replica/link"
 	"sluice/internal/replica/store"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/home"
@@ -227,7 +226,7 @@ func (l *leader) take(m arrival) {
 
 // send takes a checksum of every reply, as a connection does.
 func (l *leader) send(gateway uint64, reply *wire.Reply) {
-	l.buffer = link.Proto(reply)(l.buffer[:0])
+	l.buffer = reply.Append(l.buffer[:0])
 	if sum := crc32.Checksum(l.buffer, castagnoli); gateway != 0 {
 		l.checksum += sum
 	}

@@ -27,7 +27,7 @@
 //
 //   - Whatever is not a row of a table is an index that Load can rebuild, and nothing depends on the order of an index.
 //   - A row is changed only after Edit has been called on it.
-//   - A command is borrowed from its entry, and a row's strings from that row. Whoever keeps either copies it.
+//   - A command is borrowed until the next one, and a row's strings from that row. Whoever keeps either copies it.
 //
 // The scripts and the fuzzer check all three: they compare the machine with a twin that is restarted after
 // every entry, and they overwrite each entry once it has been applied.

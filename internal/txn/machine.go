@@ -121,9 +121,13 @@ func Load(store table.Store) *Machine {
 	return m
 }
 
-// Apply takes the next entry of the log, which a wire.Decoder may have lent. A reply is valid
-// only while reply runs, which may be nil.
+// Apply takes the next entry of the log. A reply is valid only while reply runs, which may be nil.
 func (m *Machine) Apply(e *wire.Entry, reply func(gateway uint64, r *wire.Reply)) {
+	m.ApplyInParts(e, e.InOnePart(), reply)
+}
+
+// ApplyInParts is Apply for an entry that a wire.Decoder lends.
+func (m *Machine) ApplyInParts(e *wire.Entry, parts wire.Parts, reply func(gateway uint64, r *wire.Reply)) {
 	if damage := m.intents.Damage(); damage != nil {
 		panic(damage)
 	}
@@ -136,8 +140,16 @@ func (m *Machine) Apply(e *wire.Entry, reply func(gateway uint64, r *wire.Reply)
 	m.noteLeadership(e.Leadership)
 	m.submissions.FollowTimeOfDay(e.ElapsedUs, leadership == m.log.Leadership)
 	m.log.LastWallMs = m.log.WallMs
+	for batches := range parts {
+		m.applyBatches(batches)
+	}
+	m.passTime()
+	m.dispatch.EndEntry(m.log.Leadership)
+}
+
+func (m *Machine) applyBatches(batches []*wire.Batch) {
 	m.scratch.commands = m.scratch.commands[:0]
-	for _, batch := range e.Batches {
+	for _, batch := range batches {
 		for _, command := range batch.Commands {
 			m.scratch.commands = append(m.scratch.commands, sentCommand{batch.Gateway, command})
 		}
@@ -153,8 +165,6 @@ func (m *Machine) Apply(e *wire.Entry, reply func(gateway uint64, r *wire.Reply)
 			m.resources.ReuseBases()
 		}
 	}
-	m.passTime()
-	m.dispatch.EndEntry(m.log.Leadership)
 }
 
 // execute returns nil if the reply comes by way of a wait.

@@ -141,14 +141,45 @@ type addressed struct {
 // stateMachine is the orderer's, or a home's.
 type stateMachine interface {
 	Apply(*wire.Entry, func(uint64, *wire.Reply))
+	ApplyInParts(*wire.Entry, wire.Parts, func(uint64, *wire.Reply))
 	Query(*wire.Query) *wire.Reply
 	StartCheckpoint(put func(key, value []byte))
 	StepCheckpoint(rows int) bool
 	CheckpointSaved()
 }
 
-func repliesOf(m stateMachine, entry *wire.Entry) (replies []addressed) {
-	m.Apply(entry, func(gateway uint64, r *wire.Reply) {
+func repliesOf(m stateMachine, entry *wire.Entry) []addressed {
+	return repliesToParts(m, entry, entry.InOnePart())
+}
+
+// oneByOne lends each command as a part of its own, and wipes it afterwards.
+func oneByOne(parts wire.Parts) wire.Parts {
+	return func(yield func([]*wire.Batch) bool) {
+		for batch := range parts.Batches {
+			for _, c := range batch.Commands {
+				yield([]*wire.Batch{{Gateway: batch.Gateway, Commands: []*wire.Command{c}}})
+				lent := []proto.Message{c, c.Attempt, c.Lookup, c.GetSeal(), c.GetLogCall().GetPendingCall(), c.GetReport(), c.GetReport().GetResult()}
+				for _, a := range c.GetSeal().GetRecords() {
+					lent = append(lent, a, a.Base)
+					for _, op := range a.Ops {
+						lent = append(lent, op)
+					}
+				}
+				for _, held := range c.GetSeal().GetHeld() {
+					lent = append(lent, held)
+				}
+				for _, m := range lent {
+					if m.ProtoReflect().IsValid() {
+						proto.Reset(m)
+					}
+				}
+			}
+		}
+	}
+}
+
+func repliesToParts(m stateMachine, entry *wire.Entry, parts wire.Parts) (replies []addressed) {
+	m.ApplyInParts(entry, parts, func(gateway uint64, r *wire.Reply) {
 		replies = append(replies, addressed{gateway, wire.Copy(r)})
 	})
 	return replies
@@ -171,7 +202,8 @@ func (w *world) apply(entry *wire.Entry) {
 func (w *world) applyToTwins(machine, twin stateMachine, entry *wire.Entry) []addressed {
 	// The machine only borrows its entry. Anything that it keeps without a copy will differ from the twin's.
 	encoded, _ := entry.MarshalVT()
-	replies, twins := repliesOf(machine, w.decoder.Entry(encoded)), repliesOf(twin, proto.CloneOf(entry))
+	head, parts := w.decoder.EntryInParts(encoded, 1)
+	replies, twins := repliesToParts(machine, head, oneByOne(parts)), repliesOf(twin, proto.CloneOf(entry))
 	for i := range encoded {
 		encoded[i] = '!'
 	}

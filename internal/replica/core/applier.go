@@ -9,13 +9,13 @@ import (
 // Machine is the deterministic state machine that the log drives. All its
 // methods are called by one goroutine at a time.
 type Machine interface {
-	// Apply borrows e from a wire.Decoder. A reply is valid only during the callback,
-	// which is nil on followers.
-	Apply(e *wire.Entry, reply func(gateway uint64, r *wire.Reply))
+	// ApplyInParts applies one entry, which it borrows from a wire.Decoder. A reply is valid
+	// only during the callback, which is nil on followers.
+	ApplyInParts(e *wire.Entry, parts wire.Parts, reply func(gateway uint64, r *wire.Reply))
 	// Query's reply is valid until the next call.
 	Query(q *wire.Query) *wire.Reply
 	// StartCheckpoint begins an image of what changed since the last checkpoint,
-	// as of now. Apply may go on, and may itself call put. A nil value deletes.
+	// as of now. ApplyInParts may go on, and may itself call put. A nil value deletes.
 	StartCheckpoint(put func(key, value []byte))
 	// StepCheckpoint puts up to that many more rows.
 	StepCheckpoint(rows int) (done bool)
@@ -48,6 +48,9 @@ type Checkpoint struct {
 
 // rowsPerStep keeps a step of a checkpoint well under a millisecond.
 const rowsPerStep = 128
+
+// commandsAtOnce is about how many commands are decoded together.
+const commandsAtOnce = 16
 
 // Applier feeds a Machine, and takes its checkpoints between entries.
 type Applier struct {
@@ -97,10 +100,9 @@ func (a *Applier) Apply(task *Task, reply func(gateway uint64, r *wire.Reply)) P
 
 func (a *Applier) applyEntry(data []byte, reply func(gateway uint64, r *wire.Reply)) {
 	defer a.namePoison()
-	entry := a.decoder.Entry(data)
+	entry, parts := a.decoder.EntryInParts(data, commandsAtOnce)
 	a.elapsed += time.Duration(entry.ElapsedUs) * time.Microsecond
-	a.machine.Apply(entry, reply)
-	a.decoder.Reset()
+	a.machine.ApplyInParts(entry, parts, reply)
 }
 
 // ExpectedQueries is about how many queries are worth showing to Expect together.

@@ -9,12 +9,12 @@ import (
 	"hash/crc32"
 	"io"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"sluice/internal/transport/socket"
+	"sluice/internal/transport/wire"
 )
 
 // Kind says what a frame holds.
@@ -369,16 +369,6 @@ func (c *Conn) Close() {
 }
 
 // Proto fills a frame with a message of package wire.
-func Proto(m interface {
-	SizeVT() int
-	MarshalToSizedBufferVT([]byte) (int, error)
-}) func([]byte) []byte {
-	return func(b []byte) []byte {
-		size := m.SizeVT()
-		b = slices.Grow(b, size)[:len(b)+size]
-		if _, err := m.MarshalToSizedBufferVT(b); err != nil {
-			panic(err)
-		}
-		return b
-	}
+func Proto(m wire.Encodable) func([]byte) []byte {
+	return func(b []byte) []byte { return wire.Append(b, m) }
 }

@@ -44,9 +44,9 @@ func (m *machine) get(name string) uint64 {
 	return n
 }
 
-func (m *machine) Apply(e *wire.Entry, reply func(uint64, *wire.Reply)) {
+func (m *machine) ApplyInParts(e *wire.Entry, parts wire.Parts, reply func(uint64, *wire.Reply)) {
 	m.clockUs += e.ElapsedUs
-	for _, batch := range e.Batches {
+	for batch := range parts.Batches {
 		for _, c := range batch.Commands {
 			name := c.GetAttempt().GetWorkflow()
 			if name != "" && m.get(name) == 0 {

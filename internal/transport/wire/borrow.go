@@ -1,9 +1,6 @@
 package wire
 
-import (
-	"iter"
-	"unsafe"
-)
+import "iter"
 
 // Arena lends values until its next Reset. Its zero value is ready.
 type Arena[T any] struct {
@@ -21,6 +18,13 @@ func (a *Arena[T]) Next() *T {
 	}
 	a.used++
 	return a.values[a.used-1]
+}
+
+// Put lends a copy of a value.
+func (a *Arena[T]) Put(value T) *T {
+	room := a.Next()
+	*room = value
+	return room
 }
 
 // Reset ends all loans.
@@ -92,8 +96,7 @@ func (b *buffer) bytes(data []byte) []byte {
 }
 
 func (b *buffer) string(s string) string {
-	copied := b.bytes(unsafe.Slice(unsafe.StringData(s), len(s)))
-	return unsafe.String(unsafe.SliceData(copied), len(copied))
+	return asString(b.bytes(asBytes(s)))
 }
 
 // Calls yields the effect ids of the reversible calls that a run rests on: those that it keeps, and then those whose

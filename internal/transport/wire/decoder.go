@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"iter"
 	"unsafe"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -9,161 +10,153 @@ import (
 
 // Decoder decodes the messages of an ordinary workflow without allocating. Its zero value is ready.
 //
-// What it returns is borrowed: the messages are used again after Reset, and their strings and bytes point into the
-// input, which must never change. Whoever keeps a part for longer must copy that part. Only the types that decode.go
-// names are borrowed. Every other field is left to the generated code, so a new field needs no change here.
+// What it returns is borrowed: the messages are used again, and their strings and bytes point into the input, which must
+// never change. Whoever keeps a part for longer must copy that part. Only the fields that usual/fields.go names
+// are borrowed. Every other field is left to vtprotobuf, so a new field needs no change here.
 type Decoder struct {
-	failed bool
-
-	entry     Entry
-	batches   Arena[Batch]
-	commands  Arena[Command]
-	attempts  Arena[Attempt]
-	lookups   Arena[Lookup]
-	logCalls  Arena[logCallRoom]
-	reports   Arena[reportRoom]
-	seals     Arena[sealRoom]
-	accesses  Arena[accessRoom]
-	ops       Arena[opRoom]
-	reads     Arena[OpaqueRead]
-	held      Arena[Held]
-	chunkSets Arena[chunksRoom]
-	chunks    Arena[Chunk]
-	items     Arena[Item]
-	effects   Arena[effectRoom]
-	writes    Arena[Write]
+	arenas
+	failed  bool
+	entry   Entry
+	encoded [][]byte // the batches of that entry
+	part    []*Batch
 }
 
 // Reset ends the loan of all that has been decoded.
-func (d *Decoder) Reset() {
-	for _, arena := range [...]interface{ Reset() }{
-		&d.batches, &d.commands, &d.attempts, &d.lookups, &d.logCalls, &d.reports, &d.seals, &d.accesses,
-		&d.ops, &d.reads, &d.held, &d.chunkSets, &d.chunks, &d.items, &d.effects, &d.writes,
-	} {
-		arena.Reset()
+func (d *Decoder) Reset() { d.reset() }
+
+// Parts yields the batches of an entry, a few at a time. Each part is lent until the next is asked for.
+type Parts iter.Seq[[]*Batch]
+
+// Batches yields the batches one by one.
+func (p Parts) Batches(yield func(*Batch) bool) {
+	for part := range p {
+		for _, batch := range part {
+			if !yield(batch) {
+				return
+			}
+		}
 	}
 }
 
-// Entry decodes an entry of the log, and leaves out any batch that does not decode. The leader never looked
-// inside, and one gateway's garbage must not stop every replica for good.
-func (d *Decoder) Entry(data []byte) *Entry {
-	e := &d.entry
-	*e = Entry{Batches: e.Batches[:0]}
-	for f := d.fields(data); f.next(); {
-		if f.tag != 3<<3|delimited {
-			f.leaveTo(e)
+// Whole returns a copy of an entry with all its batches, for tests.
+func Whole(e *Entry, parts Parts) *Entry {
+	whole := Copy(e)
+	whole.Batches = nil
+	for batch := range parts.Batches {
+		whole.Batches = append(whole.Batches, Copy(batch))
+	}
+	return whole
+}
+
+// EntryInParts decodes an entry of the log without its batches. Those follow in parts, each of which ends with the batch
+// that brings it to so many commands. A decoded command is four times its size, so a whole entry would not stay in the processor's cache.
+//
+// A batch that does not decode is left out. The leader never looked inside, and one gateway's garbage must not stop every replica for good.
+func (d *Decoder) EntryInParts(data []byte, commands int) (*Entry, Parts) {
+	const batchesTag = 3<<3 | byte(protowire.BytesType)
+	d.entry, d.encoded, d.failed = Entry{}, d.encoded[:0], false
+	for len(data) > 0 {
+		if data[0] != batchesTag {
+			data = d.leaveField(&d.entry, data)
 			continue
 		}
-		d.failed = false
-		if batch := d.batch(f.data); !d.failed {
-			e.Batches = append(e.Batches, batch)
+		var batch []byte
+		if batch, data = d.cutBytes(data[1:]); !d.failed {
+			d.encoded = append(d.encoded, batch)
 		}
 	}
-	return e
+	return &d.entry, func(yield func([]*Batch) bool) {
+		for rest := d.encoded; len(rest) > 0; {
+			d.Reset()
+			d.part = d.part[:0]
+			for n := 0; n < commands && len(rest) > 0; rest = rest[1:] {
+				d.failed = false
+				if batch := d.lendBatch(rest[0]); !d.failed {
+					d.part, n = append(d.part, batch), n+len(batch.Commands)
+				}
+			}
+			if !yield(d.part) {
+				return
+			}
+		}
+	}
 }
 
-// Item decodes an item of a feed. It returns nil if that is damaged.
+// InOnePart returns an entry's own batches.
+func (e *Entry) InOnePart() Parts { return func(yield func([]*Batch) bool) { yield(e.Batches) } }
+
+// Item decodes an item of a feed, and lends it until Reset. It returns nil if that is damaged.
 func (d *Decoder) Item(data []byte) *Item {
 	d.failed = false
-	if item := d.item(data); !d.failed {
+	if item := d.lendItem(data); !d.failed {
 		return item
 	}
 	return nil
 }
 
-// The wire types, which are the low bits of a field's tag.
-const (
-	varint    = uint64(protowire.VarintType)
-	fixed64   = uint64(protowire.Fixed64Type)
-	delimited = uint64(protowire.BytesType)
-	fixed32   = uint64(protowire.Fixed32Type)
-)
+// Each cut method returns the value that b starts with, and the rest of b. After a failure there is no rest.
 
-// field steps through the fields of an encoded message.
-type field struct {
-	decoder   *Decoder
-	message   []byte
-	from, end int // of the present field in the message
-	tag       uint64
-	number    uint64 // the value, unless that is delimited
-	data      []byte
-}
-
-func (d *Decoder) fields(message []byte) field { return field{decoder: d, message: message} }
-
-func (f *field) next() bool {
-	b, at := f.message, f.end
-	if at >= len(b) {
-		return false
-	}
-	f.from = at
-	f.tag, at = uvarintAt(b, at)
-	switch kind := f.tag & 7; {
-	case kind == varint:
-		f.number, at = uvarintAt(b, at)
-	case kind == delimited:
-		f.number, at = uvarintAt(b, at)
-		if at > len(b) || f.number > uint64(len(b)-at) {
-			return f.fail()
-		}
-		end := at + int(f.number)
-		f.data, at = b[at:end:end], end
-	case kind == fixed64 && at+8 <= len(b):
-		f.number, at = binary.LittleEndian.Uint64(b[at:]), at+8
-	case kind == fixed32 && at+4 <= len(b):
-		f.number, at = uint64(binary.LittleEndian.Uint32(b[at:])), at+4
-	default:
-		return f.fail()
-	}
-	f.end = at
-	return at <= len(b) || f.fail()
-}
-
-// uvarintAt returns an end beyond b if there is no number.
-func uvarintAt(b []byte, at int) (n uint64, end int) {
-	for shift := 0; at < len(b) && shift < 64; shift += 7 {
-		n |= uint64(b[at]&0x7f) << (shift & 63)
-		at++
-		if b[at-1] < 0x80 {
-			return n, at
+func (d *Decoder) cutVarint(b []byte) (n uint64, rest []byte) {
+	for i, c := range b[:min(len(b), binary.MaxVarintLen64)] {
+		n |= uint64(c&0x7f) << (7 * uint(i) & 63)
+		if c < 0x80 {
+			return n, b[i+1:]
 		}
 	}
-	return 0, len(b) + 1
+	return 0, d.fail()
 }
 
-func (f *field) fail() bool {
-	f.decoder.failed = true
-	return false
-}
-
-// leaveTo has the generated code merge the present field into a message.
-func (f *field) leaveTo(m interface{ UnmarshalVT([]byte) error }) {
-	if m.UnmarshalVT(f.message[f.from:f.end]) != nil {
-		f.fail()
+func (d *Decoder) cutBytes(b []byte) (value, rest []byte) {
+	if len(b) > 0 && b[0] < 0x80 && int(b[0]) < len(b) {
+		end := 1 + int(b[0])
+		return b[1:end:end], b[end:]
 	}
+	n, b := d.cutVarint(b)
+	if n > uint64(len(b)) {
+		return nil, d.fail()
+	}
+	return b[:n:n], b[n:]
 }
 
-func (f *field) string() string { return unsafe.String(unsafe.SliceData(f.data), len(f.data)) }
-
-func (f *field) bool() bool { return f.number != 0 }
-
-func (f *field) signed() int64 { return protowire.DecodeZigZag(f.number) }
-
-// optional returns the value of an optional sint64, kept in room.
-func (f *field) optional(room *int64) *int64 {
-	*room = f.signed()
-	return room
+func (d *Decoder) cutFixed32(b []byte) (n uint32, rest []byte) {
+	if len(b) < 4 {
+		return 0, d.fail()
+	}
+	return binary.LittleEndian.Uint32(b), b[4:]
 }
 
-func (f *field) appendPacked(list []uint64) []uint64 {
-	at := 0
-	for at < len(f.data) {
+func (d *Decoder) cutFixed64(b []byte) (n uint64, rest []byte) {
+	if len(b) < 8 {
+		return 0, d.fail()
+	}
+	return binary.LittleEndian.Uint64(b), b[8:]
+}
+
+func (d *Decoder) fail() (rest []byte) {
+	d.failed = true
+	return nil
+}
+
+// leaveField has vtprotobuf merge the field that b starts with into a message.
+func (d *Decoder) leaveField(m interface{ UnmarshalVT([]byte) error }, b []byte) (rest []byte) {
+	_, kind, size := protowire.ConsumeField(b)
+	if size < 0 || kind == protowire.StartGroupType || m.UnmarshalVT(b[:size]) != nil {
+		return d.fail()
+	}
+	return b[size:]
+}
+
+func (d *Decoder) unpack(list []uint64, b []byte) []uint64 {
+	for len(b) > 0 {
 		var n uint64
-		n, at = uvarintAt(f.data, at)
+		n, b = d.cutVarint(b)
 		list = append(list, n)
-	}
-	if at > len(f.data) {
-		f.fail()
 	}
 	return list
 }
+
+func signed(n uint64) int64 { return protowire.DecodeZigZag(n) }
+
+func asString(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
+
+func asBytes(s string) []byte { return unsafe.Slice(unsafe.StringData(s), len(s)) }

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"testing"
 
@@ -61,7 +62,7 @@ func TestADecoderAgreesWithTheGeneratedCode(t *testing.T) {
 		fill(random, item.ProtoReflect(), 3)
 		encodedEntry, _ := entry.MarshalVT()
 		encodedItem, _ := item.MarshalVT()
-		if got := decoder.Entry(encodedEntry); !proto.Equal(got, entry) {
+		if got := Whole(decoder.EntryInParts(encodedEntry, 1+random.IntN(4))); !proto.Equal(got, entry) {
 			t.Fatalf("got\n%v\nwant\n%v", got, entry)
 		}
 		if got := decoder.Item(encodedItem); !proto.Equal(got, item) {
@@ -82,8 +83,44 @@ func FuzzDecoder(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var decoder Decoder
 		decoder.Item(data)
-		for _, batch := range decoder.Entry(data).Batches {
-			Copy(batch) // as a command that must wait is
-		}
+		Whole(decoder.EntryInParts(data, 2)) // which copies, as a command that must wait is copied
 	})
+}
+
+// thin clears most fields, so that many a message is left with none but the usual ones.
+func thin(random *rand.Rand, m protoreflect.Message, keptOneIn int) {
+	m.Range(func(f protoreflect.FieldDescriptor, v protoreflect.Value) bool {
+		switch {
+		case random.IntN(keptOneIn) != 0 && (m.Descriptor().Fields().Len() > 10 || f.Number() > 10):
+			m.Clear(f)
+		case f.Message() != nil && f.IsList():
+			for i := range v.List().Len() {
+				thin(random, v.List().Get(i).Message(), keptOneIn)
+			}
+		case f.Message() != nil:
+			thin(random, v.Message(), keptOneIn)
+		case f.Kind() == protoreflect.BytesKind && !f.IsList():
+			m.Set(f, protoreflect.ValueOf(bytes.Repeat(v.Bytes(), 1<<random.IntN(12))))
+		}
+		return true
+	})
+}
+
+func TestAppendAgreesWithTheGeneratedCode(t *testing.T) {
+	type message interface {
+		proto.Message
+		MarshalVT() ([]byte, error)
+		Append([]byte) []byte
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 1000 {
+		for _, m := range []message{&Reply{}, &Lookup{}, &Base{}, &PendingCall{}, &Job{}, &Item{}, &Effect{}, &Links{}, &Write{}} {
+			fill(random, m.ProtoReflect(), 2)
+			thin(random, m.ProtoReflect(), 1+random.IntN(40))
+			want, _ := m.MarshalVT()
+			if got := m.Append([]byte("x")); string(got) != "x"+string(want) {
+				t.Fatalf("%v: got\n%x\nwant\n%x", m, got[1:], want)
+			}
+		}
+	}
 }

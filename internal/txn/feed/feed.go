@@ -68,15 +68,7 @@ func (c *Channels) Open(peer uint32) *Channel {
 func (c *Channel) key(number uint64) uint64 { return c.peer<<48 | number }
 
 // Send appends a copy of an item. It never refuses: a lease could not expire if a full feed could stop an item.
-func (c *Channel) Send(item *wire.Item) {
-	size := item.SizeVT()
-	c.open = slices.Grow(binary.AppendUvarint(c.open, uint64(size)), size)
-	start := len(c.open)
-	c.open = c.open[:start+size]
-	if _, err := item.MarshalToSizedBufferVT(c.open[start:]); err != nil {
-		panic(err)
-	}
-}
+func (c *Channel) Send(item *wire.Item) { c.open = item.AppendDelimited(c.open) }
 
 // Flush turns what has been sent into chunks. Call it at the end of each entry of the log.
 //

@@ -62,24 +62,35 @@ func Load(store table.Store) *Machine {
 // owedSpans is about all homes, since a workflow's writes need not be in the home of its outcome.
 func (m *Machine) owedSpans() outbox.Spans { return m.state.OwedSpans }
 
-// Apply takes the next entry of the home's log, and keeps parts of it. A reply is valid only while reply runs, which may be nil.
+// Apply takes the next entry of the home's log. A reply is valid only while reply runs, which may be nil.
 func (m *Machine) Apply(e *wire.Entry, reply func(gateway uint64, r *wire.Reply)) {
+	m.ApplyInParts(e, e.InOnePart(), reply)
+}
+
+// ApplyInParts is Apply for an entry that a wire.Decoder lends.
+func (m *Machine) ApplyInParts(e *wire.Entry, parts wire.Parts, reply func(gateway uint64, r *wire.Reply)) {
 	m.states.Edit(0)
 	m.wallMs, m.reply = e.WallMs, reply
 	m.state.ClockUs += max(0, e.ElapsedUs)
 	m.noteEntry(e.Leadership)
-	for _, batch := range e.Batches {
+	for batches := range parts {
+		m.applyBatches(batches)
+	}
+	m.passTime()
+	m.orderer.Flush(m.state.Leadership, 0)
+}
+
+func (m *Machine) applyBatches(batches []*wire.Batch) {
+	for _, batch := range batches {
 		for _, command := range batch.Commands {
 			r := m.execute(batch.Gateway, command)
-			if reply != nil {
+			if m.reply != nil {
 				r.Id = command.Id
-				reply(batch.Gateway, m.marked(r))
+				m.reply(batch.Gateway, m.marked(r))
 			}
 			m.outbox.Dispatch()
 		}
 	}
-	m.passTime()
-	m.orderer.Flush(m.state.Leadership, 0)
 }
 
 func (m *Machine) execute(gateway uint64, command *wire.Command) *wire.Reply {

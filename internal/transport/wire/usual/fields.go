@@ -1,0 +1,41 @@
+package main
+
+// lent has the fields that a Decoder lends, by message. Any other is left to vtprotobuf, which copies it.
+//
+// Before you add a string, bytes, a list or an optional number here, see that nothing keeps it past its command.
+var lent = map[string]string{
+	"Batch":   "gateway commands",
+	"Command": "id attempt lookup log_call report seal chunks",
+	"Attempt": "workflow attempt incarnation lease deadline_us digest grant detailed",
+	"Lookup":  "position homes",
+	"LogCall": "pending_call informed",
+	"PendingCall": "name service payload resources account delta tool commutes floor ceiling shares_with_opposites " +
+		"configuration_version origin fresh_for_ms describes_trace",
+	"Report":     "effect grant result home leadership window",
+	"Result":     "kind value balance version status",
+	"Seal":       "number configuration_version records opaque_reads pending_calls held result budget_ms tools lists_dropped",
+	"Access":     "base ops account service decided refusable",
+	"Base":       "resource state value version position",
+	"Op":         "kind field value delta min max refused",
+	"OpaqueRead": "resources since",
+	"Held":       "service payload resources ordered ordering_key chained referenced referenced_paths index refusable irreversible",
+	"Chunks":     "home group chunks",
+	"Chunk":      "number leadership previous_leadership position items",
+	"Item":       "kind effect ancestor after awaited result workflow outcome",
+	"Effect":     "id leadership detailed configuration_version workflow service payload writes links",
+	"Links":      "ordering_keys index referenced batched gateway resources refusable irreversible home tally",
+	"Write":      "resource version value",
+}
+
+// appended has the fields that Append encodes itself. A message with any other is left to vtprotobuf as a whole.
+var appended = map[string]string{
+	"Reply":       "id outcome position clock_us bases pending_calls jobs seen_leadership seen_position lookup",
+	"Lookup":      "position homes group",
+	"Base":        "resource state value version position deferred",
+	"PendingCall": "name effect origin",
+	"Job":         "grant effects home",
+	"Item":        "kind effect ancestor after awaited result workflow outcome",
+	"Effect":      "id leadership configuration_version workflow service payload writes references first_wall_ms grants links record pending_call",
+	"Links":       "ordering_keys index referenced referenced_paths batched gateway resources exact_resources irreversible home tally",
+	"Write":       "resource version value",
+}
