@@ -69,6 +69,7 @@ type scratch struct {
 	confirmed     wire.Confirmed
 	commands      []sentCommand
 	rows          []*resources.Row
+	reported      []*wire.Effect
 	waits         wire.Arena[wire.Wait]
 	yields        int // see makeWay
 

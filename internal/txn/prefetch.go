@@ -22,7 +22,7 @@ func (m *Machine) expectCommands(commands []sentCommand) {
 	for _, c := range commands {
 		m.expectCommand(c.command)
 	}
-	m.attempts.FetchExpected()
+	m.attempts.FetchExpected(m.outbox.ExpectReport)
 	rows := m.resources.FetchExpected(m.scratch.rows[:0])
 	for _, c := range commands {
 		if c.command.Attempt != nil {
@@ -30,15 +30,18 @@ func (m *Machine) expectCommands(commands []sentCommand) {
 		}
 	}
 	m.dispatch.FetchExpected()
+	m.outbox.FetchExpected()
 	m.attempts.FetchRelated()
 	for _, r := range rows {
 		m.accounts.Prefetch(r)
 	}
 	m.scratch.rows = m.attempts.FetchLocked(rows[:0])
+	m.scratch.reported = m.outbox.FetchRelated(m.scratch.reported[:0])
 	for _, r := range m.scratch.rows {
 		m.resources.ExpectRow(r)
 		m.accounts.Prefetch(r)
 	}
+	m.expectFinished(m.scratch.reported)
 }
 
 func (m *Machine) expectCommand(command *wire.Command) {
@@ -79,7 +82,7 @@ func (m *Machine) expectSeal(seal *wire.Seal) {
 func (m *Machine) expectWorkflow(workflow string) {
 	hash := table.HashName(workflow)
 	m.attempts.Expect(hash)
-	m.dispatch.ExpectOutcome(hash)
+	m.dispatch.ExpectOutcome(workflow, hash)
 }
 
 func (m *Machine) expectResources(names []string) {
@@ -98,8 +101,16 @@ func (m *Machine) expectEffectOn(names []string) {
 
 // ExpectReturns implements dispatch.Owner.
 func (m owner) ExpectReturns(items []*wire.Item) {
+	m.scratch.reported = m.scratch.reported[:0]
 	for _, item := range items {
-		links := item.Effect.GetLinks()
+		m.scratch.reported = append(m.scratch.reported, item.Effect)
+	}
+	m.expectFinished(m.scratch.reported)
+}
+
+func (m *Machine) expectFinished(effects []*wire.Effect) {
+	for _, e := range effects {
+		links := e.GetLinks()
 		m.expectResources(links.GetResources())
 		for _, key := range links.GetOrderingKeys() {
 			m.dispatch.ExpectKey("", key)
@@ -128,5 +139,6 @@ func (m *Machine) ExpectQueries(queries []*wire.Query) {
 		}
 	}
 	m.scratch.rows = m.resources.FetchExpected(m.scratch.rows[:0])
-	m.attempts.FetchExpected()
+	m.attempts.FetchExpected(nil)
+	m.dispatch.FetchExpected()
 }

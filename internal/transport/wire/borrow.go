@@ -56,15 +56,34 @@ func Copy[T any, M interface {
 // It names no field, so that a new one cannot be forgotten.
 func Overwrite[T any](m, other *T) { *m = *other }
 
-// Detach gives an effect its own copies of the strings and bytes that it may have borrowed, in one allocation.
-func (e *Effect) Detach() {
+// EffectRoom is memory for the lists of an ordinary effect.
+type EffectRoom struct {
+	names  [3]string
+	writes [1]*Write
+	write  Write
+}
+
+// Lend gives the room to a new effect, which has its links, to be filled in.
+func (room *EffectRoom) Lend(e *Effect) {
+	e.Writes, e.Links.OrderingKeys, e.Links.Resources = room.writes[:0], room.names[0:0:1], room.names[1:1:2]
+}
+
+// Detach gives an effect its own copies of the strings and bytes that it may have borrowed.
+func (e *Effect) Detach() { e.DetachInto(new(EffectRoom)) }
+
+// DetachInto is Detach in one allocation, for an effect that lasts no longer than a room. It may be using that already.
+func (e *Effect) DetachInto(room *EffectRoom) {
 	links := e.Links
 	size := len(e.Workflow) + len(e.Payload) + len(e.Record)
 	lists := [...]*[]string{&links.OrderingKeys, &links.Resources, &links.ExactResources, &links.ReferencedPaths}
-	names := make([]string, 0, len(links.OrderingKeys)+len(links.Resources)+len(links.ExactResources)+len(links.ReferencedPaths))
+	gathered := make([]string, 0, 8)
 	for _, list := range lists {
-		names = append(names, *list...)
-		*list = names[len(names)-len(*list) : len(names) : len(names)]
+		gathered = append(gathered, *list...)
+	}
+	names := append(room.names[:0], gathered...)
+	rest := names
+	for _, list := range lists {
+		*list, rest = rest[:len(*list):len(*list)], rest[len(*list):]
 	}
 	for _, name := range names {
 		size += len(name)
@@ -78,10 +97,14 @@ func (e *Effect) Detach() {
 	for i, name := range names {
 		names[i] = own.string(name)
 	}
-	writes := e.Writes
-	e.Writes = nil
-	for _, w := range writes {
-		e.Writes = append(e.Writes, &Write{Resource: own.string(w.Resource), Version: w.Version, Value: own.bytes(w.Value)})
+	e.Writes = append(room.writes[:0], e.Writes...)
+	for i, w := range e.Writes {
+		kept := &room.write
+		if len(e.Writes) > 1 {
+			kept = new(Write)
+		}
+		kept.Resource, kept.Version, kept.Value = own.string(w.Resource), w.Version, own.bytes(w.Value)
+		e.Writes[i] = kept
 	}
 }
 

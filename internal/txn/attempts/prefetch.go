@@ -8,9 +8,10 @@ import (
 
 // expected is the attempts and calls that are about to be used. They are only guesses.
 type expected struct {
-	workflows, effects []table.Hash
-	attempts           []*Attempt
-	calls              []*Call
+	workflows []table.Hash
+	effects   []uint64
+	attempts  []*Attempt
+	calls     []*Call
 }
 
 // Expect starts to load the attempts of a workflow id that is about to be used, given its hash. It changes nothing.
@@ -22,13 +23,12 @@ func (a *Table) Expect(workflow table.Hash) {
 
 // ExpectAnswer is Expect for the call with an effect id.
 func (a *Table) ExpectAnswer(effect uint64) {
-	hash := table.HashPosition(effect)
-	a.firstSends.Prefetch(hash)
-	a.expected.effects = append(a.expected.effects, hash)
+	a.firstSends.Prefetch(table.HashPosition(effect))
+	a.expected.effects = append(a.expected.effects, effect)
 }
 
-// FetchExpected starts to load the attempts and the calls themselves.
-func (a *Table) FetchExpected() {
+// FetchExpected starts to load the attempts and the calls themselves. It passes on the effect ids that are no call's first send.
+func (a *Table) FetchExpected(other func(effect uint64)) {
 	x := &a.expected
 	x.attempts, x.calls = x.attempts[:0], x.calls[:0]
 	for _, hash := range x.workflows {
@@ -37,10 +37,12 @@ func (a *Table) FetchExpected() {
 			prefetch.Of(x.attempts[len(x.attempts)-1])
 		}
 	}
-	for _, hash := range x.effects {
-		if number := a.firstSends.Likely(hash); number != 0 {
+	for _, effect := range x.effects {
+		if number := a.firstSends.Likely(table.HashPosition(effect)); number != 0 {
 			x.calls = append(x.calls, a.calls.At(number))
 			x.calls[len(x.calls)-1].prefetch()
+		} else {
+			other(effect)
 		}
 	}
 	x.workflows, x.effects = x.workflows[:0], x.effects[:0]

@@ -5,9 +5,14 @@ import (
 	"sluice/internal/txn/table"
 )
 
-// ExpectOutcome starts to load what is needed to find or remember the outcome of a workflow id, given its hash.
+// ExpectOutcome starts to load what is needed to find or remember the outcome of a workflow id, which has that hash.
 // Like the others here, it changes nothing.
-func (d *Dispatcher) ExpectOutcome(workflow table.Hash) { d.recent.Prefetch(workflow) }
+func (d *Dispatcher) ExpectOutcome(workflow string, hash table.Hash) {
+	d.recent.Prefetch(hash)
+	if d.builtInHasOutcomes() {
+		d.outcomes.Expect(workflow)
+	}
+}
 
 // ExpectKey starts to load an ordering key, given in two parts. Call it for many, and then FetchExpected.
 func (d *Dispatcher) ExpectKey(prefix, rest string) {
@@ -16,8 +21,9 @@ func (d *Dispatcher) ExpectKey(prefix, rest string) {
 	d.expectedKeys = append(d.expectedKeys, hash)
 }
 
-// FetchExpected follows ExpectKey.
+// FetchExpected follows ExpectOutcome and ExpectKey.
 func (d *Dispatcher) FetchExpected() {
+	d.outcomes.FetchExpected()
 	for _, hash := range d.expectedKeys {
 		if number := d.keys.byName.Likely(hash); number != 0 {
 			prefetch.Of(d.keys.young.At(number))

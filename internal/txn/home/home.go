@@ -31,8 +31,9 @@ type Machine struct {
 	outbox   *outbox.Outbox
 	outcomes *outcome.Store
 
-	wallMs int64
-	reply  func(gateway uint64, r *wire.Reply)
+	wallMs   int64
+	reported []*wire.Effect
+	reply    func(gateway uint64, r *wire.Reply)
 
 	// A reply is large and is not kept, so the common ones are built in these.
 	pushed, spare wire.Reply
@@ -77,10 +78,12 @@ func (m *Machine) ApplyInParts(e *wire.Entry, parts wire.Parts, reply func(gatew
 		m.applyBatches(batches)
 	}
 	m.passTime()
+	m.Set.EndEntry()
 	m.orderer.Flush(m.state.Leadership, 0)
 }
 
 func (m *Machine) applyBatches(batches []*wire.Batch) {
+	m.expectReports(batches)
 	for _, batch := range batches {
 		for _, command := range batch.Commands {
 			r := m.execute(batch.Gateway, command)
@@ -91,6 +94,19 @@ func (m *Machine) applyBatches(batches []*wire.Batch) {
 			m.outbox.Dispatch()
 		}
 	}
+}
+
+// expectReports changes nothing. It has the rows of several commands come from memory together.
+func (m *Machine) expectReports(batches []*wire.Batch) {
+	for _, batch := range batches {
+		for _, command := range batch.Commands {
+			if report := command.GetReport(); report != nil {
+				m.outbox.ExpectReport(report.Effect)
+			}
+		}
+	}
+	m.outbox.FetchExpected()
+	m.reported = m.outbox.FetchRelated(m.reported[:0])
 }
 
 func (m *Machine) execute(gateway uint64, command *wire.Command) *wire.Reply {
@@ -167,6 +183,12 @@ func (m *Machine) diverged() *wire.Reply {
 }
 
 func (m *Machine) takeAll(items []*wire.Item) {
+	for _, item := range items {
+		if item.Kind == wire.Item_OUTCOME {
+			m.outcomes.Expect(item.Workflow)
+		}
+	}
+	m.outcomes.FetchExpected()
 	for _, item := range items {
 		m.take(item)
 	}

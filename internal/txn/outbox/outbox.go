@@ -63,20 +63,21 @@ type Outbox struct {
 	hosts   hosts
 	renewals
 
-	given wire.Job // the job last given out, whose memory the next one uses
+	expected []uint64 // see prefetch.go
+	given    wire.Job // the job last given out, whose memory the next one uses
 }
 
 // Load opens the outbox's tables, whose prefixes are capital letters, 7 and 8.
 func Load(set *table.Set, owner Owner) *Outbox {
 	o := &Outbox{
 		owner:     owner,
-		effects:   table.Spilling[uint64, effect](set, 'E', LeastKept),
+		effects:   table.Spilling[uint64, effect](set, 'E', LeastKept).Recycle(),
 		queues:    table.Spilling[string, wire.Pointer](set, 'Q', LeastKept),
 		parked:    loadList(set, 'P'),
 		overdue:   loadList(set, 'O'),
 		tracing:   loadList(set, 'T'),
 		services:  table.Resident[string, service](set, 'S'),
-		jobs:      table.Resident[uint64, wire.JobRow](set, 'J'),
+		jobs:      table.Resident[uint64, wire.JobRow](set, 'J').Recycle(),
 		relays:    table.Resident[uint64, wire.RelayRow](set, 'C'),
 		postponed: loadSchedule(set, 'W'),
 		line:      loadSchedule(set, '7'),
@@ -102,9 +103,11 @@ type service struct {
 }
 
 // effect is a row with room for its links, since the two are always used together.
+// It is wiped at the end of the entry in which it leaves the outbox, and so are its lists.
 type effect struct {
 	wire.Effect
 	links wire.Links
+	room  wire.EffectRoom
 }
 
 func (e *effect) message() *wire.Effect {
@@ -119,7 +122,11 @@ func (o *Outbox) get(id uint64) *wire.Effect { return o.effects.Get(id).message(
 func (o *Outbox) edit(id uint64) *wire.Effect { return o.effects.Edit(id).message() }
 
 // New starts an effect, which the caller fills in. Then it calls Add or Park, which copy its strings and its payload.
-func (o *Outbox) New(id uint64, service string) *wire.Effect { return &o.insert(id, service).Effect }
+func (o *Outbox) New(id uint64, service string) *wire.Effect {
+	e := o.insert(id, service)
+	e.room.Lend(&e.Effect)
+	return &e.Effect
+}
 
 func (o *Outbox) insert(id uint64, service string) *effect {
 	s := o.service(service)
@@ -147,7 +154,7 @@ func (e *effect) overwrite(other *wire.Effect, s *service) {
 // of which may have been delivered. It inherits the references of ancestor, if that
 // is not 0, and follows it too.
 func (o *Outbox) Add(e *wire.Effect, ancestor uint64, after ...uint64) {
-	e.Detach()
+	e.DetachInto(&o.effects.Get(e.Id).room)
 	o.earn(o.service(e.Service))
 	o.startHold(e)
 	if first := o.follow(e, ancestor); first != nil {

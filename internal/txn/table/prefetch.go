@@ -46,10 +46,23 @@ func (p *Pages) PrefetchValue(h Hash) {
 	}
 }
 
-// Prefetch starts the first trip of a Get.
-func (t *Table[K, T, R]) Prefetch(key K) {
-	if t.slots.len > 0 {
-		prefetch.Of(t.slots.chain(t.slots.hash(key)))
+// Prefetch starts the first trip of a Get. It returns a hash that is good only for PrefetchSlot.
+func (t *Table[K, T, R]) Prefetch(key K) Hash {
+	if t.slots.len == 0 {
+		return 0
+	}
+	hash := t.slots.hash(key)
+	prefetch.Of(t.slots.chain(hash))
+	return Hash(hash)
+}
+
+// PrefetchSlot is PrefetchRow for a key that is unlikely to have a row.
+func (t *Table[K, T, R]) PrefetchSlot(hash Hash) {
+	if t.slots.len == 0 {
+		return
+	}
+	if s := *t.slots.chain(uint32(hash)); s != nil {
+		prefetch.Of(s)
 	}
 }
 
@@ -61,4 +74,12 @@ func (t *Table[K, T, R]) PrefetchRow(key K) {
 	if s := *t.slots.chain(t.slots.hash(key)); s != nil {
 		prefetch.Behind[T](s)
 	}
+}
+
+// InMemory is Get for a caller that only prefetches: it neither reads the store nor remembers a gap.
+func (t *Table[K, T, R]) InMemory(key K) R {
+	if s := t.slots.find(key); s != nil {
+		return s.row
+	}
+	return nil
 }

@@ -32,3 +32,16 @@ func (r *Room) String(s string) string {
 	*r = (*r)[copy(*r, s):]
 	return kept
 }
+
+// Joiner puts names together without allocating. Its zero value is ready.
+type Joiner []byte
+
+// Join returns a name that is valid until the next call.
+func (j *Joiner) Join(parts ...string) string {
+	b := (*j)[:0]
+	for _, part := range parts {
+		b = append(b, part...)
+	}
+	*j = b
+	return unsafe.String(unsafe.SliceData(b), len(b))
+}

@@ -52,6 +52,7 @@ type Set struct {
 	key, value []byte
 	slabs      []*slabPages
 	sorted     []*Sorted
+	recyclers  []func()
 }
 
 type saver interface {
@@ -114,10 +115,13 @@ func (s *Set) StepCheckpoint(rows int) (done bool) {
 	return len(s.saved) == 0 && len(s.saving) == 0
 }
 
-// EndEntry frees the rows that have been removed from slabs. Call it after each entry of the log.
+// EndEntry frees the rows that have been removed from slabs, and from tables that recycle. Call it after each entry of the log.
 func (s *Set) EndEntry() {
 	for _, slab := range s.slabs {
 		slab.rows.reclaim()
+	}
+	for _, recycle := range s.recyclers {
+		recycle()
 	}
 }
 
@@ -149,6 +153,9 @@ type Table[K Key, T any, R Row[T]] struct {
 	large  int // unless 0, the size above which a row spills however few there are
 	cold   int // at least as many as the rows that are only in the store
 	gaps   int // how many slots it may have and still add one for a key with no row
+
+	recycles      bool
+	deleted, free []*slot[K, T, R] // in this entry, and in earlier ones
 }
 
 type slot[K Key, T any, R Row[T]] struct {
@@ -196,6 +203,23 @@ func Spilling[K Key, T any, R Row[T]](set *Set, prefix byte, keep int) *Table[K,
 			set.put(key, binary.BigEndian.AppendUint64(nil, uint64(t.len)))
 		}
 		stored = t.len
+	})
+	return t
+}
+
+// maxFree is how many deleted rows a table keeps for use again.
+const maxFree = 1024
+
+// Recycle has the table wipe a deleted row at Set.EndEntry, and give its memory to a later one.
+// That memory is still in the processor's cache, where new memory is not.
+func (t *Table[K, T, R]) Recycle() *Table[K, T, R] {
+	t.recycles = true
+	t.set.recyclers = append(t.set.recyclers, func() {
+		for _, s := range t.deleted {
+			var empty T
+			*s.row = empty
+		}
+		t.free, t.deleted = append(t.free, t.deleted...), slices.Delete(t.deleted, 0, len(t.deleted))
 	})
 	return t
 }
@@ -251,6 +275,15 @@ func (t *Table[K, T, R]) Insert(key K) R {
 		s.row = new(T)
 		return s.row
 	}
+	if last := len(t.free) - 1; last >= 0 {
+		// The set's lists may still have the slot. They pass over it, as over any that has changed since they were made.
+		s := t.free[last]
+		t.free[last], t.free = nil, t.free[:last]
+		*s = slot[K, T, R]{table: t, key: cloneKey(key), row: s.row}
+		t.slots.add(s)
+		s.touch()
+		return s.row
+	}
 	var both struct { // side by side, so that reaching the row is one trip to memory
 		slot[K, T, R]
 		room T
@@ -272,6 +305,9 @@ func (t *Table[K, T, R]) Delete(key K) {
 	s.touch()
 	s.drop()
 	t.len--
+	if t.recycles && s.row != nil && len(t.deleted)+len(t.free) < maxFree {
+		t.deleted = append(t.deleted, s)
+	}
 	if !s.everStored {
 		t.set.unlist(int(s.place))
 		return

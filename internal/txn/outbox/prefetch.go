@@ -1,0 +1,45 @@
+package outbox
+
+import (
+	"unsafe"
+
+	"sluice/internal/gotune/prefetch"
+	"sluice/internal/transport/wire"
+)
+
+// ExpectReport starts to load an effect and its job. It changes nothing.
+// Call it for many, and then the two Fetch methods in their order, with other work in between.
+func (o *Outbox) ExpectReport(effect uint64) {
+	o.effects.Prefetch(effect)
+	o.jobs.Prefetch(effect)
+	o.expected = append(o.expected, effect)
+}
+
+// FetchExpected starts to load the rows themselves.
+func (o *Outbox) FetchExpected() {
+	for _, id := range o.expected {
+		o.effects.PrefetchRow(id)
+		o.jobs.PrefetchRow(id)
+	}
+}
+
+// FetchRelated starts to load those effects' names and followers, and appends the effects to a list.
+func (o *Outbox) FetchRelated(effects []*wire.Effect) []*wire.Effect {
+	for _, id := range o.expected {
+		e := o.effects.InMemory(id)
+		if e == nil {
+			continue
+		}
+		effects = append(effects, &e.Effect)
+		for _, names := range [...][]string{e.Links.OrderingKeys, e.Links.Resources} {
+			if len(names) > 0 {
+				prefetch.Of(unsafe.StringData(names[0]))
+			}
+		}
+		if e.Links.Successor != 0 {
+			o.effects.PrefetchRow(e.Links.Successor)
+		}
+	}
+	o.expected = o.expected[:0]
+	return effects
+}
