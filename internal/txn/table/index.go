@@ -6,46 +6,47 @@ import (
 	"math/bits"
 )
 
-const (
-	chainsPerSlot = 4 // so that a lookup seldom visits another key's slot
-	chainsPerPage = 256
-)
+// An index that reaches shardFrom slots is split into so many shards. Each then grows alone, so no growth takes long.
+const shardFrom, indexShards = 1 << 15, 64
 
-// index finds a table's slots by key. It is a hash table whose chains run through
-// the slots themselves, which takes half the trips to memory that a Go map does
-// (journal/state-machine-cost.md). It grows a chain at a time, by linear hashing,
-// so it never pauses. As with a map, its order is different in every instance.
+// index finds a table's slots by key. It is open-addressed and keeps the hashes, so a lookup is one trip to memory
+// and visits no other key's slot. As with a map, its order is different in every instance.
 type index[K Key, T any, R Row[T]] struct {
-	pages  []*[chainsPerPage]*slot[K, T, R]
+	shards []shard[K, T, R]
 	last   *slot[K, T, R] // that was found. Most lookups are for that one again
-	chains uint32
 	len    int
 	seed   maphash.Seed
-	offset uint32 // does for numbers what seed does for strings
+	salt   uint64 // does for numbers what seed does for strings
+}
+
+type shard[K Key, T any, R Row[T]] struct {
+	entries []entry[K, T, R] // at most half are in use
+	len     int
+}
+
+type entry[K Key, T any, R Row[T]] struct {
+	hash Hash
+	slot *slot[K, T, R] // nil if the entry is free
 }
 
 func newIndex[K Key, T any, R Row[T]]() index[K, T, R] {
 	x := index[K, T, R]{seed: maphash.MakeSeed()}
-	x.offset = uint32(maphash.Comparable(x.seed, 0))
+	x.salt = maphash.Comparable(x.seed, 0)
+	x.reshard(1)
 	return x
 }
 
-// hash keeps numbers in order: they are mostly positions, so new rows' chains are close together.
-func (x *index[K, T, R]) hash(key K) uint32 {
+// hash keeps a few numbers in a row side by side. They are mostly positions, so one commit's rows share a trip to memory.
+func (x *index[K, T, R]) hash(key K) Hash {
 	if n, ok := any(&key).(*uint64); ok {
-		return uint32(*n) + x.offset
+		high, low := bits.Mul64(*n>>2^x.salt, 0x9e3779b97f4a7c15)
+		return Hash((high^low)&^3 | (*n^x.salt)&3)
 	}
-	return uint32(maphash.String(x.seed, *any(&key).(*string)))
+	return Hash(maphash.String(x.seed, *any(&key).(*string)))
 }
 
-// chain returns the head of the chain that has the most low bits in common with hash.
-func (x *index[K, T, R]) chain(hash uint32) **slot[K, T, R] {
-	mask := uint32(1)<<bits.Len32(x.chains) - 1
-	if hash&mask >= x.chains {
-		mask >>= 1
-	}
-	i := hash & mask
-	return &x.pages[i/chainsPerPage][i%chainsPerPage]
+func (x *index[K, T, R]) shard(h Hash) *shard[K, T, R] {
+	return &x.shards[int(h>>40)&(len(x.shards)-1)]
 }
 
 func (x *index[K, T, R]) find(key K) *slot[K, T, R] {
@@ -56,61 +57,94 @@ func (x *index[K, T, R]) find(key K) *slot[K, T, R] {
 		return x.last
 	}
 	hash := x.hash(key)
-	s := *x.chain(hash)
-	for s != nil && (s.hash != hash || s.key != key) {
-		s = s.next
+	entries := x.shard(hash).entries
+	mask := Hash(len(entries) - 1)
+	for i := hash & mask; entries[i].slot != nil; i = (i + 1) & mask {
+		if e := entries[i]; e.hash == hash && e.slot.key == key {
+			x.last = e.slot
+			return e.slot
+		}
 	}
-	if s != nil {
-		x.last = s
+	return nil
+}
+
+// likely returns the slot that a lookup will probably find, without reading it.
+func (x *index[K, T, R]) likely(hash Hash) *slot[K, T, R] {
+	entries := x.shard(hash).entries
+	mask := Hash(len(entries) - 1)
+	i := hash & mask
+	for entries[i].slot != nil && entries[i].hash != hash {
+		i = (i + 1) & mask
 	}
-	return s
+	return entries[i].slot
 }
 
 // add takes a slot whose key has none.
 func (x *index[K, T, R]) add(s *slot[K, T, R]) {
-	for x.len++; int(x.chains) < chainsPerSlot*x.len; {
-		x.split()
+	x.len++
+	if x.len == shardFrom && len(x.shards) == 1 {
+		x.reshard(indexShards)
 	}
-	s.hash = x.hash(s.key)
-	x.link(s)
+	s.hash, x.last = x.hash(s.key), s
+	x.shard(s.hash).add(entry[K, T, R]{s.hash, s})
 }
 
-func (x *index[K, T, R]) link(s *slot[K, T, R]) {
-	head := x.chain(s.hash)
-	s.next, *head = *head, s
+func (x *index[K, T, R]) reshard(shards int) {
+	old := x.shards
+	x.shards = make([]shard[K, T, R], shards)
+	for i := range x.shards {
+		x.shards[i].entries = make([]entry[K, T, R], 4)
+	}
+	for _, shard := range old {
+		for _, e := range shard.entries {
+			x.shard(e.hash).add(e)
+		}
+	}
 }
 
-// split adds a chain, and shares out the slots of the one that stood in for it.
-func (x *index[K, T, R]) split() {
-	if x.chains%chainsPerPage == 0 {
-		x.pages = append(x.pages, new([chainsPerPage]*slot[K, T, R]))
+// add ignores a free entry.
+func (s *shard[K, T, R]) add(e entry[K, T, R]) {
+	if e.slot == nil {
+		return
 	}
-	head := x.chain(x.chains)
-	s := *head
-	*head = nil
-	x.chains++
-	for s != nil {
-		next := s.next
-		x.link(s)
-		s = next
+	if old := s.entries; 2*s.len >= len(old) {
+		s.entries, s.len = make([]entry[K, T, R], 2*len(old)), 0
+		for _, e := range old {
+			s.add(e)
+		}
 	}
+	mask := Hash(len(s.entries) - 1)
+	i := e.hash & mask
+	for s.entries[i].slot != nil {
+		i = (i + 1) & mask
+	}
+	s.entries[i] = e
+	s.len++
 }
 
 func (x *index[K, T, R]) remove(s *slot[K, T, R]) {
-	link := x.chain(s.hash)
-	for *link != s {
-		link = &(*link).next
+	shard := x.shard(s.hash)
+	entries, mask := shard.entries, Hash(len(shard.entries)-1)
+	gap := s.hash & mask
+	for entries[gap].slot != s {
+		gap = (gap + 1) & mask
 	}
-	*link, s.next, x.last = s.next, nil, nil
+	for i := (gap + 1) & mask; entries[i].slot != nil; i = (i + 1) & mask { // as in Index.Remove
+		if (i-entries[i].hash)&mask >= (i-gap)&mask {
+			entries[gap], gap = entries[i], i
+		}
+	}
+	entries[gap], x.last = entry[K, T, R]{}, nil
+	shard.len--
 	x.len--
 }
 
 // all yields the slots, of which none may be added or removed meanwhile.
 func (x *index[K, T, R]) all() iter.Seq[*slot[K, T, R]] {
 	return func(yield func(*slot[K, T, R]) bool) {
-		for i := range x.chains {
-			for s := *x.chain(i); s != nil; s = s.next {
-				if !yield(s) {
+		for _, shard := range x.shards {
+			for _, e := range shard.entries {
+				if e.slot != nil && !yield(e.slot) {
 					return
 				}
 			}

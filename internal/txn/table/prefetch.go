@@ -48,31 +48,23 @@ func (p *Pages) PrefetchValue(h Hash) {
 
 // Prefetch starts the first trip of a Get. It returns a hash that is good only for PrefetchSlot.
 func (t *Table[K, T, R]) Prefetch(key K) Hash {
-	if t.slots.len == 0 {
-		return 0
-	}
 	hash := t.slots.hash(key)
-	prefetch.Of(t.slots.chain(hash))
-	return Hash(hash)
-}
-
-// PrefetchSlot is PrefetchRow for a key that is unlikely to have a row.
-func (t *Table[K, T, R]) PrefetchSlot(hash Hash) {
-	if t.slots.len == 0 {
-		return
-	}
-	if s := *t.slots.chain(uint32(hash)); s != nil {
-		prefetch.Of(s)
-	}
+	entries := t.slots.shard(hash).entries
+	prefetch.Of(&entries[int(hash)&(len(entries)-1)])
+	return hash
 }
 
 // PrefetchRow starts the second.
 func (t *Table[K, T, R]) PrefetchRow(key K) {
-	if t.slots.len == 0 {
-		return
-	}
-	if s := *t.slots.chain(t.slots.hash(key)); s != nil {
+	if s := t.slots.likely(t.slots.hash(key)); s != nil {
 		prefetch.Behind[T](s)
+	}
+}
+
+// PrefetchSlot is PrefetchRow for a key that is unlikely to have a row.
+func (t *Table[K, T, R]) PrefetchSlot(hash Hash) {
+	if s := t.slots.likely(hash); s != nil {
+		prefetch.Of(s)
 	}
 }
 

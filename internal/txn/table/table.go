@@ -161,10 +161,9 @@ type Table[K Key, T any, R Row[T]] struct {
 type slot[K Key, T any, R Row[T]] struct {
 	table      *Table[K, T, R]
 	key        K
-	next       *slot[K, T, R] // in its chain of the index
-	row        R              // nil once deleted
-	generation uint64         // in which it last changed
-	hash       uint32
+	row        R      // nil once deleted
+	generation uint64 // in which it last changed
+	hash       Hash
 	place      int32 // among the set's changed rows, during that generation
 	unsaved    bool
 	stored     bool // the last checkpoint that has started has a row under its key
