@@ -269,7 +269,8 @@ func (m *Machine) end(t *attempts.Attempt, outcome *api.Outcome) {
 
 // remember writes a decision down. Call it after the effects of a commit have been given their ids.
 func (m *Machine) remember(t *attempts.Attempt, decision *api.Outcome, tools wire.ToolSet) {
-	row := wire.OutcomeRow{Outcome: decision, Digest: t.Id.Digest, ExpiresUs: m.log.ClockUs + m.log.Settings.OutcomeMemoryUs}
+	row := &m.scratch.outcome
+	*row = wire.OutcomeRow{Outcome: decision, Digest: t.Id.Digest, ExpiresUs: m.log.ClockUs + m.log.Settings.OutcomeMemoryUs}
 	row.Tools, row.Name = tools, m.submittedName(t.Id)
 	if decision.State == api.Outcome_COMMITTED {
 		row.LastEffect = m.log.Position
@@ -278,7 +279,7 @@ func (m *Machine) remember(t *attempts.Attempt, decision *api.Outcome, tools wir
 		decision.AnswerDigests = m.submissions.Get(t.Id.Workflow).GetAnswerDigests()
 	}
 	m.hashDecision(decision)
-	m.dispatch.Remember(t.Id.Workflow, &row)
+	m.dispatch.Remember(t.Id.Workflow, row)
 	if outcome.Final(decision) {
 		m.submissions.End(t.Id.Workflow, decision)
 		m.approvals.ForgetExpired(t.Id.Workflow)

@@ -126,7 +126,7 @@ func (m *Machine) backlogged(t *attempts.Attempt, service string) *api.Error {
 	}
 	// The undos of a branch that has said no would otherwise turn the next branch away, under every grant.
 	if m.submissions.Races(t.Id) {
-		owed -= min(owed, uint64(m.undoCounts.Get(undoCountKey(t.Id.Workflow, service)).GetCount()))
+		owed -= min(owed, uint64(m.undoCounts.Get(m.undoCountKey(t.Id.Workflow, service)).GetCount()))
 	}
 	if !m.waitingLists.Admits(wire.BacklogBound(service), t.Id.Workflow, owed, limit) {
 		return api.Errorf(api.Error_OVERLOADED, "service %s has a backlog of %d effects", service, owed)

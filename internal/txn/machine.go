@@ -66,6 +66,8 @@ type scratch struct {
 	pushed, reply wire.Reply
 	bases         []*wire.Base
 	stale         wire.Stale
+	outcome       wire.OutcomeRow
+	name          table.Joiner
 	confirmed     wire.Confirmed
 	commands      []sentCommand
 	rows          []*resources.Row

@@ -189,11 +189,6 @@ func (m *Machine) admit(t *attempts.Attempt, p *wire.PendingCall) *claims.Blocke
 	if o := m.contestedBlocker(t); o != nil {
 		return o
 	}
-	commutes := func(other *wire.PendingCall) bool {
-		// The two lists agree within one version of the configuration. Across a change, either may have withdrawn the declaration.
-		says, otherSays := slices.Contains(p.Commutes, other.Tool), slices.Contains(other.Commutes, p.Tool)
-		return says && otherSays && !p.Exclusive && !accounts.Excludes(other)
-	}
 	for _, resource := range p.Resources {
 		// Whoever claimed an opaque read of a resource that t holds is waiting for t already.
 		// Holding a part of it is not enough: the claim may be on another part.
@@ -205,12 +200,20 @@ func (m *Machine) admit(t *attempts.Attempt, p *wire.PendingCall) *claims.Blocke
 			return m.accounts.Admit(t, p)
 		}
 		m.resources.Watch(resource)
-		if o := m.busy(t, resource, commutes); o != nil {
+		if o := m.busy(t, resource, commutesWith(p)); o != nil {
 			m.claims.ClaimQuiet(t, p.Resources)
 			return o
 		}
 	}
 	return nil
+}
+
+func commutesWith(p *wire.PendingCall) func(*wire.PendingCall) bool {
+	return func(other *wire.PendingCall) bool {
+		// The two lists agree within one version of the configuration. Across a change, either may have withdrawn the declaration.
+		says, otherSays := slices.Contains(p.Commutes, other.Tool), slices.Contains(other.Commutes, p.Tool)
+		return says && otherSays && !p.Exclusive && !accounts.Excludes(other)
+	}
 }
 
 // answered takes the service's answer to a pending call.

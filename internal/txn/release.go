@@ -136,6 +136,9 @@ func (m *Machine) owedUnderKey(key string) bool { return m.dispatch.HasKey(userK
 
 // wakeOrdered wakes the seals that wait for a finished effect's ordering key to be free.
 func (m *Machine) wakeOrdered(e *wire.Effect) {
+	if !m.claims.AnyWaitsOnName() {
+		return
+	}
 	for _, key := range e.Links.OrderingKeys {
 		if key, ok := strings.CutPrefix(key, userKeyPrefix); ok {
 			m.claims.WakeWaitersOnName(intents.OrderingResource(key))

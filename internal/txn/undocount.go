@@ -16,7 +16,7 @@ import (
 //	an attempt charges and aborts, and its refund keeps failing     its SDK tries the workflow again
 //	the next attempt charges too, and aborts                        the card is charged five times, with no refund
 func (m *Machine) earlierUndos(t *attempts.Attempt, service string) *claims.Blocker {
-	if m.undoCounts.Len() == 0 || m.undoCounts.Get(undoCountKey(t.Id.Workflow, service)) == nil {
+	if m.undoCounts.Len() == 0 || m.undoCounts.Get(m.undoCountKey(t.Id.Workflow, service)) == nil {
 		return nil
 	}
 	return &claims.Blocker{Resource: "its compensations", Holder: t}
@@ -28,7 +28,7 @@ func (m *Machine) parkedUndo(t *attempts.Attempt, command *wire.Command) *api.Er
 	if call == nil || m.undoCounts.Len() == 0 {
 		return nil
 	}
-	for _, effect := range m.undoCounts.Get(undoCountKey(t.Id.Workflow, call.Service)).GetParked() {
+	for _, effect := range m.undoCounts.Get(m.undoCountKey(t.Id.Workflow, call.Service)).GetParked() {
 		if e := m.outbox.Parked(effect); e != nil {
 			reason := api.Errorf(api.Error_SERVICE_FAILED, "workflow %q cannot call %s again before an earlier call of that id is undone. "+
 				"That waits for parked effect %d: settle it with `sluice resolve`, and run the workflow again. It is parked because: %s",
@@ -53,7 +53,7 @@ func (m *Machine) markParkedUndos(parked *wire.Effect) {
 			continue
 		}
 		seen[e.Id], ids = true, append(ids, e.Links.Followers...)
-		if row := m.undoCounts.Edit(undoCountKey(e.Workflow, e.Service)); row != nil && e.Undo {
+		if row := m.undoCounts.Edit(m.undoCountKey(e.Workflow, e.Service)); row != nil && e.Undo {
 			row.Parked = append(slices.DeleteFunc(row.Parked, over), parked.Id)
 		}
 	}
@@ -80,7 +80,10 @@ func (m *Machine) describeWaitForUndo(t *attempts.Attempt) string {
 	return ""
 }
 
-func undoCountKey(workflow, service string) string { return service + "\x00" + workflow }
+// undoCountKey is valid until the next use of scratch.name.
+func (m *Machine) undoCountKey(workflow, service string) string {
+	return m.scratch.name.Join(service, "\x00", workflow)
+}
 
 // undoesCall tells the compensation of an attempt's call from other effects, and from the release of a committed hold.
 func undoesCall(e *wire.Effect) bool { return e.Undo && e.Links.Attempt != 0 }
@@ -88,7 +91,7 @@ func undoesCall(e *wire.Effect) bool { return e.Undo && e.Links.Attempt != 0 }
 // countUndo takes a compensation that is about to enter the outbox.
 func (m *Machine) countUndo(e *wire.Effect) {
 	m.submissions.OweUndo(e)
-	key := undoCountKey(e.Workflow, e.Service)
+	key := m.undoCountKey(e.Workflow, e.Service)
 	row := m.undoCounts.Edit(key)
 	if row == nil {
 		row = m.undoCounts.Insert(key)
@@ -102,7 +105,7 @@ func (m *Machine) uncountUndo(e *wire.Effect) {
 		return
 	}
 	m.submissions.UndoEnded(e)
-	key := undoCountKey(e.Workflow, e.Service)
+	key := m.undoCountKey(e.Workflow, e.Service)
 	if row := m.undoCounts.Edit(key); row.GetCount() > 1 {
 		row.Count--
 	} else if row != nil {

@@ -204,6 +204,9 @@ func (c *Table) WakeWaitersOn(r *resources.Row) {
 	}
 }
 
+// AnyWaitsOnName reports whether WakeWaitersOnName may have somebody to wake.
+func (c *Table) AnyWaitsOnName() bool { return len(c.byResource) > 0 }
+
 // WakeWaitersOnName is WakeWaitersOn for a resource that has no row, such as an ordering key.
 func (c *Table) WakeWaitersOnName(resource string) { c.wakeAll(c.byResource[resource]) }
 

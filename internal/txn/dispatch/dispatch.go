@@ -57,6 +57,8 @@ type Dispatcher struct {
 	retryStates *outcome.Recent // of the ids that have an added home
 
 	expectedKeys []table.Hash
+	name         table.Joiner
+	required     wire.Lookup // as last returned
 
 	// An effect for a feed is built in these, and encoded at once.
 	item   wire.Item

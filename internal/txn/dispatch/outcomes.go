@@ -102,9 +102,11 @@ func (d *Dispatcher) LastOutcome(workflow string) *wire.OutcomeRow {
 }
 
 // RequiredLookup returns the least that a gateway's lookup must cover, or nil if there are no homes to ask.
+// It is valid until the next call.
 func (d *Dispatcher) RequiredLookup(outcomeHorizon uint64) *wire.Lookup {
 	if homes := d.inForce().Homes; homes > 0 {
-		return &wire.Lookup{Position: outcomeHorizon, Homes: homes}
+		d.required.Position, d.required.Homes = outcomeHorizon, homes
+		return &d.required
 	}
 	return nil
 }

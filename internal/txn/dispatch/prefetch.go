@@ -16,7 +16,7 @@ func (d *Dispatcher) ExpectOutcome(workflow string, hash table.Hash) {
 
 // ExpectKey starts to load an ordering key, given in two parts. Call it for many, and then FetchExpected.
 func (d *Dispatcher) ExpectKey(prefix, rest string) {
-	hash := table.HashName(prefix + rest)
+	hash := table.HashName(d.name.Join(prefix, rest))
 	d.keys.byName.Prefetch(hash)
 	d.expectedKeys = append(d.expectedKeys, hash)
 }

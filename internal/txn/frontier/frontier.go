@@ -9,6 +9,7 @@ package frontier
 import (
 	"iter"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/google/btree"
@@ -58,6 +59,7 @@ type Claim struct {
 type Table struct {
 	root  node
 	spare *btree.FreeListG[held]
+	count [len(conflicts)]int // the claims of each mode
 }
 
 // node is a resource that is claimed, or below which the claimed resources part ways, or the root. The resources
@@ -67,6 +69,7 @@ type node struct {
 	on       *timestamps // the claims on exactly this resource, or nil
 	within   *timestamps // those, and the claims on anything below it
 	children map[string]*node
+	initials uint64 // has at least the bit of each child: see initial
 }
 
 // step returns the key of the child that may lead to a resource, which is strictly below n.
@@ -86,11 +89,42 @@ func (n *node) adopt(child *node) {
 		n.children = map[string]*node{}
 	}
 	n.children[n.step(child.name)] = child
+	n.initials |= n.initial(child.name)
+}
+
+// initial returns a bit for the byte of a resource that follows n's name and a slash. A step has the bit of all that is below it.
+func (n *node) initial(resource string) uint64 {
+	at := len(n.name) + min(1, len(n.name))
+	if at >= len(resource) {
+		return 1 << ('/' % 64) // its last segment is empty
+	}
+	return 1 << (resource[at] % 64)
+}
+
+// child returns the child that may lead to a resource below n, or nil. Few resources are claimed, so it mostly needs no lookup.
+func (n *node) child(resource string) *node {
+	if n.initials&n.initial(resource) == 0 {
+		return nil
+	}
+	return n.children[n.step(resource)]
+}
+
+// fewChildren is up to how many children a node's initials are kept exact.
+const fewChildren = 4
+
+func (n *node) disown(step string) {
+	if delete(n.children, step); len(n.children) > fewChildren {
+		return
+	}
+	n.initials = 0
+	for _, child := range n.children {
+		n.initials |= n.initial(child.name)
+	}
 }
 
 // on returns the claims on the very resource, or nil.
 func (t *Table) on(resource string) *timestamps {
-	for n := &t.root; n != nil && covers(n.name, resource); n = n.children[n.step(resource)] {
+	for n := &t.root; n != nil && covers(n.name, resource); n = n.child(resource) {
 		if len(n.name) == len(resource) {
 			return n.on
 		}
@@ -103,6 +137,9 @@ func (t *Table) Empty() bool { return t.root.within == nil || t.root.within.Len(
 
 // Has reports whether there is a claim of a mode on the very resource.
 func (t *Table) Has(resource string, mode Mode) (has bool) {
+	if t.count[mode] == 0 {
+		return false
+	}
 	if claims := t.on(resource); claims != nil {
 		claims.AscendGreaterOrEqual(held{mode: mode}, func(h held) bool {
 			has = h.mode == mode
@@ -130,6 +167,7 @@ func (t *Table) Add(c Claim) {
 	if t.spare == nil {
 		t.spare = btree.NewFreeListG[held](btree.DefaultFreeListSize)
 	}
+	t.count[c.Mode]++
 	n := &t.root
 	for t.insert(&n.within, c); len(n.name) < len(c.Resource); t.insert(&n.within, c) {
 		n = n.childTowards(c.Resource)
@@ -139,7 +177,7 @@ func (t *Table) Add(c Claim) {
 
 // childTowards returns the child that covers a resource, and makes it if there is none.
 func (n *node) childTowards(resource string) *node {
-	old := n.children[n.step(resource)]
+	old := n.child(resource)
 	if old != nil && covers(old.name, resource) {
 		return old
 	}
@@ -167,7 +205,10 @@ func SharedLength(a, b string) (length int) {
 }
 
 // Remove ends a claim that was added.
-func (t *Table) Remove(c Claim) { t.root.remove(c) }
+func (t *Table) Remove(c Claim) {
+	t.root.remove(c)
+	t.count[c.Mode]--
+}
 
 func (n *node) remove(c Claim) {
 	if n == nil || !covers(n.name, c.Resource) {
@@ -183,7 +224,7 @@ func (n *node) remove(c Claim) {
 	key := n.step(c.Resource)
 	child := n.children[key]
 	if child.remove(c); child.on == nil && len(child.children) <= 1 {
-		delete(n.children, key)
+		n.disown(key)
 		for _, only := range child.children {
 			n.adopt(only)
 		}
@@ -195,7 +236,7 @@ func (n *node) remove(c Claim) {
 // It returns the youngest of them, not the frontier: a queue in which each waits
 // for the one in front wakes one workflow at a time instead of all of them.
 func (t *Table) Blocker(c Claim) (blocker Timestamp) {
-	if t.Empty() {
+	if !slices.ContainsFunc(conflicts[c.Mode], func(mode Mode) bool { return t.count[mode] > 0 }) {
 		return 0
 	}
 	for claims := range t.overlapping(c.Resource) {
@@ -238,7 +279,7 @@ func (t *Table) Frontier(resource string) Timestamp {
 func (t *Table) overlapping(resource string) iter.Seq[*timestamps] {
 	return func(yield func(*timestamps) bool) {
 		visit := func(claims *timestamps) bool { return claims == nil || yield(claims) }
-		for n := &t.root; n != nil; n = n.children[n.step(resource)] {
+		for n := &t.root; n != nil; n = n.child(resource) {
 			if covers(resource, n.name) {
 				visit(n.within)
 				return

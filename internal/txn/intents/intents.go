@@ -42,6 +42,7 @@ type Parts struct {
 
 // Table is the intents that have no verdict.
 type Table struct {
+	name      table.Joiner
 	log       *cluster.State
 	owner     Owner
 	resources *resources.Table

@@ -238,6 +238,10 @@ func (in *Table) Blocker(t *attempts.Attempt, seal *wire.Seal) *claims.Blocker {
 	if in.rows.Len() == 0 {
 		return nil
 	}
+	return in.blocker(t, seal) // which allocates
+}
+
+func (in *Table) blocker(t *attempts.Attempt, seal *wire.Seal) *claims.Blocker {
 	for _, branch := range in.attempts.Branches(t.Id.Workflow) {
 		if branch.HasIntent {
 			return &claims.Blocker{Resource: "(its id)", Holder: branch, AtGate: true}

@@ -67,7 +67,7 @@ func (in *Table) AwaitOrder(t *attempts.Attempt, seal *wire.Seal, owed func(key 
 		if held.OrderingKey == "" {
 			continue
 		}
-		resource, mode := OrderingResource(held.OrderingKey), frontier.Add
+		resource, mode := in.name.Join(orderingKeys, held.OrderingKey), frontier.Add // which a wait or a claim copies
 		inLane := held.Decided && laneOf(seal) != ""
 		first := inLane || held.IsPurchase()
 		if first {
