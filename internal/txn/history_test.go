@@ -169,7 +169,7 @@ func (w *world) checkUndoCounts() {
 	byService, bySubmission := map[string]uint32{}, map[uint64]uint32{}
 	m.outbox.Each(func(e *wire.Effect) {
 		if undoesCall(e) {
-			byService[m.undoCountKey(e.Workflow, e.Service)]++
+			byService[strings.Clone(m.undoCountKey(e.Workflow, e.Service))]++
 			bySubmission[e.Links.Submission]++
 		}
 	})

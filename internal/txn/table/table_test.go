@@ -31,9 +31,9 @@ type model struct {
 func open(store Memory, spills bool) (*Set, *pointers) {
 	set := NewSet(store)
 	if spills {
-		return set, Spilling[uint64, wire.Pointer](set, 'p', keep)
+		return set, Spilling[uint64, wire.Pointer](set, 'p', keep).Recycle()
 	}
-	return set, Resident[uint64, wire.Pointer](set, 'p')
+	return set, Resident[uint64, wire.Pointer](set, 'p').Recycle()
 }
 
 func (m *model) crash(*rapid.T) {
@@ -52,6 +52,9 @@ func (m *model) write(t *rapid.T) {
 }
 
 func (m *model) delete(t *rapid.T) {
+	if rapid.Bool().Draw(t, "endsEntry") {
+		defer m.set.EndEntry()
+	}
 	key := rapid.Uint64Range(0, keys-1).Draw(t, "key")
 	if _, ok := m.rows[key]; ok {
 		m.table.Delete(key)
@@ -136,10 +139,13 @@ func TestARowThatComesAndGoesNeverReachesTheDisk(t *testing.T) {
 	}
 }
 
-func TestATableOfManyPagesIsAMap(t *testing.T) {
+func TestATableOfManyShardsIsAMap(t *testing.T) {
 	table, rows := Resident[string, wire.Pointer](NewSet(Memory{}), 'p'), map[string]uint64{}
-	for i := range uint64(20 * chainsPerPage) {
+	for i := range uint64(4 * shardFrom) {
 		key := fmt.Sprint(i * i % 1999)
+		if i%2 == 0 {
+			key = fmt.Sprint(i % (3 * shardFrom))
+		}
 		if _, ok := rows[key]; ok != (table.Get(key) != nil) {
 			t.Fatalf("at step %d the map has %q: %t", i, key, ok)
 		} else if ok {
