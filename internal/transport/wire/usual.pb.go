@@ -1470,6 +1470,7 @@ func _(m *Reply) {
 		m.Submissions,
 		m.Schedules,
 		m.DueSchedules,
+		m.Skip,
 		m.Assignments,
 		m.Resolutions,
 		m.JobsLeft,
@@ -1531,6 +1532,7 @@ func (m *Reply) Append(b []byte) []byte {
 		len(m.Submissions) > 0 ||
 		m.Schedules != nil ||
 		m.DueSchedules != nil ||
+		m.Skip != nil ||
 		len(m.Assignments) > 0 ||
 		m.Resolutions != nil ||
 		m.JobsLeft != 0 ||
