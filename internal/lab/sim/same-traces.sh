@@ -18,9 +18,9 @@ for range in $(seq 0 11); do
 	for n in $(seq "$each"); do seeds+=($((range * 10 ** 12 + n))); done
 done
 
-# compare keeps a seed's traces if they differ. Each build of protobuf spaces its text in its own way.
+# compare keeps a seed's traces if they differ. Each build of protobuf spaces its text in its own way, and a warning has the real time.
 compare() {
-	for build in base new; do "./$build" sim --seed "$1" --trace 2>&1 | tr -s ' ' >"$1.$build"; done
+	for build in base new; do "./$build" sim --seed "$1" --trace 2>&1 | tr -s ' ' | sed -E 's,^[0-9/]{10} [0-9:]{8} ,,' >"$1.$build"; done
 	if cmp "$1.base" "$1.new"; then rm "$1.base" "$1.new"; else return 1; fi
 }
 export -f compare
