@@ -27,6 +27,7 @@ type lane struct {
 	last        uint64 // the last number that has a verdict, here or in the log,
 	lastID      uint64 // that intent's id, and
 	lastServer  string // the server that gave it
+	taken       uint64 // the last number in the present batch
 	intents     map[uint64]*wire.Intent
 	dispatching bool
 	probing     bool
@@ -57,6 +58,7 @@ func (p *Pool) takeIntents(grant uint64, news *wire.Intents) {
 			l.intents[intent.Number] = intent
 		}
 	}
+	l.wakeIfWork()
 	p.takeAwaited(l, news.Awaited)
 	if news.Probe && !l.probing {
 		l.probing = true
@@ -75,25 +77,49 @@ func (l *lane) advance(number, id uint64, server string) {
 	}
 }
 
+// laneBatch is one request's intents.
+type laneBatch struct {
+	driver.Batch
+	taken []*wire.Intent
+	more  func(fits func(*wire.Intent) bool) (open bool) // nil unless the batch is open (successor.go)
+}
+
 // next returns the intents that follow the last verdict. If there are none, dispatching ends.
 //
 // It returns none if one is missing, until the log has sent them all again. An earlier relay may have
 // got further than the gap, and the database would then seem to be ahead of the log.
-func (p *Pool) next(l *lane) (writeSet *driver.Batch, intents []*wire.Intent) {
+func (p *Pool) next(l *lane) *laneBatch {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for n := l.last + 1; l.intents[n] != nil && l.life.Err() == nil; n++ {
-		intents = append(intents, l.intents[n])
+	l.taken = l.last
+	p.awaitWork(l)
+	b := &laneBatch{}
+	for l.taken = l.last; l.intents[l.taken+1] != nil && l.life.Err() == nil; l.taken++ {
+		b.taken = append(b.taken, l.intents[l.taken+1])
 	}
-	if l.last+uint64(len(intents)) < l.issued {
-		intents = nil
+	if l.taken < l.issued {
+		b.taken = nil
 	}
-	l.dispatching = len(intents) > 0
+	l.dispatching = len(b.taken) > 0
+	if l.successors.row != "" {
+		b.more = func(fits func(*wire.Intent) bool) bool { return p.more(l, b, fits) }
+	}
 	name := p.relay.laneName(l.service, l.incarnation)
 	permit := func(ctx context.Context, database, server string) driver.Answer {
 		return p.permit(ctx, l, database, server)
 	}
-	return &driver.Batch{Lane: name, Grant: l.grant, Permit: permit, Logged: l.logged, After: l.last, AfterID: l.lastID, AfterServer: l.lastServer}, intents
+	b.Batch = driver.Batch{Lane: name, Grant: l.grant, Permit: permit, Logged: l.logged, After: l.last, AfterID: l.lastID, AfterServer: l.lastServer}
+	return b
+}
+
+// more waits for further intents, and has an open batch take them, as far as they fit.
+func (p *Pool) more(l *lane, b *laneBatch, fits func(*wire.Intent) bool) (open bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for p.awaitWork(l); l.intents[l.taken+1] != nil && fits(l.intents[l.taken+1]); l.taken++ {
+		b.taken = append(b.taken, l.intents[l.taken+1])
+	}
+	return l.successors.row != "" && l.taken == l.issued && l.life.Err() == nil
 }
 
 // laneName is what a database calls a lane.
@@ -103,13 +129,13 @@ func (c *Relay) laneName(service string, incarnation uint64) string {
 
 func (p *Pool) dispatch(l *lane) {
 	for failures := 0; ; {
-		writeSet, intents := p.next(l)
-		if len(intents) == 0 {
+		b := p.next(l)
+		if len(b.taken) == 0 {
 			return
 		}
-		e := &retryLoop{Relay: p.relay, seed: l.grant + writeSet.After + uint64(failures)}
+		e := &retryLoop{Relay: p.relay, seed: l.grant + b.After + uint64(failures)}
 		began := e.config.Clock.Now()
-		verdicts, answer := e.askLane(l.life, l.service, writeSet, intents)
+		verdicts, answer := e.askLane(l.life, l.service, b)
 		if l.life.Err() == nil || len(verdicts) > 0 {
 			p.report(l, verdicts, answer)
 		}
@@ -117,11 +143,11 @@ func (p *Pool) dispatch(l *lane) {
 		case len(verdicts) > 0:
 			failures = 0
 			p.mu.Lock()
-			l.advance(intents[len(verdicts)-1].Number, intents[len(verdicts)-1].Id, l.servers[l.service])
-			p.mu.Unlock()
-			if len(verdicts) == len(intents) { // a lane that is behind does not pause
-				p.awaitSuccessors(l, intents, e.config.Clock.Now().Sub(began))
+			l.advance(b.taken[len(verdicts)-1].Number, b.taken[len(verdicts)-1].Id, l.servers[l.service])
+			if len(verdicts) == len(b.taken) { // a lane that is behind waits for nobody
+				l.expectSuccessor(b.taken, began, e.config.Clock.Now())
 			}
+			p.mu.Unlock()
 		case answer.Kind == driver.Mismatch, answer.Kind == driver.Refused:
 			p.mu.Lock()
 			clear(l.intents) // if the lane is still this relay's, the log sends them again
@@ -154,7 +180,8 @@ func (p *Pool) report(l *lane, verdicts []*wire.Verdict, answer driver.Answer) {
 }
 
 // askLane makes one request. It goes past the service's breaker, which would only delay the first request after an outage.
-func (e *retryLoop) askLane(ctx context.Context, name string, writeSet *driver.Batch, intents []*wire.Intent) ([]*wire.Verdict, driver.Answer) {
+func (e *retryLoop) askLane(ctx context.Context, name string, b *laneBatch) ([]*wire.Verdict, driver.Answer) {
+	writeSet, intents := &b.Batch, b.taken
 	if err := e.awaitVersion(ctx, intents[len(intents)-1].ConfigurationVersion); err != nil {
 		return nil, driver.Answer{Kind: driver.Retry, Reason: err.Error()}
 	}
@@ -164,17 +191,11 @@ func (e *retryLoop) askLane(ctx context.Context, name string, writeSet *driver.B
 		return nil, noSuchDatabase(name)
 	}
 	e.aim(service)
-	for _, intent := range intents {
-		steps, err := e.stepsOf(intent.Steps, intent.Databases...)
-		participants, missing := e.addParticipants(writeSet, intent)
-		if missing != "" {
-			return nil, noSuchParticipant(missing)
-		}
-		// An intent that was sealed under another configuration is withdrawn, and its gateway seals it anew.
-		outdated := err != nil || intent.ConfigurationVersion != e.config.Catalog.Version
-		writeSet.Intents = append(writeSet.Intents, driver.Intent{
-			Number: intent.Number, ID: intent.Id, Revoked: intent.Revoked || outdated, Steps: steps, Participants: participants,
-		})
+	if missing := e.addIntents(writeSet, intents); missing != "" {
+		return nil, noSuchParticipant(missing)
+	}
+	if b.more != nil {
+		b.Grow = func() { e.grow(b) }
 	}
 	verdicts, answer := e.driver.(driver.Decider).Decide(ctx, e.deadline(), writeSet)
 	if answer.Kind == driver.Mismatch {
@@ -184,6 +205,35 @@ func (e *retryLoop) askLane(ctx context.Context, name string, writeSet *driver.B
 		return nil, answer
 	}
 	return verdicts, answer
+}
+
+// addIntents returns the name of a database that they use and the configuration lacks, if there is one.
+func (e *retryLoop) addIntents(writeSet *driver.Batch, intents []*wire.Intent) string {
+	for _, intent := range intents {
+		steps, err := e.stepsOf(intent.Steps, intent.Databases...)
+		participants, missing := e.addParticipants(writeSet, intent)
+		if missing != "" {
+			return missing
+		}
+		// An intent that was sealed under another configuration is withdrawn, and its gateway seals it anew.
+		outdated := err != nil || intent.ConfigurationVersion != e.config.Catalog.Version
+		writeSet.Intents = append(writeSet.Intents, driver.Intent{
+			Number: intent.Number, ID: intent.Id, Revoked: intent.Revoked || outdated, Steps: steps, Participants: participants,
+		})
+	}
+	return ""
+}
+
+// grow is driver.Batch.Grow.
+func (e *retryLoop) grow(b *laneBatch) {
+	isNew := func(database string) bool { return database != e.service.Name && b.Participants[database] == nil }
+	fits := func(intent *wire.Intent) bool {
+		return intent.ConfigurationVersion <= e.config.Catalog.Version && !slices.ContainsFunc(intent.Databases, isNew)
+	}
+	if !b.more(fits) {
+		b.Grow = nil
+	}
+	e.addIntents(&b.Batch, b.taken[len(b.Intents):])
 }
 
 // noSuchDatabase stops a lane, which parks its intents, since nobody can fetch their verdicts any more.

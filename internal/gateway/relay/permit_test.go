@@ -29,7 +29,7 @@ func TestARelayThatHasLostItsLaneUsesNoNewServer(t *testing.T) {
 	tools := &catalog.Catalog{Services: map[string]*catalog.Service{"db": {Name: "db"}}}
 	drivers := map[string]driver.Driver{"db": unaskedDatabase{}}
 	pool := NewPool(New(Config{Catalog: tools, Drivers: drivers, Log: log, AtLevel: func(uint32) bool { return true }}))
-	batch, _ := pool.next(&lane{grant: 5, life: t.Context(), servers: map[string]string{}})
+	batch := pool.next(&lane{grant: 5, life: t.Context(), servers: map[string]string{}})
 	for range 2 {
 		if answer := batch.Permit(t.Context(), "db", "the primary"); answer.Kind != driver.Done || log.asked != 1 {
 			t.Fatalf("got %+v after %d questions", answer, log.asked)

@@ -17,10 +17,14 @@ func TestALanePausesOnlyForACrowdedRowsNextIntent(t *testing.T) {
 				p.mu.Lock()
 				defer p.mu.Unlock()
 				l.successors.note(next)
+				l.wakeIfWork()
 			})
 			defer arrival.Stop()
 			began := time.Now()
-			p.awaitSuccessors(l, []*wire.Intent{{}, {CrowdedRow: "db/z", SealsBehind: behind - 1}, {CrowdedRow: "db/x", SealsBehind: behind}}, batch)
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			l.expectSuccessor([]*wire.Intent{{}, {CrowdedRow: "db/z", SealsBehind: behind - 1}, {CrowdedRow: "db/x", SealsBehind: behind}}, began.Add(-batch), began)
+			p.awaitWork(l)
 			return time.Since(began)
 		}
 		want := func(what string, got, want time.Duration) {
@@ -38,5 +42,10 @@ func TestALanePausesOnlyForACrowdedRowsNextIntent(t *testing.T) {
 		want("after several that were late", pause(2, successor), 0)
 		time.Sleep(restAfterMisses)
 		want("later on", pause(2, successor), 4*time.Millisecond)
+		l.issued = worthATrip
+		want("with many other intents", pause(2, successor), 0)
+		if l.successors.row != "db/x" {
+			t.Error("their batch is not open")
+		}
 	})
 }

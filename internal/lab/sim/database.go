@@ -198,6 +198,10 @@ func (c caller) AwaitUnlocked(ctx context.Context, deadline time.Time, _ *catalo
 // Decide implements driver.Decider.
 func (c caller) Decide(ctx context.Context, deadline time.Time, batch *driver.Batch) ([]*wire.Verdict, driver.Answer) {
 	c.world.lag(ctx, writeLag)
+	had := len(batch.Intents)
+	if batch.Close(); len(batch.Intents) > had {
+		c.world.count("database: an open batch grew")
+	}
 	if len(batch.Participants) > 0 {
 		return c.decideJointly(ctx, deadline, batch)
 	}

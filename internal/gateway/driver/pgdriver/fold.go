@@ -52,9 +52,11 @@ type foldedIntent struct {
 // foldedRow is a record that the batch uses.
 type foldedRow struct {
 	row
-	in     *foldedTable
-	listed bool // in its table's rows
-	writes bool // some intent means to
+	in         *foldedTable
+	listed     bool // in its table's rows
+	writes     bool // some intent means to
+	putBlindly bool // its first step is a put
+	unread     bool // see foldfresh.go
 
 	state  byte           // as its first probe found it, or 0
 	start  value          // likewise, or as the forecast assumes
@@ -155,7 +157,7 @@ func (f *fold) judgeIntent(in *foldedIntent, apply func(*driver.Step, *usage, *f
 			r.now = before[i]
 		}
 		r.relied = r.relied || err == nil
-		if verdict.Kind == wire.Verdict_STALE || err == nil && u.writes {
+		if verdict.Kind == wire.Verdict_STALE && !r.unread || err == nil && u.writes {
 			report(verdict, &f.reported, u, r.now.json)
 		}
 	}

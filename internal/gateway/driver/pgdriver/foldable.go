@@ -95,11 +95,12 @@ type folding struct {
 		Free             bool // no key, foreign key or generated column depends on it, so its updates fold
 	}
 
-	reads    bool     // may be folded
-	free     []bool   // by configured column
-	loggers  *loggers // or nil
-	sql      foldStatements
-	upserted atomic.Bool // the last put of a record that its run had not read found a row there
+	reads     bool     // may be folded
+	free      []bool   // by configured column
+	loggers   *loggers // or nil
+	sql       foldStatements
+	upserted  atomic.Bool  // the last put of a record that its run had not read found a row there
+	freshPuts atomic.Int64 // how many such puts have found none since one did
 }
 
 // reference is a foreign key.

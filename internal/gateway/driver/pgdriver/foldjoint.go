@@ -43,24 +43,20 @@ func (r *foldRun) connect(ctx context.Context) error {
 	return nil
 }
 
-func (r *foldRun) decideAcross(ctx context.Context) error {
-	j, coordinator := r.joint, r.parts[0]
-	if err := r.beginAcross(ctx); err != nil {
-		return err
-	}
-	if err := r.settle(ctx); err != nil {
-		return err
-	}
-	j.size = len(r.verdicts)
+// commitAcross writes the last fold, and commits.
+func (r *foldRun) commitAcross(ctx context.Context) error {
+	j, coordinator, verdicts := r.joint, r.parts[0], r.allVerdicts()
+	j.size = len(verdicts)
 	for _, p := range r.parts {
-		copy(p.verdicts, r.verdicts)
+		copy(p.verdicts, verdicts)
 	}
 	decision := append(j.decisions(), r.record()...)
 	err := r.inEach(func(p *foldPart) error {
+		writes := append(p.write(r.doubts, r.logged), p.unaltered()...)
 		if p == coordinator {
-			return p.send(ctx, append(p.write(r.doubts, r.logged), decision...))
+			return p.send(ctx, append(writes, decision...))
 		}
-		err := p.send(ctx, append(p.write(r.doubts, r.logged), p.ending()...))
+		err := p.send(ctx, append(writes, p.ending()...))
 		p.prepared = p.hasWritten() && (err == nil || errors.Is(err, errUnreplicated))
 		return err
 	})
@@ -68,23 +64,24 @@ func (r *foldRun) decideAcross(ctx context.Context) error {
 		return err
 	}
 	err = coordinator.send(ctx, []query{{sql: "COMMIT"}})
-	j.commitSubordinates(ctx, r.verdicts, err)
+	j.commitSubordinates(ctx, verdicts, err)
 	return err
 }
 
-// beginAcross fails unless every vote is of the coordinator's last decision. joint.checkSubordinates then finds out why.
-func (r *foldRun) beginAcross(ctx context.Context) error {
+// begin has the coordinator lock the lane's row, and each participant its vote.
+func (r *foldRun) begin() {
 	follow := r.follow()
 	for _, p := range r.parts[1:] {
 		follow = append(follow, readRow(p.decisionName(), &p.decision))
-	}
-	err := r.inEach(func(p *foldPart) error {
-		if p == r.parts[0] {
-			return p.begin(ctx, r.fold, follow)
-		}
 		vote := query{sql: lockLaneSQL, params: texts(p.voteName()), onRow: func(_ []pgconn.FieldDescription, c [][]byte) { p.at = scanProgress(c) }}
-		return p.begin(ctx, r.fold, append([]query{vote}, r.lookAround(p)...))
-	})
+		p.begin(append([]query{vote}, r.lookAround(p)...))
+	}
+	r.parts[0].begin(follow)
+}
+
+// readAcross fails unless every vote is of the coordinator's last decision. joint.checkSubordinates then finds out why.
+func (r *foldRun) readAcross(ctx context.Context) error {
+	err := r.inEach(func(p *foldPart) error { return p.read(ctx, r.fold) })
 	disagrees := func(p *foldPart) bool {
 		return p.at == nil || p.decision == nil || p.at.grant > r.batch.Grant || p.at.intentID != p.decision.intentID
 	}

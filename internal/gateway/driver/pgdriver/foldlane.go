@@ -33,6 +33,8 @@ const (
 var (
 	errAltered   = errors.New("a table has been altered")
 	errSurprised = errors.New("a row is not as the fold has assumed")
+	// errMisforecast is errSurprised before the fold has written.
+	errMisforecast = errors.New("a row is not as the forecast has assumed")
 	// errMisjudged is an error in the driver. The next request finds the verdicts that were stored.
 	errMisjudged = errors.New("a fold has committed on a forecast that its rows do not bear out")
 )
@@ -45,12 +47,17 @@ type foldMemory struct {
 	forgotten uint64 // as in the lane's row, or less
 }
 
-// foldRun is one try at a fold. A batch on one database is a joint batch with no participant.
+func (m *foldMemory) limit() int { return max(m.size, alwaysFolded) }
+
+// foldRun is one try at a transaction. A batch on one database is a joint batch with no participant.
 type foldRun struct {
-	*fold
+	*fold                   // the latest
+	earlier []*wire.Verdict // of the folds before it (foldopen.go)
+	waited  time.Duration   // for their intents
 	joint   *joint
 	session *laneSession
-	batch   *driver.Batch
+	request *driver.Batch
+	batch   *driver.Batch // the request, with as many intents as fit
 }
 
 // decideFolded is decideOnce for a batch whose first intents fold. Otherwise it
@@ -59,20 +66,23 @@ func (d *Driver) decideFolded(ctx context.Context, s *laneSession, batch *driver
 	if d.neverFolds || batch.After < s.folds.unfolded || d.foldLost.Load() == batch.Intents[0].ID || d.suspects.of(batch).singly {
 		return nil, errUnfoldable
 	}
+	if d.contended(batch) {
+		batch.Close()
+	}
 	first := *batch
-	first.Intents = batch.Intents[:min(len(batch.Intents), max(s.folds.size, alwaysFolded))]
-	r := &foldRun{fold: &fold{}, joint: d.newJoint(s, &first, false), session: s, batch: &first}
+	first.Intents = batch.Intents[:min(len(batch.Intents), s.folds.limit())]
+	r := &foldRun{fold: &fold{}, joint: d.newJoint(s, &first, false), session: s, request: batch, batch: &first}
 	began := time.Now()
 	if err := r.end(ctx, r.try(ctx)); err != nil {
 		return nil, err
 	}
-	each := max(1, time.Since(began)/time.Duration(len(r.intents)))
-	if len(r.intents) >= alwaysFolded {
+	each := max(1, (time.Since(began)-r.waited)/time.Duration(r.size()))
+	if r.size() >= alwaysFolded {
 		s.folds.size = int(foldTime / each)
 	}
 	d.long.charge(first.Intents[0].Steps, each) // so that slow kinds make way for these
 	r.queueForBusyRows()
-	return r.verdicts, nil
+	return r.allVerdicts(), nil
 }
 
 func (r *foldRun) try(ctx context.Context) error {
@@ -87,9 +97,6 @@ func (r *foldRun) try(ctx context.Context) error {
 		return errUnfoldable
 	}
 	r.joinWaiters()
-	if len(r.parts) > 1 {
-		return r.decideAcross(ctx)
-	}
 	return r.decide(ctx)
 }
 
@@ -109,6 +116,8 @@ func (r *foldRun) end(ctx context.Context, err error) error {
 	case errors.Is(err, errSurprised) && !r.isCareful():
 		r.session.folds.surprised = r.batch.After + 1
 		return errRedo
+	case hasCode(err, uniqueViolation) && r.distrustPuts():
+		return errRedo
 	case errors.Is(err, errAltered):
 		for _, p := range r.parts {
 			for _, t := range p.tables {
@@ -116,32 +125,55 @@ func (r *foldRun) end(ctx context.Context, err error) error {
 			}
 		}
 	}
-	r.session.folds.unfolded = r.batch.After + uint64(len(r.intents)+1)/2
+	r.session.folds.unfolded = r.batch.After + uint64(r.size()+1)/2
 	return cmp.Or(r.session.rollBack(ctx), errUnfoldable)
 }
 
 func (r *foldRun) isCareful() bool { return r.session.folds.surprised == r.batch.After+1 }
 
-// decide is for one database.
 func (r *foldRun) decide(ctx context.Context) error {
-	p, atOnce := r.parts[0], r.certain && len(r.intents) <= maxAtOnce
-	var rest []query
-	if atOnce { // The savepoint keeps the locks if the forecast is wrong. It writes nothing, so it takes no transaction id.
-		guard := []query{{sql: "SAVEPOINT forecast"}, {sql: unsurprisedSQL, guards: errSurprised}, {sql: "RELEASE forecast"}}
-		rest = slices.Concat(guard, p.write(nil, r.logged), r.record(), []query{{sql: "COMMIT"}})
+	r.begin()
+	for grown := true; grown; {
+		committed, err := r.read(ctx)
+		if committed || err != nil {
+			return err
+		}
+		if err := r.settle(ctx); err != nil {
+			return err
+		}
+		if !r.mayGrow(len(r.verdicts)) {
+			break
+		}
+		if grown, err = r.grow(ctx); err != nil {
+			return err
+		}
 	}
-	switch err := p.begin(ctx, r.fold, r.follow(), rest...); {
-	case errors.Is(err, errSurprised):
-		p.pending = []query{{sql: "ROLLBACK TO forecast"}, {sql: "RELEASE forecast"}}
+	if len(r.parts) > 1 {
+		return r.commitAcross(ctx)
+	}
+	return r.parts[0].send(ctx, r.commitAlone(r.doubts))
+}
+
+// read locks and reads the fold's rows. The last fold on one database may commit in the same round trip.
+func (r *foldRun) read(ctx context.Context) (committed bool, err error) {
+	if len(r.parts) > 1 || !r.certain || len(r.intents) > maxAtOnce || r.mayGrow(len(r.intents)) {
+		return false, r.readAcross(ctx)
+	}
+	// The savepoint keeps the locks if the forecast is wrong. It writes nothing, so it takes no transaction id.
+	guard := []query{{sql: "SAVEPOINT forecast"}, {sql: unsurprisedSQL, guards: errMisforecast}, {sql: "RELEASE forecast"}}
+	switch err := r.parts[0].read(ctx, r.fold, append(guard, r.commitAlone(nil)...)...); {
+	case errors.Is(err, errMisforecast):
+		r.parts[0].pending = []query{{sql: "ROLLBACK TO forecast"}, {sql: "RELEASE forecast"}}
+		return false, nil
 	case err != nil:
-		return err
-	case atOnce:
-		return r.describeCommitted()
+		return false, err
 	}
-	if err := r.settle(ctx); err != nil {
-		return err
-	}
-	return p.send(ctx, slices.Concat(p.write(r.doubts, r.logged), r.record(), []query{{sql: "COMMIT"}}))
+	return true, r.describeCommitted()
+}
+
+// commitAlone returns the queries that end a transaction on one database.
+func (r *foldRun) commitAlone(doubts []doubt) []query {
+	return slices.Concat(r.parts[0].write(doubts, r.logged), r.parts[0].unaltered(), r.record(), []query{{sql: "COMMIT"}})
 }
 
 // follow returns the queries that lock the lane's row.
@@ -158,12 +190,12 @@ func (r *foldRun) follow() (queries []query) {
 }
 
 func (r *foldRun) lookAround(p *foldPart) []query {
-	return p.session.lookAroundFolded(p.driver, r.batch.Intents[:len(r.intents)])
+	return p.session.lookAroundFolded(p.driver, r.batch.Intents[len(r.earlier):r.size()])
 }
 
 // record returns the queries that store the verdicts.
 func (r *foldRun) record() []query {
-	return append(r.session.record(r.batch, r.session.folds.forgotten, r.verdicts), query{sql: durableSQL})
+	return append(r.session.record(r.batch, r.session.folds.forgotten, r.allVerdicts()), query{sql: durableSQL})
 }
 
 // describeCommitted gives the verdicts of a forecast that has committed their rows.
@@ -182,7 +214,7 @@ func (r *foldRun) settle(ctx context.Context) error {
 		r.judge()
 		i := slices.IndexFunc(r.doubts, func(d doubt) bool { return r.isCareful() || d.guessed || d.row.flawed })
 		switch {
-		case len(r.verdicts) == 0:
+		case len(r.earlier)+len(r.verdicts) == 0:
 			return errUnfoldable
 		case i < 0:
 			return nil

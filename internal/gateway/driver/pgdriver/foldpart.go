@@ -27,7 +27,6 @@ type foldedTable struct {
 	part      *foldPart
 	rows      []*foldedRow
 	spellings map[assignment]string // how the server stores a member
-	blindPut  *foldedRow            // a row that is put without having been read
 }
 
 type assignment struct {
@@ -36,7 +35,7 @@ type assignment struct {
 }
 
 func newFoldPart(p *part) *foldPart {
-	return &foldPart{part: p, conn: p.session.conn, skips: p.driver.locks.stalledLately() || p.driver.waiters.exist()}
+	return &foldPart{part: p, conn: p.session.conn, skips: p.driver.skipsLocks()}
 }
 
 func (p *foldPart) exchange(ctx context.Context, queries []query) (succeeded int) {
@@ -56,13 +55,18 @@ func (p *foldPart) send(ctx context.Context, queries []query) error {
 	return p.err
 }
 
-// begin runs a fence, locks and reads the rows, and may go on. If it waits for one of those in vain, the next try skips it.
-func (p *foldPart) begin(ctx context.Context, f *fold, fence []query, rest ...query) error {
-	if p.waiter == nil {
-		fence = slices.Insert(fence, 0, query{sql: "BEGIN"})
+// begin has the first round trip start with a fence.
+func (p *foldPart) begin(fence []query) {
+	if p.pending = fence; p.waiter == nil {
+		p.pending = slices.Insert(fence, 0, query{sql: "BEGIN"})
 	}
+}
+
+// read locks and reads the rows, and may go on. If it waits for one of those in vain, the next try skips it.
+func (p *foldPart) read(ctx context.Context, f *fold, rest ...query) error {
 	reads := p.lockAndRead(f)
-	read := p.exchange(ctx, slices.Concat(fence, reads, rest)) - len(fence)
+	read := p.exchange(ctx, slices.Concat(p.pending, reads, rest)) - len(p.pending)
+	p.pending = nil
 	if 0 <= read && read < len(reads) && causeOf(p.err) == causeLock && !p.skips {
 		p.driver.noteBlocked(nil, -1)
 		return errRedo
@@ -107,7 +111,9 @@ func (p *foldPart) lockAndRead(f *fold) []query {
 	probes := slices.Clone(f.doubts)
 	for _, t := range p.tables {
 		for _, r := range t.rows {
-			if !probed[r] {
+			if r.unread = r.unread && !probed[r]; r.unread {
+				r.state = rowAbsent
+			} else if !probed[r] {
 				probes = append(probes, doubt{row: r})
 			}
 		}
@@ -160,8 +166,8 @@ func (d *doubt) learn(result [][]byte) {
 		} else {
 			r.expected = []byte{}
 		}
-		if r == r.in.blindPut {
-			r.in.upserted.Store(state == rowPresent)
+		if r.putBlindly {
+			r.in.notePut(state == rowPresent)
 		}
 	}
 	if d.given == nil || state != r.state || state != rowPresent && slices.Contains(d.given, "") {
@@ -184,7 +190,7 @@ func (d *doubt) learn(result [][]byte) {
 }
 
 // write returns the queries that leave each row as the fold has it. They fail if a doubt was
-// justified, if a row that was taken for absent is there now, or if a table has been altered.
+// justified, or if a row that was taken for absent is there now.
 //
 // Deletes come last. An insert then meets every row that it would have met in its own place, and perhaps more.
 func (p *foldPart) write(doubts []doubt, logged []loggedWrite) (queries []query) {
@@ -217,13 +223,9 @@ func (p *foldPart) write(doubts []doubt, logged []loggedWrite) (queries []query)
 		queries = updated.appendQuery(queries, query{sql: t.sql.update})
 		inserts = inserted.appendQuery(inserts, query{sql: t.sql.insert})
 		deletes = deleted.appendQuery(deletes, query{sql: t.sql.delete})
-		unaltered := query{sql: sameStampSQL, params: texts(t.described.name, t.Stamp), guards: errAltered}
-		guards = append(absent.appendQuery(guards, query{sql: t.sql.absent}), unaltered)
+		guards = absent.appendQuery(guards, query{sql: t.sql.absent})
 		if t.InOrder {
 			loggedAt = len(inserts)
-		}
-		if t.loggers != nil {
-			guards = append(guards, t.loggersUnaltered()...)
 		}
 	}
 	inserts = slices.Insert(inserts, loggedAt, p.writeLogged(logged)...)
@@ -231,6 +233,17 @@ func (p *foldPart) write(doubts []doubt, logged []loggedWrite) (queries []query)
 		inserts = append(inserts, query{sql: checkConstraintsSQL})
 	}
 	return slices.Concat(queries, inserts, deletes, guards)
+}
+
+// unaltered returns the queries that follow a transaction's last writes. They fail if a table has been altered.
+func (p *foldPart) unaltered() (guards []query) {
+	for _, t := range p.tables {
+		guards = append(guards, query{sql: sameStampSQL, params: texts(t.described.name, t.Stamp), guards: errAltered})
+		if t.loggers != nil {
+			guards = append(guards, t.loggersUnaltered()...)
+		}
+	}
+	return guards
 }
 
 // parentsFirst returns the tables, each after those that it refers to, unless they refer to each other.

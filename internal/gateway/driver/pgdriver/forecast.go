@@ -91,6 +91,8 @@ func (f *fold) admit(ctx context.Context, in *foldedIntent) error {
 			in.rows[i] = &foldedRow{row: u.row, in: tables[i], assumption: assumeNothing}
 			f.rows[name] = in.rows[i]
 			f.assume(&in.Steps[i], u, in.rows[i])
+		} else {
+			in.rows[i].unread = false
 		}
 	}
 	return nil
@@ -116,9 +118,9 @@ func (f *fold) assume(step *driver.Step, u *usage, r *foldedRow) {
 		f.certain = f.certain && (seen == nil || !slices.ContainsFunc(r.columns, (*column).holdsJSON))
 		return
 	case step.Op.Kind == wire.Op_PUT:
-		r.in.blindPut = r
+		r.putBlindly = true
 		if r.in.Inserts && (!r.in.upserted.Load() || slices.Contains(r.in.free, false)) {
-			r.expected = []byte{}
+			r.expected, r.unread = []byte{}, r.in.freshPuts.Load() >= trustedAfter && !step.Exact && r.isPlainKey(r.id)
 			return
 		}
 	}

@@ -165,7 +165,8 @@ func (d *Driver) decideOnce(ctx context.Context, s *laneSession, batch *driver.B
 		return verdicts, driver.Answer{Kind: driver.Done}, nil
 	case !errors.Is(err, errUnfoldable):
 		return nil, driver.Answer{}, err
-	case len(batch.Participants) > 0:
+	}
+	if batch.Close(); len(batch.Participants) > 0 {
 		return d.decideJointly(ctx, s, batch, mayAge)
 	}
 	t := d.newTransaction(s)

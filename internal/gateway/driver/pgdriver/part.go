@@ -39,20 +39,26 @@ type part struct {
 }
 
 func (j *joint) newPart(d *Driver, s *laneSession) *part {
-	p := &part{joint: j, driver: d, session: s, intents: slices.Clone(j.batch.Intents[:j.size]), places: make([][]int, j.size)}
-	p.attempts, p.verdicts, p.judgedAfter = make([]*attempt, j.size), make([]*wire.Verdict, j.size), make([][]int, j.size)
-	for i, whole := range j.batch.Intents[:j.size] {
-		p.intents[i].Steps = nil
+	p := &part{joint: j, driver: d, session: s, attempts: make([]*attempt, j.size), judgedAfter: make([][]int, j.size)}
+	p.take(j.batch.Intents[:j.size])
+	return p
+}
+
+// take gives the part its share of further intents.
+func (p *part) take(intents []driver.Intent) {
+	for _, whole := range intents {
+		i := len(p.intents)
+		p.intents, p.places, p.verdicts = append(p.intents, whole), append(p.places, make([]int, 0, len(whole.Steps))), append(p.verdicts, nil)
+		p.intents[i].Steps = make([]driver.Step, 0, len(whole.Steps))
 		if isJointRehearsal(whole) {
 			whole.Steps = whole.Steps[:len(whole.Steps)-1]
 		}
 		for place, step := range whole.Steps {
-			if step.Service().Name == d.service.Name {
+			if step.Service().Name == p.driver.service.Name {
 				p.intents[i].Steps, p.places[i] = append(p.intents[i].Steps, step), append(p.places[i], place)
 			}
 		}
 	}
-	return p
 }
 
 func (p *part) voteName() string     { return voteName(p.driver.service.Name, p.joint.batch.Lane) }
