@@ -157,6 +157,9 @@ func (f *fold) judgeIntent(in *foldedIntent, apply func(*driver.Step, *usage, *f
 			r.now = before[i]
 		}
 		r.relied = r.relied || err == nil
+		if r.state == 0 {
+			continue // a forecast reports nothing
+		}
 		if verdict.Kind == wire.Verdict_STALE && !r.unread || err == nil && u.writes {
 			report(verdict, &f.reported, u, r.now.json)
 		}

@@ -105,10 +105,12 @@ func (t *foldedTable) storedAs(column int, member string) (stored string, known 
 // lockAndRead returns the queries that probe every row, with the versions of the forecast.
 func (p *foldPart) lockAndRead(f *fold) []query {
 	probed := make(map[*foldedRow]bool, len(f.doubts))
+	probes := make([]doubt, 0, len(f.doubts))
 	for _, d := range f.doubts {
-		probed[d.row] = true
+		if d.row.in.part == p {
+			probed[d.row], probes = true, append(probes, d)
+		}
 	}
-	probes := slices.Clone(f.doubts)
 	for _, t := range p.tables {
 		for _, r := range t.rows {
 			if r.unread = r.unread && !probed[r]; r.unread {
