@@ -9,7 +9,7 @@
 // and durable.go says when a commit counts.
 // joint.go decides a batch together with other databases, and prepared.go ends what such a batch has left in doubt.
 //
-// Intents that only use rows of ordinary tables take a quicker way to the same verdicts: see fold.go.
+// Intents that only use rows of ordinary tables take a quicker way to the same verdicts: see fold.go, and foldopen.go for a batch that grows.
 //
 // The driver alters none of the user's tables, and keeps three of its own beside them (schema.sql).
 //
