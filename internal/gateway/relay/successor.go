@@ -22,7 +22,7 @@ const (
 	pauseBatches, maxPause = 2, 30 * time.Millisecond
 	// After maxMisses waits in a row that ran out, there is none for restAfterMisses. A row's repairs may call a model.
 	maxMisses, restAfterMisses = 4, 500 * time.Millisecond
-	// worthATrip is how many intents go ahead of the one that is expected, which may have to wait for their round trip.
+	// worthATrip is how many intents join an open batch ahead of the one that is expected, which may have to wait for their round trip.
 	worthATrip = 16
 )
 
@@ -56,7 +56,9 @@ func (l *lane) expectSuccessor(batch []*wire.Intent, began, now time.Time) {
 }
 
 // hasWork reports whether the lane should go on with the intents that it has not taken yet. The pool is locked.
-func (l *lane) hasWork() bool { return l.successors.row == "" || l.issued >= l.taken+worthATrip }
+func (l *lane) hasWork() bool {
+	return l.successors.row == "" || l.issued >= l.taken+worthATrip || l.taken == l.last && l.issued > l.taken
+}
 
 // wakeIfWork follows new intents. The pool is locked.
 func (l *lane) wakeIfWork() {

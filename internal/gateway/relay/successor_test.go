@@ -42,7 +42,9 @@ func TestALanePausesOnlyForACrowdedRowsNextIntent(t *testing.T) {
 		want("after several that were late", pause(2, successor), 0)
 		time.Sleep(restAfterMisses)
 		want("later on", pause(2, successor), 4*time.Millisecond)
-		l.issued = worthATrip
+		l.taken, l.issued = 1, worthATrip
+		want("in an open batch, with few other intents", pause(2, successor), 4*time.Millisecond)
+		l.issued++
 		want("with many other intents", pause(2, successor), 0)
 		if l.successors.row != "db/x" {
 			t.Error("their batch is not open")

@@ -39,6 +39,7 @@ type plan struct {
 	Holds    holdsPlan
 	Traces   tracesPlan
 
+	Crowd     bool // see crowd.go
 	Failovers bool // see failover.go
 
 	Submitted submittedPlan
@@ -69,6 +70,9 @@ const FirstSeedWithFunctions = 2_000_000_000_000
 
 // FreshSeed draws a seed that may have anything that the simulator can do.
 func FreshSeed() uint64 {
+	if rand.IntN(16) == 0 {
+		return FirstSeedWithACrowd + rand.Uint64N(1e12)
+	}
 	if rand.IntN(12) == 0 {
 		return FirstSeedWithKeys + rand.Uint64N(1e12)
 	}

@@ -75,6 +75,7 @@ func (w *world) drawWorkflow(rival bool) *workflow {
 			flow.steps = append(flow.steps, pick(w.dice, flow.steps...))
 		}
 	}
+	flow.steps = w.joinCrowd(flow.steps)
 	if w.chance(p.Branched) {
 		flow.branches = pick(w.dice, 2, 2, 3)
 	}

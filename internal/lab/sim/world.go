@@ -135,6 +135,7 @@ func (w *world) build() {
 	w.plan.drawTraces(w.result.Seed)
 	w.plan.drawRates(w.result.Seed)
 	w.plan.drawTwoDatabases(w.result.Seed)
+	w.plan.drawCrowd(w.result.Seed)
 	w.plan.drawFailovers(w.result.Seed)
 	if w.scenario != nil {
 		w.scenario(w.plan)
