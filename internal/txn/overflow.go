@@ -108,9 +108,10 @@ func (m *Machine) hasWaitedEnough(t *attempts.Attempt, w *wire.Wait) bool {
 }
 
 // overflows reports whether a seal is a newcomer to a record that has too many repairs queued already.
+// An id that has a place is none, even before its call: an attempt that follows a lost deadlock begins with its claims, and does not wait.
 func (m *Machine) overflows(t *attempts.Attempt, w *wire.Wait) bool {
 	others, limit := m.claims.SealQueue(w)
-	return t.Repairs == 0 && limit > 0 && others >= limit && !m.overflow.IsCalled(t.Id.Workflow)
+	return t.Repairs == 0 && limit > 0 && others >= limit && !m.overflow.Has(t.Id.Workflow)
 }
 
 func (m *Machine) turnAway(t *attempts.Attempt, queue string) {
