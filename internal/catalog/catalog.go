@@ -171,7 +171,8 @@ type Records struct {
 	approval  time.Duration
 	scans     map[string]*Tool // in PostgreSQL, by field
 
-	Table *SQLTable // for PostgreSQL, in place of all that follows
+	Promising Promising
+	Table     *SQLTable // for PostgreSQL, in place of all that follows
 
 	Load  *Request
 	Store *Request       // nil for accounts, as is

@@ -6,7 +6,7 @@ import (
 )
 
 // Decider names what must accept the commit of a workflow that calls the tool, or is "" if nothing must.
-// A workflow has at most one, since the first of two could accept and the second refuse. But see Joins.
+// A workflow has at most one, since the first of two could accept and the second refuse. But see Joins, and promise.go.
 func (t *Tool) Decider() string {
 	switch {
 	case t.Decides:
@@ -18,9 +18,10 @@ func (t *Tool) Decider() string {
 }
 
 // Joins reports whether two tools' deciders are both databases, which can accept a workflow together.
-func (t *Tool) Joins(other *Tool) bool { return t.decidedInLane() && other.decidedInLane() }
+func (t *Tool) Joins(other *Tool) bool { return t.DecidedInLane() && other.DecidedInLane() }
 
-func (t *Tool) decidedInLane() bool { return t.Service.HasLane && !t.Decides && t.Decider() != "" }
+// DecidedInLane reports whether the tool's decider is a database.
+func (t *Tool) DecidedInLane() bool { return t.Service.HasLane && !t.Decides && t.Decider() != "" }
 
 // InLane reports whether the tool's effect is applied in its workflow's SQL transaction.
 func (t *Tool) InLane() bool { return t.Service.HasLane && t.Tier == Bufferable }
@@ -114,21 +115,38 @@ func (c *Catalog) joinDatabases() {
 
 // Exclusions says which tools cannot share a workflow, because each has a decider that cannot join the other's.
 func (c *Catalog) Exclusions() (lines []string) {
-	var firsts []*Tool
-	var groups [][]string
+	var groups [][]*Tool
 	for _, tool := range inOrder(c.Tools) {
 		if tool.Decider() == "" {
 			continue
 		}
-		i := slices.IndexFunc(firsts, func(first *Tool) bool { return first.Decider() == tool.Decider() || first.Joins(tool) })
+		i := slices.IndexFunc(groups, func(group []*Tool) bool { return group[0].Decider() == tool.Decider() || group[0].Joins(tool) })
 		if i < 0 {
-			i, firsts, groups = len(firsts), append(firsts, tool), append(groups, nil)
+			i, groups = len(groups), append(groups, nil)
 		}
-		groups[i] = append(groups[i], "tools."+tool.Name)
+		groups[i] = append(groups[i], tool)
 	}
-	for i := range len(groups) - 1 {
-		lines = append(lines, strings.Join(groups[i], ", ")+" cannot share a workflow with "+
-			strings.Join(slices.Concat(groups[i+1:]...), ", ")+", since a workflow has one decider")
+	for i, group := range groups {
+		var lists []string
+		byRivals := map[string][]*Tool{}
+		for _, tool := range group {
+			rivals := toolNames(slices.DeleteFunc(slices.Concat(groups[i+1:]...), tool.sharesAPromise))
+			if byRivals[rivals] == nil && rivals != "" {
+				lists = append(lists, rivals)
+			}
+			byRivals[rivals] = append(byRivals[rivals], tool)
+		}
+		for _, rivals := range lists {
+			lines = append(lines, toolNames(byRivals[rivals])+" cannot share a workflow with "+rivals+", since a workflow has one decider")
+		}
 	}
 	return lines
+}
+
+func toolNames(tools []*Tool) string {
+	var names []string
+	for _, tool := range tools {
+		names = append(names, "tools."+tool.Name)
+	}
+	return strings.Join(names, ", ")
 }

@@ -36,6 +36,13 @@ func (c *Catalog) findNewKeys(file *table) {
 			}
 		}
 	})
+	file.each("records", func(name string, t *table) {
+		for _, key := range []string{"held", "pinned", "sole_writer", "own_keys", "never_refuses"} {
+			if t.has(key) && c.Records[name].Table != nil {
+				c.newKeys = append(c.newKeys, t.field(key))
+			}
+		}
+	})
 	file.each("tools", func(name string, t *table) {
 		if request := c.Tools[name].Request; request != nil && request.ErrorsRefuse {
 			c.newKeys = append(c.newKeys, t.field("request.refused")+` = "error"`)

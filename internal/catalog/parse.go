@@ -211,6 +211,7 @@ func (c *Catalog) parseRecords(name string, t *table) *Records {
 	switch records.Service.Driver {
 	case DriverPostgres:
 		records.Table = parseSQLTable(t)
+		records.Promising = parsePromising(t, records.Table)
 		records.Service.Postgres.Collections = append(records.Service.Postgres.Collections, records)
 		return records
 	case DriverSMTP, DriverMCP, DriverWorker:

@@ -59,6 +59,9 @@ func (c *Catalog) digestTermsOf(file *table, withStatements bool) {
 				records.Service.Definition = digest(records.Service.Definition, name, records.Index)
 			}
 		}
+		if records.Promising.Declared() { // so that a new driver knows where to look for orphaned reservations
+			records.Service.Definition = digest(records.Service.Definition, name, t.values)
+		}
 		records.Terms = digest(terms, records.Service.terms)
 	})
 	own, holds := map[*Tool]uint64{}, map[*Tool]bool{}

@@ -279,7 +279,7 @@ func (t *Attempt) held(c *Call) *wire.Held {
 	held := &wire.Held{
 		Service: c.Tool.Service.Name, Payload: t.payload(c), Resources: c.Resources, Index: uint32(c.index),
 		OrderingKey: c.OrderingKey, Ordered: c.Tool.Ordered, Irreversible: c.Tool.Tier == catalog.Irreversible,
-		Decided: c.Tool.Decider() != "", Refusable: c.Tool.Refusable(),
+		Decided: c.Tool.Decider() != "", Refusable: c.Tool.Refusable(), TouchesRecords: c.Tool.TouchesPromises() && t.gateway.makesPromises(),
 	}
 	if c.reversible != nil {
 		held.Hold = t.pendingCall(c).Effect

@@ -23,7 +23,8 @@ import (
 
 // A run that uses a database, a store that decides or a deciding call commits only if that
 // decider accepts it (txn/intent.go). Here are the gateway's obligations towards a decider: to
-// allow only one, or only databases (joint.go), to tell it the run's steps, and to learn from a verdict that sends the run back.
+// allow only one, or databases (joint.go) and one call (promise.go),
+// to tell it the run's steps, and to learn from a verdict that sends the run back.
 
 const (
 	// maxStaleVerdicts ends an attempt that its decider keeps finding stale. Other programs ignore
@@ -85,24 +86,32 @@ func (t *Attempt) checkDecider(c *Call) *api.Error {
 		return api.Errorf(api.Error_INVALID, "%s would repeat the notification of call %d, and PostgreSQL sends only one of those: "+
 			"give each its own payload, or make the tool irreversible", c.Tool.Name, earlier.index)
 	}
+	promised := false
 	for _, earlier := range t.calls[:c.index] {
 		if !earlier.counts() {
 			continue
 		}
-		switch first := earlier.Tool.Decider(); {
-		case first == decider && !c.Tool.Decides:
-			return nil
+		switch {
 		case c.Tool.Joins(earlier.Tool):
-			return t.checkJoins(c)
-		case first != "":
+			if c.Tool.Service.Name != earlier.Tool.Service.Name && t.checkJoins(c) != nil {
+				return t.checkJoins(c)
+			}
+		case c.Tool.Decides && earlier.Tool.DecidedInLane(), earlier.Tool.Decides && c.Tool.DecidedInLane():
+			promised = true
+		case earlier.Tool.Decider() == decider && !c.Tool.Decides:
+			return nil
+		case earlier.Tool.Decider() != "":
 			return api.Errorf(api.Error_INVALID, "%s needs %s to decide the commit, but since call %d that is up to %s, and a "+
-				"workflow can have only one decider, unless all are PostgreSQL databases; use another workflow, "+
+				"workflow can have only one decider, beside PostgreSQL databases if that is a call; use another workflow, "+
 				"or make one of the two reversible or give it a hold",
-				c.Tool.Name, decider, earlier.index, first)
+				c.Tool.Name, decider, earlier.index, earlier.Tool.Decider())
 		case c.Tool.Decides && earlier.Tool.Held() && earlier.stands() && c.ordersWith(earlier):
 			return api.Errorf(api.Error_INVALID, "%s decides the commit, so it would be sent before call %d, %s, which it must follow: call it first",
 				c.Tool.Name, earlier.index, earlier.Tool.Name)
 		}
+	}
+	if promised {
+		return t.checkPromise(c)
 	}
 	return nil
 }
@@ -216,13 +225,18 @@ func (t *Attempt) addDecider(seal *wire.Seal) (calls []*Call) {
 	if seal.Decline != nil {
 		return t.addDeclineDecider(seal)
 	}
-	for _, c := range t.calls {
-		if c.counts() && c.Tool.Decider() != "" && c.Tool.Decides {
-			seal.Decider = &wire.Decider{Kind: wire.Decider_CALL, Service: c.Tool.Service.Name}
-		}
-	}
 	calls = t.deciderCalls()
-	t.nameDecider(seal, calls, t.steps(seal, calls))
+	steps := t.steps(seal, calls)
+	switch i := slices.IndexFunc(t.calls, func(c *Call) bool { return c.counts() && c.Tool.Decides }); {
+	case i < 0:
+		t.nameDecider(seal, calls, steps)
+	case len(calls) == 0:
+		seal.Decider = &wire.Decider{Kind: wire.Decider_CALL, Service: t.calls[i].Tool.Service.Name}
+	default:
+		t.reserveRows(seal, steps)
+		t.nameDecider(seal, calls, steps)
+		seal.Decider.CallMs = max(1, t.calls[i].Tool.Service.Timeout.Milliseconds())
+	}
 	return calls
 }
 

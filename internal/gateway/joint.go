@@ -33,6 +33,11 @@ func (t *Attempt) nameDatabases(seal *wire.Seal, calls []*Call) {
 	for _, c := range calls {
 		needs[c.Tool.Service.Name] = max(needs[c.Tool.Service.Name], t.needToCoordinate(c))
 	}
+	for _, a := range seal.Records {
+		if a.Reservation != wire.Reservation_UNRESERVED { // a promised check holds units
+			needs[a.Service] = max(needs[a.Service], written)
+		}
+	}
 	most := slices.Max(slices.Collect(maps.Values(needs)))
 	decider.Databases = slices.Sorted(maps.Keys(needs))
 	decider.Coordinators = slices.DeleteFunc(slices.Clone(decider.Databases), func(name string) bool { return needs[name] < most && seal.Decline == nil })

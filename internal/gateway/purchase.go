@@ -90,17 +90,19 @@ func (t *Attempt) putPurchasesFirst(all []*wire.Held) {
 
 // lead returns how long the run's decider may take, and then the slowest service of its writes that may be refused.
 func (t *Attempt) lead() time.Duration {
-	var decider, writes time.Duration
+	var call, decider, writes time.Duration
 	for _, c := range t.calls {
 		switch {
 		case !c.counts():
+		case c.Tool.Decides:
+			call = c.Tool.Service.Timeout
 		case c.Tool.Decider() != "":
 			decider = max(decider, c.Tool.Service.Timeout)
 		case c.Tool.Refusable() && !c.isPurchase():
 			writes = max(writes, c.Tool.Service.Timeout)
 		}
 	}
-	return decider + writes
+	return call + decider + writes
 }
 
 // describePurchase marks a held call if it is one.

@@ -261,6 +261,7 @@ func (m *Machine) end(t *attempts.Attempt, outcome *api.Outcome) {
 		m.submissions.AttemptEnded(row, t.Id, t.LastUndo)
 	}
 	m.accounts.End(t)
+	m.intents.LeavePhase(t)
 	m.claims.End(t)
 	m.approvals.End(t)
 	m.endTraces(t, outcome)

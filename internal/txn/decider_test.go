@@ -48,6 +48,25 @@ type pretendLane struct {
 
 // decider names the decider of a script's seal. Its steps are whole accesses, which is all that the pretend services need.
 func (f *flow) decider(seal *wire.Seal) *wire.Decider {
+	decider := f.recordsDecider(seal)
+	call := slices.IndexFunc(seal.Held, func(held *wire.Held) bool { return held.Decided && held.Service != database })
+	if call < 0 {
+		return decider
+	} else if decider == nil || decider.Kind != wire.Decider_LANE {
+		return &wire.Decider{Kind: wire.Decider_CALL, Service: seal.Held[call].Service}
+	}
+	for _, a := range seal.Records {
+		if a.Decided && record.Monotone(a.Ops) {
+			a.Reservation = wire.Reservation_SHARED
+		} else if a.Decided && slices.ContainsFunc(a.Ops, record.Writes) {
+			a.Reservation = wire.Reservation_EXCLUSIVE
+		}
+	}
+	decider.CallMs = 1000
+	return decider
+}
+
+func (f *flow) recordsDecider(seal *wire.Seal) *wire.Decider {
 	steps := &wire.Seal{Result: []byte(f.name)}
 	var service string
 	for _, a := range seal.Records {
@@ -56,9 +75,7 @@ func (f *flow) decider(seal *wire.Seal) *wire.Decider {
 		}
 	}
 	for _, held := range seal.Held {
-		if held.Decided && held.Service != database {
-			return &wire.Decider{Kind: wire.Decider_CALL, Service: held.Service}
-		} else if held.Decided {
+		if held.Decided && held.Service == database {
 			service = database
 		}
 	}
@@ -160,6 +177,9 @@ func (w *world) takeIntents(gateway uint64, job *wire.Job) {
 		if job.Intents.Service == otherDatabase {
 			text += ", in the lane of " + otherDatabase
 		}
+		if intent.Pass != nil {
+			text += ", to " + strings.ToLower(intent.Pass.Kind.String())
+		}
 		if intent.Revoked {
 			text += ", revoked"
 		}
@@ -181,7 +201,7 @@ func (w *world) applyIntents(service string, gateway uint64) (verdicts []*wire.V
 		if l.verdicts[intent.Number] == nil {
 			v := &wire.Verdict{Kind: wire.Verdict_REVOKED}
 			if !intent.Revoked {
-				v = w.decide(intent.Steps)
+				v = w.decidePass(intent.Pass, intent.Steps)
 			}
 			v.Number, l.verdicts[intent.Number] = intent.Number, v
 		}
@@ -191,7 +211,13 @@ func (w *world) applyIntents(service string, gateway uint64) (verdicts []*wire.V
 }
 
 // decide applies one intent, or none of it.
-func (w *world) decide(encoded []byte) *wire.Verdict {
+func (w *world) decide(encoded []byte) *wire.Verdict { return w.decidePass(nil, encoded) }
+
+// decidePass holds no units, which the simulator and the driver's tests do.
+func (w *world) decidePass(pass *wire.Pass, encoded []byte) *wire.Verdict {
+	if pass.GetKind() == wire.Pass_RELEASE {
+		return &wire.Verdict{Kind: wire.Verdict_ACCEPTED}
+	}
 	stale, accepted := &wire.Verdict{Kind: wire.Verdict_STALE}, &wire.Verdict{Kind: wire.Verdict_ACCEPTED}
 	verdict := accepted
 	for _, a := range w.steps(encoded).Records {
@@ -212,7 +238,7 @@ func (w *world) decide(encoded []byte) *wire.Verdict {
 		}
 		accepted.Rows = append(accepted.Rows, &wire.Row{Resource: resource, Value: value})
 	}
-	if verdict == accepted {
+	if verdict == accepted && pass.Writes() {
 		for _, row := range accepted.Rows {
 			w.stored(row.Resource).value = row.Value
 		}

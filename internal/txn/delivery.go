@@ -84,6 +84,7 @@ func (m *Machine) delivered(e *wire.Effect, result *wire.Result) {
 
 // Parked implements outbox.Owner, for the effects of every home.
 func (m owner) Parked(e *wire.Effect) {
+	m.intents.ExplainParked(e)
 	if m.accounts.Revive(e) {
 		return
 	}

@@ -9,6 +9,7 @@ import (
 	"sluice/internal/txn/attempts"
 	"sluice/internal/txn/claims"
 	"sluice/internal/txn/cluster"
+	"sluice/internal/txn/intents"
 	"sluice/internal/txn/record"
 )
 
@@ -57,7 +58,7 @@ func sealed(t *attempts.Attempt) *wire.Reply {
 }
 
 func (m *Machine) inadmissible(t *attempts.Attempt, seal *wire.Seal) *api.Error {
-	if seal.Decider.GetKind() == wire.Decider_CALL && decidingCall(seal) == nil {
+	if (seal.Decider.GetKind() == wire.Decider_CALL || seal.Decider.GetCallMs() != 0) && intents.DecidingCall(seal) == nil {
 		return api.Errorf(api.Error_INVALID, "workflow %q names a deciding call that it did not make", t.Id.Workflow)
 	}
 	if err := cmp.Or(m.checkUnlistedAnswers(t, seal), m.traces.CheckAnswers(t.Id.Workflow, seal.Told)); err != nil {

@@ -16,6 +16,9 @@ import (
 // intend turns a valid seal into an intent, unless its lane has no room. It returns what the seal now waits for.
 // See package intents.
 func (m *Machine) intend(t *attempts.Attempt, gateway uint64, seal *wire.Seal) *claims.Blocker {
+	if queue := m.intents.AwaitCallee(seal); queue != nil {
+		return queue
+	}
 	if seal.Decider.Kind == wire.Decider_LANE {
 		queue, reason := m.intents.AwaitLanes(seal.Decider)
 		if reason != nil {
@@ -36,38 +39,41 @@ func (m *Machine) intend(t *attempts.Attempt, gateway uint64, seal *wire.Seal) *
 		e.Links.Gateway, e.Steps, e.HandBackWallMs = gateway, seal.Decider.Steps, m.withdrawalTime(t, seal)
 		m.dispatch.Add(e, 0)
 	case wire.Decider_CALL:
-		e := m.intents.Effect(t)
-		e.Links.Gateway, e.HandBackWallMs = gateway, m.withdrawalTime(t, seal)
-		describeHeld(e, decidingCall(seal))
-		m.dispatch.Add(e, 0, m.refusableWrites(seal)...)
+		owner{m}.SendDecidingCall(t)
 	}
 	return awaitVerdict(seal)
 }
 
-func awaitVerdict(seal *wire.Seal) *claims.Blocker {
-	return &claims.Blocker{Resource: "(verdict of " + seal.Decider.Service + ")"}
+// SendDecidingCall implements intents.Owner.
+func (m owner) SendDecidingCall(t *attempts.Attempt) {
+	e, seal := m.intents.Effect(t), t.Seal()
+	e.Links.Gateway, e.HandBackWallMs = t.Waits[0].Gateway, m.withdrawalTime(t, seal)
+	describeHeld(e, intents.DecidingCall(seal))
+	e.Links.Orphaned = m.restsOnLostWrite(seal) // which can be so only after a promise
+	m.dispatch.Add(e, 0, m.refusableWrites(seal)...)
 }
 
-func decidingCall(seal *wire.Seal) *wire.Held {
-	if i := slices.IndexFunc(seal.Held, (*wire.Held).GetDecided); i >= 0 {
-		return seal.Held[i]
+func awaitVerdict(seal *wire.Seal) *claims.Blocker {
+	service := seal.Decider.Service
+	if seal.Decider.CallMs != 0 {
+		service = intents.DecidingCall(seal).Service + ", on a promise of " + service
 	}
-	return nil
+	return &claims.Blocker{Resource: "(verdict of " + service + ")"}
 }
 
 // routesAfterVerdict lists the routes of the effects that the attempt's intent, if it has one, would release,
-// and those of the embedded collections that it would write.
+// and those of the embedded collections that it would write. A promise also needs those of its call and its reserved rows.
 func (m *Machine) routesAfterVerdict(t *attempts.Attempt) (routes []string) {
 	if !t.HasIntent {
 		return nil
 	}
 	for _, held := range t.Seal().Held {
-		if !held.Decided {
+		if !held.Decided || t.Seal().Decider.CallMs != 0 {
 			routes = append(routes, wire.PayloadRoute(held.Payload))
 		}
 	}
 	for _, a := range t.Seal().Records {
-		if owesWrites(a) || a.Embedded && slices.ContainsFunc(a.Ops, record.Writes) {
+		if owesWrites(a) || a.Reservation != wire.Reservation_UNRESERVED || a.Embedded && slices.ContainsFunc(a.Ops, record.Writes) {
 			routes = append(routes, wire.RecordsRoute(resources.Root(a.Base.Resource)))
 		}
 	}
@@ -98,6 +104,10 @@ func (m *Machine) conclude(t *attempts.Attempt, v *wire.Verdict, result []byte) 
 	seal, gateway := t.Seal(), t.Waits[0].Gateway
 	if v.Kind == wire.Verdict_ACCEPTED && v.Number != 0 && seal.Decider.Kind == wire.Decider_LANE {
 		m.confirmIntent(t)
+	}
+	v, result, ends := m.intents.Advance(t, v, result)
+	if !ends {
+		return
 	}
 	intent := m.intents.End(t)
 	if v.Kind == wire.Verdict_ACCEPTED && seal.Decline == nil {

@@ -56,6 +56,8 @@ func (m *Machine) takeLoss(loss *wire.Lacking) {
 		switch {
 		case !c.IsIntent():
 			m.parkLost(database, c, "the database confirmed this statement, and has lost it: make it yourself, and resolve it as done")
+		case !c.Pass.Writes():
+			m.parkLost(database, c, "the database has lost a change to this workflow's reservation, which has none of its writes: see `sluice replay --help`")
 		case c.Lane == wire.ReplayLane(database):
 			m.parkLost(database, c, "the database has lost this workflow's replay: make its writes unless they are there, and resolve it as done")
 		default:

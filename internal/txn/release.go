@@ -92,7 +92,7 @@ func (m *Machine) release(run sealedRun, decided []byte) {
 			describeHeld(e, held)
 			m.describeHold(e, t, held)
 			m.resources.OweOpaque(e, m.resourcesOwed(e, held))
-			if call := decidingCall(seal); chained && chain == 0 && call.GetReferenced() {
+			if call := intents.DecidingCall(seal); chained && chain == 0 && call.GetReferenced() {
 				m.outbox.Reference(call, decided, e)
 			}
 			after := sparesInTheWay(t, held, purchases)

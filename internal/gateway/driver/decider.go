@@ -123,6 +123,7 @@ type Intent struct {
 	// Revoked asks for the verdict REVOKED, unless the intent has a verdict already.
 	Revoked bool
 	Steps   []Step // in all its databases
+	Pass    Pass
 	// Participants names the other databases that it uses.
 	Participants []string
 }
@@ -139,6 +140,8 @@ type Step struct {
 	// one on a nested field, or on something that is not an integer.
 	Exact  bool
 	Before []byte
+	// Reservation is that of the record, in a pass of a promise.
+	Reservation wire.Reservation
 
 	// Call is a bufferable call to make, or a read to make again, which is stale unless it gets Result.
 	Call   *Call

@@ -244,7 +244,7 @@ func (a *auditor) askAboutStatements(ctx context.Context, entries []*wire.Confir
 func (a *auditor) wrote(c *wire.Confirmed) bool {
 	steps, err := a.partOf(c)
 	return err != nil || slices.ContainsFunc(steps, func(step *wire.Step) bool {
-		return step.Op == nil && step.Result == nil || step.Op != nil && record.Writes(step.Op)
+		return step.Op == nil && step.Result == nil || step.Op != nil && record.Writes(step.Op) || step.Reservation != wire.Reservation_UNRESERVED
 	})
 }
 
@@ -257,7 +257,7 @@ func (a *auditor) isOutdated(c *wire.Confirmed) bool {
 func (db databaseClient) partOf(c *wire.Confirmed) ([]*wire.Step, error) {
 	var decoded wire.Steps
 	err := decoded.UnmarshalVT(c.Steps)
-	return slices.DeleteFunc(decoded.Steps, func(step *wire.Step) bool {
+	return slices.DeleteFunc(c.Pass.Select(decoded.Steps), func(step *wire.Step) bool {
 		owner := db.config.Catalog.ServiceOf(step.Route())
 		return owner != db.service.Name && slices.Contains(c.Databases, owner)
 	}), err

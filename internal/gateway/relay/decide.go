@@ -24,7 +24,7 @@ func (e *retryLoop) decide(ctx context.Context, job *wire.Job) (*wire.Result, er
 		return unsendable(job, misfit(fmt.Errorf("service %s is a database now", service.Name))), nil
 	}
 	e.aim(service)
-	steps, err := e.stepsOf(effect.Steps)
+	steps, err := e.stepsOf(effect.Steps, nil)
 	if err != nil {
 		return unsendable(job, err), nil
 	}
@@ -63,12 +63,12 @@ func (e *retryLoop) askDecider(ctx context.Context, deadline time.Time, writeSet
 }
 
 // stepsOf is given the databases of a joint intent, any of which a step may use.
-func (e *retryLoop) stepsOf(encoded []byte, databases ...string) ([]driver.Step, error) {
+func (e *retryLoop) stepsOf(encoded []byte, pass *wire.Pass, databases ...string) ([]driver.Step, error) {
 	var decoded wire.Steps
 	if err := decoded.UnmarshalVT(encoded); err != nil {
 		return nil, fmt.Errorf("its steps cannot be read: %w", err)
 	}
-	return e.bind(decoded.Steps, databases...)
+	return e.bind(pass.Select(decoded.Steps), databases...)
 }
 
 func (e *retryLoop) bind(unbound []*wire.Step, databases ...string) ([]driver.Step, error) {
@@ -89,7 +89,7 @@ func (e *retryLoop) stepOf(step *wire.Step, databases ...string) (driver.Step, e
 		if records == nil || records.Account || foreign(records.Service) {
 			return driver.Step{}, fmt.Errorf("service %s has no collection of records for %s", e.service.Name, step.Resource)
 		}
-		return driver.Step{Records: records, Key: key, Op: step.Op, Exact: step.Exact, Before: step.Before}, nil
+		return driver.Step{Records: records, Key: key, Op: step.Op, Exact: step.Exact, Before: step.Before, Reservation: step.Reservation}, nil
 	}
 	var payload wire.Payload
 	if err := payload.UnmarshalVT(step.Payload); err != nil {

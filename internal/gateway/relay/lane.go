@@ -33,6 +33,7 @@ type lane struct {
 	probing     bool
 	successors  successors
 	servers     map[string]string                // the last that it has been permitted to use, by their databases
+	swept       map[string]sweep                 // by database (promise.go)
 	finishing   map[string]*wire.ParticipantMark // by the participants that are being asked (joint.go)
 }
 
@@ -47,6 +48,7 @@ func (p *Pool) takeIntents(grant uint64, news *wire.Intents) {
 			l.cancel()
 		}
 		l = &lane{service: news.Service, incarnation: news.Incarnation, grant: grant, intents: map[uint64]*wire.Intent{}, servers: map[string]string{}}
+		l.swept = map[string]sweep{}
 		l.life, l.cancel = context.WithCancel(p.life)
 		p.lanes[news.Service] = l
 	}
@@ -64,6 +66,7 @@ func (p *Pool) takeIntents(grant uint64, news *wire.Intents) {
 		l.probing = true
 		p.spawn(func() { p.probe(l) })
 	}
+	p.sweepOrphans(l, news)
 	if !l.dispatching && l.intents[l.last+1] != nil {
 		l.dispatching = true
 		p.spawn(func() { p.dispatch(l) })
@@ -182,7 +185,7 @@ func (p *Pool) report(l *lane, verdicts []*wire.Verdict, answer driver.Answer) {
 // askLane makes one request. It goes past the service's breaker, which would only delay the first request after an outage.
 func (e *retryLoop) askLane(ctx context.Context, name string, b *laneBatch) ([]*wire.Verdict, driver.Answer) {
 	writeSet, intents := &b.Batch, b.taken
-	if err := e.awaitVersion(ctx, intents[len(intents)-1].ConfigurationVersion); err != nil {
+	if err := e.awaitVersion(ctx, latestVersion(intents)); err != nil {
 		return nil, driver.Answer{Kind: driver.Retry, Reason: err.Error()}
 	}
 	e.Relay = e.latest.Load()
@@ -210,15 +213,15 @@ func (e *retryLoop) askLane(ctx context.Context, name string, b *laneBatch) ([]*
 // addIntents returns the name of a database that they use and the configuration lacks, if there is one.
 func (e *retryLoop) addIntents(writeSet *driver.Batch, intents []*wire.Intent) string {
 	for _, intent := range intents {
-		steps, err := e.stepsOf(intent.Steps, intent.Databases...)
+		steps, err := e.stepsOf(intent.Steps, intent.Pass, intent.Databases...)
 		participants, missing := e.addParticipants(writeSet, intent)
 		if missing != "" {
 			return missing
 		}
-		// An intent that was sealed under another configuration is withdrawn, and its gateway seals it anew.
-		outdated := err != nil || intent.ConfigurationVersion != e.config.Catalog.Version
+		outdated := err != nil || e.isOutdated(intent, steps)
 		writeSet.Intents = append(writeSet.Intents, driver.Intent{
 			Number: intent.Number, ID: intent.Id, Revoked: intent.Revoked || outdated, Steps: steps, Participants: participants,
+			Pass: e.passOf(intent.Pass),
 		})
 	}
 	return ""

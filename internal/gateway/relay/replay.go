@@ -178,7 +178,7 @@ func (db databaseClient) replayOne(ctx context.Context, next *wire.ReplayReply) 
 		return nil, err
 	}
 	step := &wire.Replay{Database: db.service.Name, Incarnation: next.Incarnation, Number: next.Number, Step: wire.Replay_KEPT}
-	intent := driver.Intent{Number: next.Number, ID: next.Effect}
+	intent := driver.Intent{Number: next.Number, ID: next.Effect, Pass: db.passOf(next.Intent.GetPass())}
 	if c := next.Intent; c != nil && c.Number <= c.ReachIn(db.service.Name).In(reaches).GetNumber() {
 		step.Step = wire.Replay_FOUND
 	} else if c != nil {
@@ -205,6 +205,8 @@ func (db databaseClient) replayOne(ctx context.Context, next *wire.ReplayReply) 
 	case intent.Revoked:
 	case v.Kind == wire.Verdict_BUSY, v.Kind == wire.Verdict_REVOKED, v.Retryable:
 		step.Step, step.Reason = wire.Replay_AGAIN, v.Reason
+	case intent.Pass.Kind == wire.Pass_PROMISE: // Nothing is lost with it. Its second pass is judged by itself, and parked if it must be.
+		step.Step = wire.Replay_REPLAYED
 	case v.Kind == wire.Verdict_STALE:
 		step.Reason = cmp.Or(nameOfStep(intent.Steps, v.Step), "something that it read") + " has changed"
 	default:

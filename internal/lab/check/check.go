@@ -19,6 +19,9 @@ type commit struct {
 	acked     history.Time // when anyone was first told
 	released  history.Time // when the first of its irreversible effects reached a stub, or never
 
+	// When its deciding call reached the carrier and took effect, or 0 if it has none.
+	called, booked history.Time
+
 	// The decision was made between these moments. Both rise with the epoch.
 	earliest, latest history.Time
 	// When its transaction in each database committed. See transactionFor.
@@ -65,6 +68,7 @@ func Check(h *history.History, file *workload.Workload) *Verdict {
 	c.checkMailOrder()
 	c.checkAudit()
 	c.checkWritten()
+	c.checkCallsWaited()
 	c.checkFinalState()
 	for _, stuck := range h.Manifest.Stuck {
 		c.Add(Stuck, stuck)
@@ -132,6 +136,7 @@ func (c *checker) readWorkflows() {
 			winner, acked = &c.w.Runs[decided.run], decided.acked
 			c.checkFencing(winner)
 			decided.released = c.firstRelease()
+			c.dateDecidingCall(&decided)
 			c.dateEntries(&decided)
 			c.commits = append(c.commits, decided)
 		} else {

@@ -20,7 +20,7 @@ func (c *checker) checkConstraintRefusals() {
 		}
 		// The bench's answer about an id does not say which attempt it was.
 		candidate := func(run history.Run) bool {
-			return run.Ending == history.Sealed && (o.Attempt == 0 || abortOf(o, &run)) && c.mayExceed(&run, o.At)
+			return run.Ending == history.Sealed && (o.Attempt == 0 || abortOf(o, &run)) && (c.mayExceed(&run, o.At) || c.carrierRefused(&run, o.At))
 		}
 		if !slices.ContainsFunc(c.w.Runs, candidate) {
 			c.blame(FalseRefusal, "attempt %d was told at %s that the database refused it, but it would have broken no constraint",

@@ -175,7 +175,7 @@ func (c *checker) checkNothingStray(winner *history.Run) {
 		}
 	}
 	for _, r := range c.w.Requests {
-		if s, kept := keptStep(winner, parseMemo(r.Memo)); !kept || !isIrreversible(s.Verb) {
+		if s, kept := keptStep(winner, parseMemo(r.Memo)); (!kept || !isIrreversible(s.Verb)) && !c.isDecidingCall(r.Memo, r.Reached) {
 			c.blame(StrayEffect, "a request for %s reached its stub at %s, but is not committed", r.Memo, c.since(r.Reached))
 			return
 		}
@@ -193,16 +193,18 @@ func kindOf(v history.Verb) history.Kind {
 	return 0
 }
 
-// firstRelease is when the first of the workflow's irreversible effects reached a stub.
+// firstRelease is when the first of the workflow's irreversible effects reached a stub, apart from a deciding call.
 func (c *checker) firstRelease() history.Time {
 	first := never
 	for _, e := range c.w.Effects {
-		if e.Kind == history.Booking || e.Kind == history.Message {
+		if e.Kind == history.Booking && !c.isDecidingCall(e.Memo, e.Reached) || e.Kind == history.Message {
 			first = min(first, e.Reached)
 		}
 	}
 	for _, r := range c.w.Requests {
-		first = min(first, r.Reached)
+		if !c.isDecidingCall(r.Memo, r.Reached) {
+			first = min(first, r.Reached)
+		}
 	}
 	return first
 }

@@ -165,7 +165,7 @@ func (c *checker) author(w write) string {
 // checkUncommittedRuns checks what was told to the runs that are not in the replay.
 func (c *checker) checkUncommittedRuns() {
 	for _, number := range c.uncommitted {
-		c.history.ReadWorker(int(number), &c.w)
+		c.history.Read(int(number), &c.w)
 		c.checkConstraintRefusals()
 		for r := range c.w.Runs {
 			if place := c.places[number]; place >= 0 && int(c.commits[place].run) == r {

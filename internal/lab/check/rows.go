@@ -154,6 +154,9 @@ func (c *checker) checkAccepted(this *commit, transaction history.Time, e histor
 		c.report(EarlyEffect, evidence, this, "had an irreversible effect reach its stub",
 			c.since(this.released), e.Kind, e.Key, c.since(e.Applied))
 	}
+	if c.before(e.Applied, this.booked) {
+		c.report(EarlyEffect, "%v: its %v on %s was visible at %s, before the carrier had taken its booking", this, e.Kind, e.Key, c.since(e.Applied))
+	}
 	if transaction != 0 && transaction != e.Applied {
 		c.report(Torn, "%v: its %v on %s was committed at %s, but another of its changes to that database at %s",
 			this, e.Kind, e.Key, c.since(e.Applied), c.since(transaction))

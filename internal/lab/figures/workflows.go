@@ -133,7 +133,7 @@ type added struct{ plain, strict Millis }
 func (t *tally) addedWait(w *history.Workflow, delivery check.Delivery) (wait added, counts bool) {
 	switch w.End.Status {
 	case history.Committed, history.Declined:
-		rest := w.End.At.Sub(w.Scheduled) - w.End.Think - w.End.StubWait
+		rest := w.End.At.Sub(w.Scheduled) - w.End.Think - w.End.StubWait - t.decidingTime(w)
 		var needless time.Duration
 		for _, wait := range w.End.Waits {
 			if !wait.Verb.NeedsService(t.file) {
@@ -145,6 +145,37 @@ func (t *tally) addedWait(w *history.Workflow, delivery check.Delivery) (wait ad
 		return added{infinite, infinite}, true
 	}
 	return added{}, false
+}
+
+// decidingTime is how long a carrier that decides has kept a workflow waiting for its outcome.
+func (t *tally) decidingTime(w *history.Workflow) time.Duration {
+	if len(w.Requests) == 0 || !t.file.CarrierDecides() {
+		return 0
+	}
+	bookings := slices.DeleteFunc(slices.Clone(w.Requests), func(r history.Request) bool {
+		memo, _ := history.ParseMemo(r.Memo) // it has been filed under its workflow
+		books := func(run history.Run) bool {
+			return int(memo.Step) < len(run.Steps) && run.Steps[memo.Step].Verb == history.Book
+		}
+		return r.Reached > w.End.At || !slices.ContainsFunc(w.Runs, books)
+	})
+	slices.SortFunc(bookings, byReached)
+	return imposed(bookings, w.End.At)
+}
+
+func byReached(a, b history.Request) int { return cmp.Compare(a.Reached, b.Reached) }
+
+// imposed is the time that the stubs took over some requests, up to a moment. Each counts until it was answered
+// or the next one came, so that requests which overlap are not subtracted twice.
+func imposed(requests []history.Request, until history.Time) (total time.Duration) {
+	for _, r := range slices.Backward(requests) {
+		took := r.Latency
+		if r.Silent {
+			took = silenceCap
+		}
+		total, until = total+min(took, until.Sub(r.Reached)), r.Reached
+	}
+	return total
 }
 
 func (g *Group) add(end history.End, wait added, waited bool) {
@@ -192,22 +223,12 @@ func releaseLag(w *history.Workflow) (Millis, bool) {
 	if !ok {
 		return 0, false
 	}
-	slices.SortFunc(w.Requests, func(a, b history.Request) int { return cmp.Compare(a.Reached, b.Reached) })
+	slices.SortFunc(w.Requests, byReached)
 	first := slices.IndexFunc(w.Requests, func(r history.Request) bool { return r.Memo == last })
 	if first < 0 {
 		return infinite, true
 	}
-	// Each earlier request counts until it was answered or the next one came, so that
-	// requests which overlap are not subtracted twice.
-	var imposed time.Duration
-	for i, r := range w.Requests[:first] {
-		took := r.Latency
-		if r.Silent {
-			took = silenceCap
-		}
-		imposed += min(took, w.Requests[i+1].Reached.Sub(r.Reached))
-	}
-	return millis(w.Requests[first].Reached.Sub(w.End.At) - imposed), true
+	return millis(w.Requests[first].Reached.Sub(w.End.At) - imposed(w.Requests[:first], w.Requests[first].Reached)), true
 }
 
 // lastIrreversible is the memo of the last booking or mail that a workflow committed.

@@ -78,7 +78,7 @@ func (v Verb) NeedsService(w *workload.Workload) bool {
 	case Restock, Put, Rewrite, Mail:
 		return false
 	case Book:
-		return w.Services[workload.Carrier].Reject > 0 // Only then does the carrier offer a hold.
+		return w.Services[workload.Carrier].Reject > 0 && !w.CarrierDecides() // Only then does the carrier offer a hold.
 	}
 	return true
 }

@@ -76,7 +76,14 @@ func (s *Script) request(step history.Step, index int) (tool string, arguments [
 		body := history.MailBody(s.last.Steps, s.reference)
 		o = o.text("subject", step.Key).text("memo", memo.String()).text("body", body).padding(memo, s.plan.Shape.Payload)
 	}
+	if s.hasSoleWriter(step, index) {
+		tool = "own_" + tool
+	}
 	return tool, append(o, '}')
+}
+
+func (s *Script) hasSoleWriter(step history.Step, index int) bool {
+	return step.Verb.Service() == workload.Inventory && s.plan.Shape.Slots[s.plan.Shape.Steps[index].Slot].Keyspace.SoleWriter
 }
 
 func (s *Script) entry(step history.Step, index int) []byte {
@@ -159,7 +166,11 @@ func scopeOf(plans []workload.Plan) (keys, resources []string) {
 	for _, plan := range plans {
 		keys = append(keys, plan.Keys...)
 		for i, slot := range plan.Shape.Slots {
-			resources = append(resources, slot.Keyspace.Kind.Service()+"/"+plan.Keys[i])
+			collection := slot.Keyspace.Kind.Service()
+			if slot.Keyspace.SoleWriter {
+				collection = "orders"
+			}
+			resources = append(resources, collection+"/"+plan.Keys[i])
 		}
 		for _, step := range plan.Shape.Steps {
 			switch step.Verb {

@@ -28,7 +28,7 @@ func WriteLog(ctx context.Context, hosts Hosts, w *workload.Workload, service, d
 		if err != nil {
 			return err
 		}
-		err = decodeChanges(ctx, conn, log.Effect)
+		err = decodeChanges(ctx, conn, w, log.Effect)
 		if err == nil && service == workload.Inventory && w.Schema == workload.Audited {
 			err = readAudit(ctx, conn, log.Effect)
 		}
@@ -52,6 +52,13 @@ func (t table) finalState(ctx context.Context, conn *pgx.Conn, w *workload.Workl
 	if t.hasSites(w) {
 		err = checkSites(ctx, conn)
 	}
+	if w.CarrierDecides() && t != orders {
+		err = errors.Join(err, t.checkNothingHeld(ctx, conn))
+	}
+	if t == tables[workload.Inventory] && err == nil {
+		own, err := orders.finalState(ctx, conn, w)
+		return append(final, own...), err
+	}
 	return final, err
 }
 
@@ -74,10 +81,10 @@ func readAudit(ctx context.Context, conn *pgx.Conn, emit func(history.Effect) er
 // decodeChanges reads the write-ahead log through PostgreSQL's test_decoding, which leaves out
 // transactions and savepoints that were rolled back. Each transaction comes whole, in commit order.
 // A prepared transaction comes at its COMMIT PREPARED.
-func decodeChanges(ctx context.Context, conn *pgx.Conn, emit func(history.Effect) error) error {
+func decodeChanges(ctx context.Context, conn *pgx.Conn, w *workload.Workload, emit func(history.Effect) error) error {
 	const query = `SELECT data FROM pg_logical_slot_peek_changes('checker', NULL, NULL, 'include-timestamp', 'on')
-		WHERE data ~ '^(table public\.(inventory|accounts|entries):|message: transactional: 1 prefix: outsider,|COMMIT )'`
-	d := decoder{emit: emit}
+		WHERE data ~ '^(table public\.(inventory|orders|accounts|entries):|message: transactional: 1 prefix: outsider,|COMMIT )'`
+	d := decoder{emit: emit, workload: w, heldRows: map[string]heldRow{}}
 	var line string
 	rows, _ := conn.Query(ctx, query) // ForEachRow returns the error.
 	_, err := pgx.ForEachRow(rows, []any{&line}, func() error { return d.decode(line) })
@@ -89,6 +96,9 @@ type decoder struct {
 	emit    func(history.Effect) error
 	changes []history.Effect
 	memo    string // set if the transaction is an outsider's
+
+	workload *workload.Workload
+	heldRows map[string]heldRow
 }
 
 var (
@@ -105,8 +115,11 @@ func (d *decoder) decode(line string) error {
 	case strings.HasPrefix(line, "COMMIT "):
 		return d.commit(line)
 	}
+	line, held, mayHold := strings.Cut(line, " held[bigint]:")
 	change, err := parseChange(line)
-	d.changes = append(d.changes, change)
+	if !mayHold || !d.onlyHolds(change, bigint(held)) {
+		d.changes = append(d.changes, change)
+	}
 	return err
 }
 

@@ -16,12 +16,16 @@ import (
 type table struct {
 	name, column string
 	kind         workload.Kind
+	soleWriter   bool
 }
 
 var tables = map[string]table{
-	workload.Inventory: {"inventory", "n", workload.Record},
-	workload.Ledger:    {"accounts", "balance", workload.Account},
+	workload.Inventory: {"inventory", "n", workload.Record, false},
+	workload.Ledger:    {"accounts", "balance", workload.Account, false},
 }
+
+// orders has the keyspaces that only the runtime writes, if there are any.
+var orders = table{"orders", "n", workload.Record, true}
 
 // maxRows is far beyond the supplied workloads. It stops a keyspace that was meant for the stub,
 // which stores only the keys that were written, from filling the disk.
@@ -59,8 +63,10 @@ var (
 func (s *Server) Lead(ctx context.Context, w *workload.Workload, service string) error {
 	t := tables[service]
 	var rows int64
-	for _, space := range t.keyspaces(w) {
-		rows += space.Count
+	for _, space := range w.Keys {
+		if space.Kind == t.kind {
+			rows += space.Count
+		}
 	}
 	if rows > maxRows {
 		return fmt.Errorf("the %s has %d keys, and PostgreSQL is given at most %d", service, rows, maxRows)
@@ -76,6 +82,18 @@ func (s *Server) Lead(ctx context.Context, w *workload.Workload, service string)
 		statements = append(statements, addSites...)
 	case w.Schema == workload.Audited:
 		statements = slices.Concat(statements, addSites, addAudit)
+	}
+	if service == workload.Inventory && len(orders.keyspaces(w)) > 0 {
+		statements = append(append(statements, orders.create(w)...), "VACUUM ANALYZE orders")
+	}
+	switch {
+	case !w.CarrierDecides():
+	case service == workload.Ledger:
+		statements = slices.Concat(statements, t.addHeld(), addPins(t.name, ""), addPins("entries", "ref1_account text REFERENCES accounts"))
+	case t.hasSites(w):
+		statements = slices.Concat(statements, t.addHeld(), addPins(t.name, "ref1_site integer REFERENCES sites"))
+	default:
+		statements = slices.Concat(statements, t.addHeld(), addPins(t.name, ""))
 	}
 	return execute(ctx, s.URL, append(statements, "VACUUM ANALYZE "+t.name, createSlot, "CHECKPOINT")...)
 }
@@ -101,12 +119,12 @@ func (t table) create(w *workload.Workload) []string {
 }
 
 func (t table) hasSites(w *workload.Workload) bool {
-	return t.kind == workload.Record && w.Schema != workload.Plain
+	return t.kind == workload.Record && w.Schema != workload.Plain && !t.soleWriter
 }
 
 func (t table) keyspaces(w *workload.Workload) (spaces []*workload.Keyspace) {
 	for _, name := range slices.Sorted(maps.Keys(w.Keys)) {
-		if w.Keys[name].Kind == t.kind {
+		if w.Keys[name].Kind == t.kind && w.Keys[name].SoleWriter == t.soleWriter {
 			spaces = append(spaces, w.Keys[name])
 		}
 	}

@@ -27,13 +27,14 @@ const (
 
 // decidingPlan is empty in most seeds.
 type decidingPlan struct {
-	Store        string
-	Headroom     int64         // how far the constraint lets the stock rise
-	OtherEvery   time.Duration // how often another program writes or locks a row, or 0
-	Booking      bool          // the tool book decides
-	Joint        bool          // the board is a second database (joint.go)
-	Unprepared   string        // the one of the two that cannot prepare, if any
-	NeverRefuses bool          // the services that do not decide are declared to take every write
+	Store              string
+	Headroom           int64         // how far the constraint lets the stock rise
+	OtherEvery         time.Duration // how often another program writes or locks a row, or 0
+	Booking            bool          // the tool book decides
+	Joint              bool          // the board is a second database (joint.go)
+	Unprepared         string        // the one of the two that cannot prepare, if any
+	NeverRefuses       bool          // the services that do not decide are declared to take every write
+	Pinned, SoleWriter bool          // the stock is declared so (reserve.go)
 }
 
 func (p *plan) drawDeciding(d dice) {
@@ -58,6 +59,7 @@ func (p decidingPlan) configure(c *catalog.Catalog) {
 	if board := c.Services["board"]; p.Joint {
 		board.Decides, board.HasLane, board.Joins, store.Joins = true, true, true, true
 	}
+	p.configurePromises(c)
 	for _, tool := range c.Tools {
 		tool.Rechecked = tool.Service.HasLane && tool.Records == nil && tool.Tier == catalog.Read
 	}
@@ -75,7 +77,8 @@ type database struct {
 	// history is the stock after each transaction. Its rows are committed before the log knows.
 	history [][leaves]record
 	// unplaced is the lane's transactions that the serial order has yet to reach.
-	unplaced []transaction
+	unplaced      []transaction
+	promisedReads []transaction // with the rows that each promise has only read
 }
 
 // lane is a database's side of its lane.
@@ -94,6 +97,8 @@ type transaction struct {
 	seal  int // its number among the commit requests
 	other func(*state)
 	rows  [leaves]bool // of the stock, that it uses
+
+	onlyPromised bool // it has written nothing, and others may commit before it
 }
 
 func (w *world) buildDatabase() {
@@ -128,12 +133,11 @@ func (w *world) otherWrites() {
 		return
 	}
 	leaf, n, adds := w.rand.IntN(w.plan.Keys), w.rand.Int64N(6), w.chance(0.5)
-	if w.lockedByALane(leaf) {
+	if w.lockedByALane(leaf) || w.isReadByAPromise(leaf) {
 		return
 	}
 	if w.chance(0.2) {
-		w.db.locked[leaf]++
-		w.after(nil, w.upTo(time.Second), func() { w.db.locked[leaf]-- })
+		w.lockForAWhile(leaf)
 		return
 	}
 	write := func(s *state) {
@@ -145,13 +149,20 @@ func (w *world) otherWrites() {
 	}
 	after := w.actual
 	write(&after)
-	if w.db.load(&after, decidesInLane) <= w.db.most {
+	if w.db.load(&after, decidesInLane) <= w.db.most && after.keepsPins(leaf, 0) {
 		w.count("database: another program wrote a row")
 		w.trace(w.services["store"].host, "another program leaves %v", after.stock)
 		w.actual.stock = after.stock
 		made := transaction{other: write}
 		made.rows[leaf] = true
 		w.db.history, w.db.unplaced = append(w.db.history, after.stock), append(w.db.unplaced, made)
+	}
+}
+
+func (w *world) lockForAWhile(leaf int) {
+	if !w.lockedByALane(leaf) {
+		w.db.locked[leaf]++
+		w.after(nil, w.upTo(time.Second), func() { w.db.locked[leaf]-- })
 	}
 }
 
@@ -168,6 +179,7 @@ func (c caller) Rehearse(ctx context.Context, deadline time.Time, steps []driver
 	return c.request(ctx, deadline, false, func() driver.Answer {
 		c.world.count("database: rehearsed a run's writes")
 		after := c.world.actual
+		after.pins = nil
 		var found []byte
 		for _, step := range steps {
 			if step.Call != nil {
@@ -318,10 +330,13 @@ func (s *service) decideNext(intent driver.Intent, decide func(driver.Intent) *w
 		w.fail("the database is asked about intent %d, which the log does not have as pending", intent.Number)
 	}
 	v := decide(intent)
+	w.checkPromiseKept(intent, v)
 	v.Number, db.applied, db.appliedID = intent.Number, intent.Number, intent.ID
 	if v.Kind != wire.Verdict_ACCEPTED {
 		db.stored[v.Number] = v
-	} else if !w.sealed[seal].declines {
+	} else if intent.Pass.Kind == wire.Pass_PROMISE {
+		w.notePromise(seal, intent)
+	} else if !w.sealed[seal].declines && intent.Pass.Kind.Writes() {
 		w.db.unplaced = append(w.db.unplaced, transaction{seal: seal, rows: stockOf(intent)})
 	}
 	w.count("database: a verdict of " + v.Kind.String())
@@ -362,9 +377,14 @@ func (s *service) judge(now *state, intent driver.Intent) (*wire.Verdict, []*cal
 		return &wire.Verdict{Kind: wire.Verdict_REVOKED}, nil
 	case s.meetsOtherLane(intent):
 		return &wire.Verdict{Kind: wire.Verdict_BUSY}, nil
+	case s.breaksAPromise(intent):
+		return &wire.Verdict{Kind: wire.Verdict_REFUSED}, nil
 	}
 	w, after := s.world, *now
-	v, made := w.applySteps(&after, intent.Steps)
+	v, made := w.applyPass(&after, intent.Pass, intent.Steps)
+	if intent.Pass.Kind != wire.Pass_ORDINARY {
+		w.count(fmt.Sprintf("promise: %s was %s", intent.Pass.Kind, v.Kind))
+	}
 	if v.Kind == wire.Verdict_ACCEPTED && w.db.load(&after, w.plan.Deciding.Store) > w.db.most {
 		v.Kind, v.Reason = wire.Verdict_REFUSED, "there is no room for so much stock"
 	}
@@ -421,6 +441,9 @@ func (w *world) operateOn(s *state, step driver.Step) (kind wire.Verdict_Kind, f
 		}
 		s.stock[leaf].set(n, len(value) > 0)
 	}
+	if !refused && !s.keepsPins(leaf, step.Op.GetMin()) {
+		return wire.Verdict_BUSY, nil
+	}
 	return wire.Verdict_ACCEPTED, nil
 }
 
@@ -439,6 +462,8 @@ func (p *promises) placeOthers(seal int) {
 	var waiting [leaves]bool // the rows of those
 	for _, t := range db.unplaced[:end] {
 		switch {
+		case t.onlyPromised:
+			continue
 		case t.other != nil && !waiting[slices.Index(t.rows[:], true)]:
 			t.other(&p.serial[len(p.serial)-1])
 			continue
@@ -462,7 +487,9 @@ func (a *audit) noteIntents(data []byte) {
 	for _, batch := range entry.Batches {
 		for _, c := range batch.Commands {
 			if number, err := strconv.Atoi(string(c.GetSeal().GetResult())); err == nil && c.GetSeal().Decider != nil {
-				a.intents[batch.Gateway+c.Id] = number
+				for stage := range uint64(wire.Promise_BROKEN) {
+					a.intents[batch.Gateway+c.Id+stage<<56] = number
+				}
 			}
 		}
 	}
@@ -483,4 +510,5 @@ func (p *promises) decidedEarly(c *call) {
 	}
 	p.world.count("service: a call decided its commit")
 	p.early[*c]++
+	p.booked = append(p.booked, p.world.attemptOf(c))
 }

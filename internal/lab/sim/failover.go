@@ -244,8 +244,8 @@ func (row laneRow) check(batch *driver.Batch) driver.Kind {
 
 func (c replicatedCaller) decideOrRecall(batch *driver.Batch, intent driver.Intent) *wire.Verdict {
 	w, p := c.world, &c.world.primary
-	before, stock, name := p.lanes[batch.Lane], w.actual.stock, intent.ID^intent.Number<<32
-	p.unshipped = append(p.unshipped, func() { p.lanes[batch.Lane], w.actual.stock = before, stock })
+	before, stock, pins, name := p.lanes[batch.Lane], w.actual.stock, w.actual.pins, intent.ID^intent.Number<<32
+	p.unshipped = append(p.unshipped, func() { p.lanes[batch.Lane], w.actual.stock, w.actual.pins = before, stock, pins })
 	if intent.Number <= before.Number {
 		p.lanes[batch.Lane] = laneRow{before.Progress, batch.Grant}
 		return &wire.Verdict{Kind: p.verdicts[name], Number: intent.Number}
@@ -253,6 +253,7 @@ func (c replicatedCaller) decideOrRecall(batch *driver.Batch, intent driver.Inte
 	v := &wire.Verdict{Kind: wire.Verdict_REVOKED}
 	if !intent.Revoked {
 		v = c.transact(intent)
+		w.checkPromiseKept(intent, v)
 	}
 	v.Number, p.verdicts[name] = intent.Number, v.Kind
 	p.lanes[batch.Lane] = laneRow{driver.Progress{Number: intent.Number, ID: intent.ID}, batch.Grant}

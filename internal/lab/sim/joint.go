@@ -216,7 +216,7 @@ func (s *service) commitPart(p *part) {
 	for _, intent := range p.accepted {
 		writes := slices.DeleteFunc(slices.Clone(intent.Steps), func(step driver.Step) bool { return step.Result != nil })
 		after := w.actual
-		v, made := w.applySteps(&after, writes)
+		v, made := w.applyPass(&after, intent.Pass, writes)
 		if v.Kind != wire.Verdict_ACCEPTED {
 			w.fail("intent %d was accepted, but is %s when it commits", intent.Number, v.Kind)
 		}
@@ -292,7 +292,9 @@ func (w *world) checkVisible(seal int) {
 	for _, name := range []string{"store", "board"} {
 		s := w.services[name]
 		if prepared := s.lane.prepared; prepared != nil && prepared.token == s.other().lane.decision {
-			if slices.ContainsFunc(prepared.accepted, func(intent driver.Intent) bool { return len(intent.Steps) > 0 && w.audit.intents[intent.ID] == seal }) {
+			if slices.ContainsFunc(prepared.accepted, func(intent driver.Intent) bool {
+				return len(intent.Steps) > 0 && intent.Pass.Kind.Writes() && w.audit.intents[intent.ID] == seal
+			}) {
 				w.fail("%v commits while its rows are only prepared in %s", w.sealed[seal].run, name)
 			}
 		}

@@ -45,7 +45,7 @@ func (flow *workflow) awaitsRetry() bool { return flow.barred }
 // investigate finds out the truth about a parked effect. It has the service void
 // the effect's key first, or a copy that is still in flight could make a lie of it.
 func (w *world) investigate(e *wire.Effect) *api.ResolveRequest {
-	if e.Links.Lost != nil || w.plan.Failovers && e.Links.Intent != 0 {
+	if e.Links.Lost != nil || w.plan.Failovers && e.Links.Intent != 0 && e.Service == "store" {
 		return w.investigateLost(e)
 	}
 	s, key := w.services[e.Service], relay.SentKey("sim", w.catalog, e)

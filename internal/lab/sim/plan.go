@@ -76,6 +76,9 @@ func FreshSeed() uint64 {
 	if rand.IntN(12) == 0 {
 		return FirstSeedWithKeys + rand.Uint64N(1e12)
 	}
+	if rand.IntN(12) == 0 {
+		return FirstSeedWithPromises + rand.Uint64N(1e12)
+	}
 	if rand.IntN(10) == 0 {
 		return FirstSeedWithFailovers + rand.Uint64N(1e12)
 	}

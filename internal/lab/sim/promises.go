@@ -25,6 +25,7 @@ type promises struct {
 	owed     map[*run][]*call // held effects that have not landed, in their run's order
 	early    map[call]int     // held effects that a decider has applied, and whose commit is yet to come
 	standing map[undoable]int // reversible calls that took effect, less those undone
+	booked   []*attempt       // whose deciding calls have taken effect, until their commits
 	madeOn   map[madeOn]bool
 	kept     map[undoable]int // reversible calls of committed runs
 }
@@ -104,6 +105,7 @@ func (p *promises) committed(outcome *api.Outcome) {
 		p.checkOrder(r)
 	}
 	w.checkVisible(number)
+	p.checkNoCallIsOut(r)
 	p.placeOthers(number)
 	r.committedUnder = w.inForce
 	t.flow.committed, p.commits = r, append(p.commits, commit{r, outcome.Epoch})

@@ -29,6 +29,7 @@ var paths = []string{"t/a/0", "t/a/1", "t/b/0", "t/b/1", "t/a", "t/b", "t"}
 // the serial one by replaying committed runs.
 type state struct {
 	stock                             [leaves]record
+	pins                              *pin
 	notes                             [leaves]note
 	funds, cells, rooms, booked, mail numbers
 	spent                             numbers // of each account's

@@ -137,6 +137,7 @@ func (w *world) build() {
 	w.plan.drawTwoDatabases(w.result.Seed)
 	w.plan.drawCrowd(w.result.Seed)
 	w.plan.drawFailovers(w.result.Seed)
+	w.plan.drawPromises(w.result.Seed)
 	if w.scenario != nil {
 		w.scenario(w.plan)
 	}

@@ -77,7 +77,10 @@ func configure(w *workload.Workload, urls map[string]string, claims string, fron
 	if w.InPostgres(workload.Ledger) {
 		useLedgerTables(config, urls[workload.Ledger])
 	}
-	if book := section(config, "tools", "book"); w.Services[workload.Carrier].Reject == 0 {
+	useOwnTable(config, w)
+	if book := section(config, "tools", "book"); w.CarrierDecides() {
+		letCarrierDecide(config)
+	} else if w.Services[workload.Carrier].Reject == 0 {
 		delete(book, "hold")
 		book["never_refuses"] = true
 	}

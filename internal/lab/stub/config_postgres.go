@@ -50,3 +50,25 @@ func collection(service, table, key string, columns ...string) settings {
 func objectOf(members settings) settings {
 	return settings{"type": "object", "required": slices.Sorted(maps.Keys(members)), "additionalProperties": false, "properties": members}
 }
+
+// useOwnTable gives the keyspaces that only the runtime writes a collection, and a copy of each of the inventory's tools, such as own_get.
+func useOwnTable(config settings, w *workload.Workload) {
+	if !slices.ContainsFunc(slices.Collect(maps.Values(w.Keys)), func(k *workload.Keyspace) bool { return k.SoleWriter }) {
+		return
+	}
+	section(config, "records")["orders"] = collection(workload.Inventory, "orders", "key", "n")
+	section(config, "records", "orders")["sole_writer"] = true
+	for _, name := range []string{"get", "check", "reserve", "restock", "put"} {
+		tool := maps.Clone(section(config, "tools", name))
+		tool["records"], section(config, "tools")["own_"+name] = "orders", tool
+	}
+}
+
+// letCarrierDecide has both databases promise a workflow's writes before its booking.
+func letCarrierDecide(config settings) {
+	delete(section(config, "tools", "book"), "hold")
+	section(config, "tools", "book")["decides"] = true
+	section(config, "records", workload.Inventory)["held"] = settings{"n": "held"}
+	section(config, "records", workload.Ledger)["held"] = settings{"balance": "held"}
+	section(config, "records", "entries")["own_keys"] = true
+}

@@ -33,7 +33,8 @@ func TestEveryWorkloadHasAConfiguration(t *testing.T) {
 			t.Fatal(err)
 		}
 		expectText(t, c.Runtime.Claims, "lazy")
-		expectText(t, fmt.Sprint(c.Tools["book"].Hold != nil), fmt.Sprint(w.Services[workload.Carrier].Reject > 0))
+		expectText(t, fmt.Sprint(c.Tools["book"].Hold != nil), fmt.Sprint(w.Services[workload.Carrier].Reject > 0 && !w.CarrierDecides()))
+		expectText(t, fmt.Sprint(c.Tools["book"].Decides), fmt.Sprint(w.CarrierDecides()))
 		expectText(t, string(c.Tools["book"].Dedupe), string(w.Services[workload.Carrier].Dedupe))
 		for name, s := range c.Services {
 			if w.InPostgres(name) {

@@ -100,6 +100,8 @@ type keyspaceTable struct {
 	Zipf    float64 `toml:"zipf"`
 	Initial int64   `toml:"initial"`
 	Max     *int64  `toml:"max"`
+
+	SoleWriter bool `toml:"sole_writer"`
 }
 
 type servicesTable struct {
@@ -118,6 +120,7 @@ type serviceTable struct {
 	Late        *float64 `toml:"late"`
 	Dedupe      *Dedupe  `toml:"dedupe"`
 	Reject      *float64 `toml:"reject"`
+	Hold        *bool    `toml:"hold"`
 	Rate        *float64 `toml:"rate"`
 }
 
@@ -169,6 +172,10 @@ func (p *parser) workload(doc document) *Workload {
 	if w.Schema != Plain {
 		p.requirePostgres("schema", Inventory)
 	}
+	if w.CarrierDecides() {
+		p.requirePostgres("services.carrier.hold", Ledger)
+		p.require(w.Schema != Audited, "services.carrier.hold", "cannot be false with an audited schema")
+	}
 	p.require(w.Workers >= 1, "workers", "must be at least 1")
 	p.require(len(doc.Load) > 0, "load", "needs at least one phase")
 	for i, phase := range doc.Load {
@@ -182,6 +189,9 @@ func (p *parser) workload(doc document) *Workload {
 	w.Shapes = p.shapes(doc.Shapes, w.Keys)
 	for i, t := range doc.Outsiders {
 		w.Outsiders = append(w.Outsiders, p.outsider(element("outsider", i), t, w.Keys))
+		if space := w.Outsiders[i].Keyspace; space != nil {
+			p.require(!space.SoleWriter, element("outsider", i)+".step", "only the runtime writes %s", space.Name)
+		}
 	}
 	for i, t := range doc.Faults {
 		key := element("fault", i)
@@ -206,8 +216,12 @@ func (p *parser) keyspace(name string, t keyspaceTable) *Keyspace {
 		p.requirePostgres(key+".max", Inventory)
 		p.require(*t.Max >= t.Initial, key+".max", "is below the initial value")
 	}
+	if t.SoleWriter {
+		p.require(t.Kind == Record, key+".sole_writer", "is only for records")
+		p.requirePostgres(key+".sole_writer", Inventory)
+	}
 	zipf := p.amount(key+".zipf", t.Zipf)
-	return &Keyspace{Name: name, Kind: t.Kind, Count: t.Count, Zipf: zipf, Initial: t.Initial, Max: t.Max}
+	return &Keyspace{Name: name, Kind: t.Kind, Count: t.Count, Zipf: zipf, Initial: t.Initial, Max: t.Max, SoleWriter: t.SoleWriter}
 }
 
 func (p *parser) requirePostgres(key, service string) {
@@ -223,7 +237,8 @@ func (p *parser) services(t servicesTable) map[string]Service {
 		s := p.service(key, common, own[name])
 		if name != Carrier {
 			p.require(own[name].Reject == nil, key+".reject", "only the carrier rejects")
-			s.Reject = 0
+			p.require(own[name].Hold == nil, key+".hold", "only the carrier has holds")
+			s.Reject, s.NoHold = 0, false
 		}
 		if name != Carrier && name != Email {
 			p.require(own[name].Dedupe == nil, key+".dedupe", "only the carrier and email have a choice")
@@ -246,6 +261,7 @@ func (p *parser) service(key string, s Service, t serviceTable) Service {
 	s.LostReply = p.share(key+".lost_reply", orDefault(t.LostReply, s.LostReply))
 	s.Late = p.share(key+".late", orDefault(t.Late, s.Late))
 	s.Reject = p.share(key+".reject", orDefault(t.Reject, s.Reject))
+	s.NoHold = !orDefault(t.Hold, !s.NoHold)
 	if t.Rate != nil {
 		s.Rate = p.amount(key+".rate", *t.Rate)
 		p.require(s.Rate > 0, key+".rate", "must be above 0")

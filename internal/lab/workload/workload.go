@@ -151,7 +151,12 @@ type Keyspace struct {
 	Zipf    float64
 	Initial int64
 	Max     *int64 // the largest value that PostgreSQL accepts, or nil if there is no such constraint
+
+	SoleWriter bool // its records are in a table that only the runtime writes
 }
+
+// CarrierDecides reports whether a booking is the only way to learn if the carrier will take it.
+func (w *Workload) CarrierDecides() bool { return w.Services[Carrier].NoHold }
 
 // Exceeds reports whether the keyspace's constraint refuses the value.
 func (k *Keyspace) Exceeds(value int64) bool {
@@ -200,6 +205,7 @@ type Service struct {
 	Late        float64
 	Dedupe      Dedupe
 	Reject      float64
+	NoHold      bool    // it offers none, though it may reject
 	Rate        float64 // the requests a second that it takes, or 0 if it takes all
 }
 

@@ -4714,11 +4714,12 @@ type Access struct {
 	Base          *Base                  `protobuf:"bytes,1,opt,name=base,proto3" json:"base,omitempty"` // only the resource, for an account that was never read and for blind writes
 	Ops           []*Op                  `protobuf:"bytes,2,rep,name=ops,proto3" json:"ops,omitempty"`
 	Account       bool                   `protobuf:"varint,3,opt,name=account,proto3" json:"account,omitempty"`
-	Service       string                 `protobuf:"bytes,4,opt,name=service,proto3" json:"service,omitempty"`                        // where its writes go, and
-	Decided       bool                   `protobuf:"varint,5,opt,name=decided,proto3" json:"decided,omitempty"`                       // whether that is the seal's decider, which applies them itself, or else
-	Refusable     bool                   `protobuf:"varint,130,opt,name=refusable,proto3" json:"refusable,omitempty"`                 // whether it may refuse them after the commit
-	Embedded      bool                   `protobuf:"varint,600,opt,name=embedded,proto3" json:"embedded,omitempty"`                   // the record is in the log's own store, so nothing is delivered
-	IndexKeys     []string               `protobuf:"bytes,601,rep,name=index_keys,json=indexKeys,proto3" json:"index_keys,omitempty"` // those that its writes may change: see package txn/search
+	Service       string                 `protobuf:"bytes,4,opt,name=service,proto3" json:"service,omitempty"`                                          // where its writes go, and
+	Decided       bool                   `protobuf:"varint,5,opt,name=decided,proto3" json:"decided,omitempty"`                                         // whether that is the seal's decider, which applies them itself, or else
+	Refusable     bool                   `protobuf:"varint,130,opt,name=refusable,proto3" json:"refusable,omitempty"`                                   // whether it may refuse them after the commit
+	Embedded      bool                   `protobuf:"varint,600,opt,name=embedded,proto3" json:"embedded,omitempty"`                                     // the record is in the log's own store, so nothing is delivered
+	IndexKeys     []string               `protobuf:"bytes,601,rep,name=index_keys,json=indexKeys,proto3" json:"index_keys,omitempty"`                   // those that its writes may change: see package txn/search
+	Reservation   Reservation            `protobuf:"varint,1320,opt,name=reservation,proto3,enum=sluice.wire.Reservation" json:"reservation,omitempty"` // if its seal's decider promises
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4807,6 +4808,13 @@ func (x *Access) GetIndexKeys() []string {
 		return x.IndexKeys
 	}
 	return nil
+}
+
+func (x *Access) GetReservation() Reservation {
+	if x != nil {
+		return x.Reservation
+	}
+	return Reservation_UNRESERVED
 }
 
 // Search asks for the first records of a collection, in the order of their keys. In a seal it has the answer too.
@@ -5009,7 +5017,8 @@ type Held struct {
 	Decided         bool                   `protobuf:"varint,9,opt,name=decided,proto3" json:"decided,omitempty"`                                        // it is among the decider's steps, or is the deciding call
 	Refusable       bool                   `protobuf:"varint,130,opt,name=refusable,proto3" json:"refusable,omitempty"`                                  // as in Access
 	Irreversible    bool                   `protobuf:"varint,131,opt,name=irreversible,proto3" json:"irreversible,omitempty"`
-	Hold            uint64                 `protobuf:"varint,91,opt,name=hold,proto3" json:"hold,omitempty"` // the pending call that was made for it, by effect, or 0
+	TouchesRecords  bool                   `protobuf:"varint,1320,opt,name=touches_records,json=touchesRecords,proto3" json:"touches_records,omitempty"` // it is a statement that may use any table, in a database that makes promises
+	Hold            uint64                 `protobuf:"varint,91,opt,name=hold,proto3" json:"hold,omitempty"`                                             // the pending call that was made for it, by effect, or 0
 	// For a purchase, which is a call that is sent after the commit, on a hold that expires. See txn/purchase.go.
 	RequestMs     int64 `protobuf:"varint,1020,opt,name=request_ms,json=requestMs,proto3" json:"request_ms,omitempty"`            // how long one request to its service may take
 	LeadMs        int64 `protobuf:"varint,1021,opt,name=lead_ms,json=leadMs,proto3" json:"lead_ms,omitempty"`                     // the same for all that it follows in its own run
@@ -5128,6 +5137,13 @@ func (x *Held) GetRefusable() bool {
 func (x *Held) GetIrreversible() bool {
 	if x != nil {
 		return x.Irreversible
+	}
+	return false
+}
+
+func (x *Held) GetTouchesRecords() bool {
+	if x != nil {
+		return x.TouchesRecords
 	}
 	return false
 }
@@ -5935,8 +5951,10 @@ type Decider struct {
 	Steps   []byte                 `protobuf:"bytes,3,opt,name=steps,proto3" json:"steps,omitempty"`  // encoded Steps, at which the state machine never looks
 	Stop    uint32                 `protobuf:"varint,230,opt,name=stop,proto3" json:"stop,omitempty"` // unless 0, the number of a last step that is always stale, so that nothing is applied
 	// Of a joint intent: all its databases, and those of them that may be its coordinator. The log sets `service` to one of the latter.
-	Databases     []string `protobuf:"bytes,1100,rep,name=databases,proto3" json:"databases,omitempty"`
-	Coordinators  []string `protobuf:"bytes,1101,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
+	Databases    []string `protobuf:"bytes,1100,rep,name=databases,proto3" json:"databases,omitempty"`
+	Coordinators []string `protobuf:"bytes,1101,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
+	// Unless 0, the lane only promises the steps, and the seal's deciding call has the last word. It is that call's time-out.
+	CallMs        int64 `protobuf:"varint,1320,opt,name=call_ms,json=callMs,proto3" json:"call_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6013,6 +6031,13 @@ func (x *Decider) GetCoordinators() []string {
 	return nil
 }
 
+func (x *Decider) GetCallMs() int64 {
+	if x != nil {
+		return x.CallMs
+	}
+	return 0
+}
+
 // Intents tells a lane's relay of some or all of the intents that have no verdict.
 type Intents struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -6021,10 +6046,11 @@ type Intents struct {
 	Decided       uint64                 `protobuf:"varint,3,opt,name=decided,proto3" json:"decided,omitempty"`                       // the last number whose verdict the log has applied, and
 	DecidedId     uint64                 `protobuf:"fixed64,4,opt,name=decided_id,json=decidedId,proto3" json:"decided_id,omitempty"` // that intent's id
 	Intents       []*Intent              `protobuf:"bytes,5,rep,name=intents,proto3" json:"intents,omitempty"`
-	Issued        uint64                 `protobuf:"varint,6,opt,name=issued,proto3" json:"issued,omitempty"`     // the last number that has been given out
-	Awaited       []*ParticipantMark     `protobuf:"bytes,1100,rep,name=awaited,proto3" json:"awaited,omitempty"` // the participants that the relay must ask until they answer
-	Server        string                 `protobuf:"bytes,1250,opt,name=server,proto3" json:"server,omitempty"`   // the one that gave the verdict on `decided`
-	Probe         bool                   `protobuf:"varint,1450,opt,name=probe,proto3" json:"probe,omitempty"`    // the relay must report whether the database answers
+	Issued        uint64                 `protobuf:"varint,6,opt,name=issued,proto3" json:"issued,omitempty"`                                       // the last number that has been given out
+	Awaited       []*ParticipantMark     `protobuf:"bytes,1100,rep,name=awaited,proto3" json:"awaited,omitempty"`                                   // the participants that the relay must ask until they answer
+	OrphansBefore uint64                 `protobuf:"varint,1320,opt,name=orphans_before,json=orphansBefore,proto3" json:"orphans_before,omitempty"` // as in LaneRow
+	Server        string                 `protobuf:"bytes,1250,opt,name=server,proto3" json:"server,omitempty"`                                     // the one that gave the verdict on `decided`
+	Probe         bool                   `protobuf:"varint,1450,opt,name=probe,proto3" json:"probe,omitempty"`                                      // the relay must report whether the database answers
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6106,6 +6132,13 @@ func (x *Intents) GetAwaited() []*ParticipantMark {
 		return x.Awaited
 	}
 	return nil
+}
+
+func (x *Intents) GetOrphansBefore() uint64 {
+	if x != nil {
+		return x.OrphansBefore
+	}
+	return 0
 }
 
 func (x *Intents) GetServer() string {
@@ -6194,6 +6227,7 @@ type Intent struct {
 	Databases            []string               `protobuf:"bytes,1100,rep,name=databases,proto3" json:"databases,omitempty"`                                                 // as in Decider
 	CrowdedRow           string                 `protobuf:"bytes,1130,opt,name=crowded_row,json=crowdedRow,proto3" json:"crowded_row,omitempty"`                             // one that it overwrites, and
 	SealsBehind          uint32                 `protobuf:"varint,1131,opt,name=seals_behind,json=sealsBehind,proto3" json:"seals_behind,omitempty"`                         // how many others wait to do so
+	Pass                 *Pass                  `protobuf:"bytes,1320,opt,name=pass,proto3" json:"pass,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -6282,6 +6316,13 @@ func (x *Intent) GetSealsBehind() uint32 {
 		return x.SealsBehind
 	}
 	return 0
+}
+
+func (x *Intent) GetPass() *Pass {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
 }
 
 // StoppedIntent is an intent that is parked because its lane has stopped.
@@ -6530,10 +6571,11 @@ type Step struct {
 	Op       *Op                    `protobuf:"bytes,2,opt,name=op,proto3" json:"op,omitempty"`
 	// The value from which op was answered, or empty if there was no such record. It is
 	// set only if `exact` is: then the step is stale unless the record holds this very value.
-	Before  []byte  `protobuf:"bytes,3,opt,name=before,proto3" json:"before,omitempty"`
-	Exact   bool    `protobuf:"varint,4,opt,name=exact,proto3" json:"exact,omitempty"`
-	Payload []byte  `protobuf:"bytes,5,opt,name=payload,proto3" json:"payload,omitempty"`
-	Result  *Result `protobuf:"bytes,6,opt,name=result,proto3" json:"result,omitempty"` // of a read, which must get it again
+	Before      []byte      `protobuf:"bytes,3,opt,name=before,proto3" json:"before,omitempty"`
+	Exact       bool        `protobuf:"varint,4,opt,name=exact,proto3" json:"exact,omitempty"`
+	Reservation Reservation `protobuf:"varint,1320,opt,name=reservation,proto3,enum=sluice.wire.Reservation" json:"reservation,omitempty"` // of its record, in a promise
+	Payload     []byte      `protobuf:"bytes,5,opt,name=payload,proto3" json:"payload,omitempty"`
+	Result      *Result     `protobuf:"bytes,6,opt,name=result,proto3" json:"result,omitempty"` // of a read, which must get it again
 	// The collection of a search that stands in its place among the writes. The value of its result
 	// is the search.Digest of what the run was told. An earlier step has the same search's committed records.
 	Searched      string `protobuf:"bytes,7,opt,name=searched,proto3" json:"searched,omitempty"`
@@ -6597,6 +6639,13 @@ func (x *Step) GetExact() bool {
 		return x.Exact
 	}
 	return false
+}
+
+func (x *Step) GetReservation() Reservation {
+	if x != nil {
+		return x.Reservation
+	}
+	return Reservation_UNRESERVED
 }
 
 func (x *Step) GetPayload() []byte {
@@ -10919,7 +10968,7 @@ var File_internal_transport_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"!internal/transport/wire/log.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a\"internal/transport/wire/lost.proto\x1a&internal/transport/wire/schedule.proto\"\x8d\x01\n" +
+	"!internal/transport/wire/log.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a\"internal/transport/wire/lost.proto\x1a&internal/transport/wire/schedule.proto\x1a%internal/transport/wire/promise.proto\"\x8d\x01\n" +
 	"\x05Entry\x12\x1d\n" +
 	"\n" +
 	"elapsed_us\x18\x01 \x01(\x03R\telapsedUs\x12\x17\n" +
@@ -11321,7 +11370,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\aeffects\x18\xe8\a \x01(\tR\aeffects\x12\x1f\n" +
 	"\vstops_clock\x18\x04 \x01(\bR\n" +
 	"stopsClock\x12\x15\n" +
-	"\x05owner\x18\xe6\x06 \x01(\tR\x05owner\"\xfc\x01\n" +
+	"\x05owner\x18\xe6\x06 \x01(\tR\x05owner\"\xb9\x02\n" +
 	"\x06Access\x12%\n" +
 	"\x04base\x18\x01 \x01(\v2\x11.sluice.wire.BaseR\x04base\x12!\n" +
 	"\x03ops\x18\x02 \x03(\v2\x0f.sluice.wire.OpR\x03ops\x12\x18\n" +
@@ -11331,7 +11380,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\trefusable\x18\x82\x01 \x01(\bR\trefusable\x12\x1b\n" +
 	"\bembedded\x18\xd8\x04 \x01(\bR\bembedded\x12\x1e\n" +
 	"\n" +
-	"index_keys\x18\xd9\x04 \x03(\tR\tindexKeys\"\xae\x01\n" +
+	"index_keys\x18\xd9\x04 \x03(\tR\tindexKeys\x12;\n" +
+	"\vreservation\x18\xa8\n" +
+	" \x01(\x0e2\x18.sluice.wire.ReservationR\vreservation\"\xae\x01\n" +
 	"\x06Search\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -11358,7 +11409,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06DELETE\x10\x03\x12\a\n" +
 	"\x03ADD\x10\x04B\x06\n" +
 	"\x04_minB\x06\n" +
-	"\x04_max\"\xe3\x03\n" +
+	"\x04_max\"\x8d\x04\n" +
 	"\x04Held\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x1c\n" +
@@ -11373,7 +11424,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05index\x18\b \x01(\rR\x05index\x12\x18\n" +
 	"\adecided\x18\t \x01(\bR\adecided\x12\x1d\n" +
 	"\trefusable\x18\x82\x01 \x01(\bR\trefusable\x12#\n" +
-	"\firreversible\x18\x83\x01 \x01(\bR\firreversible\x12\x12\n" +
+	"\firreversible\x18\x83\x01 \x01(\bR\firreversible\x12(\n" +
+	"\x0ftouches_records\x18\xa8\n" +
+	" \x01(\bR\x0etouchesRecords\x12\x12\n" +
 	"\x04hold\x18[ \x01(\x04R\x04hold\x12\x1e\n" +
 	"\n" +
 	"request_ms\x18\xfc\a \x01(\x03R\trequestMs\x12\x18\n" +
@@ -11440,18 +11493,20 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1d\n" +
 	"\n" +
 	"timeout_us\x18\x03 \x01(\x03R\ttimeoutUs\x12\x13\n" +
-	"\x04most\x18\xf9\b \x01(\rR\x04most\"\xe8\x01\n" +
+	"\x04most\x18\xf9\b \x01(\rR\x04most\"\x82\x02\n" +
 	"\aDecider\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.sluice.wire.Decider.KindR\x04kind\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x14\n" +
 	"\x05steps\x18\x03 \x01(\fR\x05steps\x12\x13\n" +
 	"\x04stop\x18\xe6\x01 \x01(\rR\x04stop\x12\x1d\n" +
 	"\tdatabases\x18\xcc\b \x03(\tR\tdatabases\x12#\n" +
-	"\fcoordinators\x18\xcd\b \x03(\tR\fcoordinators\"%\n" +
+	"\fcoordinators\x18\xcd\b \x03(\tR\fcoordinators\x12\x18\n" +
+	"\acall_ms\x18\xa8\n" +
+	" \x01(\x03R\x06callMs\"%\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04LANE\x10\x00\x12\t\n" +
 	"\x05STORE\x10\x01\x12\b\n" +
-	"\x04CALL\x10\x02\"\xae\x02\n" +
+	"\x04CALL\x10\x02\"\xd6\x02\n" +
 	"\aIntents\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -11460,13 +11515,15 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"decided_id\x18\x04 \x01(\x06R\tdecidedId\x12-\n" +
 	"\aintents\x18\x05 \x03(\v2\x13.sluice.wire.IntentR\aintents\x12\x16\n" +
 	"\x06issued\x18\x06 \x01(\x04R\x06issued\x127\n" +
-	"\aawaited\x18\xcc\b \x03(\v2\x1c.sluice.wire.ParticipantMarkR\aawaited\x12\x17\n" +
+	"\aawaited\x18\xcc\b \x03(\v2\x1c.sluice.wire.ParticipantMarkR\aawaited\x12&\n" +
+	"\x0eorphans_before\x18\xa8\n" +
+	" \x01(\x04R\rorphansBefore\x12\x17\n" +
 	"\x06server\x18\xe2\t \x01(\tR\x06server\x12\x15\n" +
 	"\x05probe\x18\xaa\v \x01(\bR\x05probe\"x\n" +
 	"\x0fParticipantMark\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x123\n" +
-	"\x15configuration_version\x18\x03 \x01(\x04R\x14configurationVersion\"\xfa\x01\n" +
+	"\x15configuration_version\x18\x03 \x01(\x04R\x14configurationVersion\"\xa2\x02\n" +
 	"\x06Intent\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
@@ -11476,7 +11533,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\tdatabases\x18\xcc\b \x03(\tR\tdatabases\x12 \n" +
 	"\vcrowded_row\x18\xea\b \x01(\tR\n" +
 	"crowdedRow\x12\"\n" +
-	"\fseals_behind\x18\xeb\b \x01(\rR\vsealsBehind\"\x8f\x01\n" +
+	"\fseals_behind\x18\xeb\b \x01(\rR\vsealsBehind\x12&\n" +
+	"\x04pass\x18\xa8\n" +
+	" \x01(\v2\x11.sluice.wire.PassR\x04pass\"\x8f\x01\n" +
 	"\rStoppedIntent\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -11495,12 +11554,14 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06probed\x18\xaa\v \x01(\bR\x06probed\"b\n" +
 	"\x05Steps\x12'\n" +
 	"\x05steps\x18\x01 \x03(\v2\x11.sluice.wire.StepR\x05steps\x120\n" +
-	"\bkey_form\x18\xa6\t \x01(\x0e2\x14.sluice.wire.KeyFormR\akeyForm\"\xd4\x01\n" +
+	"\bkey_form\x18\xa6\t \x01(\x0e2\x14.sluice.wire.KeyFormR\akeyForm\"\x91\x02\n" +
 	"\x04Step\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x1f\n" +
 	"\x02op\x18\x02 \x01(\v2\x0f.sluice.wire.OpR\x02op\x12\x16\n" +
 	"\x06before\x18\x03 \x01(\fR\x06before\x12\x14\n" +
-	"\x05exact\x18\x04 \x01(\bR\x05exact\x12\x18\n" +
+	"\x05exact\x18\x04 \x01(\bR\x05exact\x12;\n" +
+	"\vreservation\x18\xa8\n" +
+	" \x01(\x0e2\x18.sluice.wire.ReservationR\vreservation\x12\x18\n" +
 	"\apayload\x18\x05 \x01(\fR\apayload\x12+\n" +
 	"\x06result\x18\x06 \x01(\v2\x13.sluice.wire.ResultR\x06result\x12\x1a\n" +
 	"\bsearched\x18\a \x01(\tR\bsearched\"\xec\x02\n" +
@@ -12121,14 +12182,16 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*api.ListApprovalsResponse)(nil),   // 148: sluice.v1.ListApprovalsResponse
 	(*api.Owed)(nil),                    // 149: sluice.v1.Owed
 	(*api.Preview)(nil),                 // 150: sluice.v1.Preview
-	(*api.SubmitRequest)(nil),           // 151: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 152: sluice.v1.Take
-	(*api.ConfigureRequest)(nil),        // 153: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 154: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 155: sluice.v1.Declaration
-	(*api.Schedule)(nil),                // 156: sluice.v1.Schedule
-	(*api.Invocation)(nil),              // 157: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 158: sluice.v1.Return
+	(Reservation)(0),                    // 151: sluice.wire.Reservation
+	(*api.SubmitRequest)(nil),           // 152: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 153: sluice.v1.Take
+	(*Pass)(nil),                        // 154: sluice.wire.Pass
+	(*api.ConfigureRequest)(nil),        // 155: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 156: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 157: sluice.v1.Declaration
+	(*api.Schedule)(nil),                // 158: sluice.v1.Schedule
+	(*api.Invocation)(nil),              // 159: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 160: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	10,  // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
@@ -12269,92 +12332,95 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	150, // 135: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
 	26,  // 136: sluice.wire.Access.base:type_name -> sluice.wire.Base
 	44,  // 137: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	2,   // 138: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	65,  // 139: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	47,  // 140: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
-	134, // 141: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	89,  // 142: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
-	134, // 143: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
-	55,  // 144: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	151, // 145: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	115, // 146: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	55,  // 147: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	32,  // 148: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	103, // 149: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	152, // 150: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	3,   // 151: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	60,  // 152: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	59,  // 153: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
-	65,  // 154: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	59,  // 155: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
-	64,  // 156: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	0,   // 157: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
-	44,  // 158: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	103, // 159: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	4,   // 160: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	66,  // 161: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	79,  // 162: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	78,  // 163: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	153, // 164: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	79,  // 165: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	69,  // 166: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	76,  // 167: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	74,  // 168: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	70,  // 169: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	81,  // 170: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	154, // 171: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	75,  // 172: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	76,  // 173: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	74,  // 174: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	69,  // 175: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	71,  // 176: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	155, // 177: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	155, // 178: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	79,  // 179: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	74,  // 180: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	82,  // 181: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	81,  // 182: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	80,  // 183: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	51,  // 184: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
-	156, // 185: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
-	84,  // 186: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	105, // 187: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	106, // 188: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
-	85,  // 189: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	157, // 190: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	158, // 191: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	100, // 192: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	96,  // 193: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	5,   // 194: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	0,   // 195: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
-	92,  // 196: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	93,  // 197: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	103, // 198: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	102, // 199: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	91,  // 200: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	44,  // 201: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	119, // 202: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
-	35,  // 203: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	6,   // 204: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	90,  // 205: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	58,  // 206: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	86,  // 207: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	7,   // 208: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
-	98,  // 209: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
-	103, // 210: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	101, // 211: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	102, // 212: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	103, // 213: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	8,   // 214: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	65,  // 215: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	26,  // 216: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	32,  // 217: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	103, // 218: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	219, // [219:219] is the sub-list for method output_type
-	219, // [219:219] is the sub-list for method input_type
-	219, // [219:219] is the sub-list for extension type_name
-	219, // [219:219] is the sub-list for extension extendee
-	0,   // [0:219] is the sub-list for field type_name
+	151, // 138: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
+	2,   // 139: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	65,  // 140: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	47,  // 141: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
+	134, // 142: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	89,  // 143: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
+	134, // 144: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	55,  // 145: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
+	152, // 146: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	115, // 147: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	55,  // 148: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	32,  // 149: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	103, // 150: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	153, // 151: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	3,   // 152: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	60,  // 153: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	59,  // 154: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
+	154, // 155: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
+	65,  // 156: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	59,  // 157: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
+	64,  // 158: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	0,   // 159: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
+	44,  // 160: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	151, // 161: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
+	103, // 162: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	4,   // 163: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	66,  // 164: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	79,  // 165: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	78,  // 166: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	155, // 167: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	79,  // 168: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	69,  // 169: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	76,  // 170: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	74,  // 171: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	70,  // 172: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	81,  // 173: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	156, // 174: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	75,  // 175: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	76,  // 176: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	74,  // 177: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	69,  // 178: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	71,  // 179: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	157, // 180: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	157, // 181: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	79,  // 182: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	74,  // 183: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	82,  // 184: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	81,  // 185: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	80,  // 186: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	51,  // 187: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
+	158, // 188: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
+	84,  // 189: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	105, // 190: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	106, // 191: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
+	85,  // 192: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	159, // 193: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	160, // 194: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	100, // 195: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	96,  // 196: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	5,   // 197: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	0,   // 198: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
+	92,  // 199: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	93,  // 200: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	103, // 201: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	102, // 202: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	91,  // 203: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	44,  // 204: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	119, // 205: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
+	35,  // 206: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	6,   // 207: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	90,  // 208: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	58,  // 209: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	86,  // 210: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	7,   // 211: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
+	98,  // 212: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
+	103, // 213: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	101, // 214: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	102, // 215: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	103, // 216: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	8,   // 217: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	65,  // 218: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	26,  // 219: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	32,  // 220: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	103, // 221: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	222, // [222:222] is the sub-list for method output_type
+	222, // [222:222] is the sub-list for method input_type
+	222, // [222:222] is the sub-list for extension type_name
+	222, // [222:222] is the sub-list for extension extendee
+	0,   // [0:222] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -12364,6 +12430,7 @@ func file_internal_transport_wire_log_proto_init() {
 	}
 	file_internal_transport_wire_lost_proto_init()
 	file_internal_transport_wire_schedule_proto_init()
+	file_internal_transport_wire_promise_proto_init()
 	file_internal_transport_wire_log_proto_msgTypes[2].OneofWrappers = []any{
 		(*Command_Begin)(nil),
 		(*Command_Read)(nil),

@@ -5206,6 +5206,13 @@ func (m *Access) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Reservation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reservation))
+		i--
+		dAtA[i] = 0x52
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.IndexKeys) > 0 {
 		for iNdEx := len(m.IndexKeys) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.IndexKeys[iNdEx])
@@ -5484,6 +5491,18 @@ func (m *Held) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TouchesRecords {
+		i--
+		if m.TouchesRecords {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x52
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.ClockErrorMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockErrorMs))
@@ -6536,6 +6555,13 @@ func (m *Decider) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CallMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallMs))
+		i--
+		dAtA[i] = 0x52
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.Coordinators) > 0 {
 		for iNdEx := len(m.Coordinators) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Coordinators[iNdEx])
@@ -6628,6 +6654,13 @@ func (m *Intents) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5a
 		i--
 		dAtA[i] = 0xd0
+	}
+	if m.OrphansBefore != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OrphansBefore))
+		i--
+		dAtA[i] = 0x52
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.Server) > 0 {
 		i -= len(m.Server)
@@ -6774,6 +6807,18 @@ func (m *Intent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Pass != nil {
+		size, err := m.Pass.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.SealsBehind != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SealsBehind))
@@ -7095,6 +7140,13 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Reservation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reservation))
+		i--
+		dAtA[i] = 0x52
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.Searched) > 0 {
 		i -= len(m.Searched)
@@ -13867,6 +13919,9 @@ func (m *Access) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Reservation != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Reservation))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -14004,6 +14059,9 @@ func (m *Held) SizeVT() (n int) {
 	}
 	if m.ClockErrorMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockErrorMs))
+	}
+	if m.TouchesRecords {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14357,6 +14415,9 @@ func (m *Decider) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.CallMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CallMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -14398,6 +14459,9 @@ func (m *Intents) SizeVT() (n int) {
 	l = len(m.Server)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OrphansBefore != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OrphansBefore))
 	}
 	if m.Probe {
 		n += 3
@@ -14460,6 +14524,10 @@ func (m *Intent) SizeVT() (n int) {
 	}
 	if m.SealsBehind != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SealsBehind))
+	}
+	if m.Pass != nil {
+		l = m.Pass.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14586,6 +14654,9 @@ func (m *Step) SizeVT() (n int) {
 	l = len(m.Searched)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Reservation != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Reservation))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -28053,6 +28124,25 @@ func (m *Access) UnmarshalVT(dAtA []byte) error {
 			}
 			m.IndexKeys = append(m.IndexKeys, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 1320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reservation", wireType)
+			}
+			m.Reservation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Reservation |= Reservation(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -28952,6 +29042,26 @@ func (m *Held) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TouchesRecords", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TouchesRecords = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -31150,6 +31260,25 @@ func (m *Decider) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Coordinators = append(m.Coordinators, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 1320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallMs", wireType)
+			}
+			m.CallMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CallMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -31400,6 +31529,25 @@ func (m *Intents) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Server = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 1320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OrphansBefore", wireType)
+			}
+			m.OrphansBefore = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OrphansBefore |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 1450:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Probe", wireType)
@@ -31777,6 +31925,42 @@ func (m *Intent) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1320:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pass", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Pass == nil {
+				m.Pass = &Pass{}
+			}
+			if err := m.Pass.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -32643,6 +32827,25 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Searched = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 1320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reservation", wireType)
+			}
+			m.Reservation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Reservation |= Reservation(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

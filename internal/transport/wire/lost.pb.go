@@ -98,6 +98,7 @@ type Confirmed struct {
 	Incarnation uint64 `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Number      uint64 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
 	Steps       []byte `protobuf:"bytes,7,opt,name=steps,proto3" json:"steps,omitempty"`
+	Pass        *Pass  `protobuf:"bytes,1320,opt,name=pass,proto3" json:"pass,omitempty"`
 	// Of a statement.
 	Server        string `protobuf:"bytes,8,opt,name=server,proto3" json:"server,omitempty"` // see driver.Replicated
 	Key           string `protobuf:"bytes,9,opt,name=key,proto3" json:"key,omitempty"`
@@ -183,6 +184,13 @@ func (x *Confirmed) GetNumber() uint64 {
 func (x *Confirmed) GetSteps() []byte {
 	if x != nil {
 		return x.Steps
+	}
+	return nil
+}
+
+func (x *Confirmed) GetPass() *Pass {
+	if x != nil {
+		return x.Pass
 	}
 	return nil
 }
@@ -1208,7 +1216,7 @@ var File_internal_transport_wire_lost_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/transport/wire/lost.proto\x12\vsluice.wire\"\xdf\x02\n" +
+	"\"internal/transport/wire/lost.proto\x12\vsluice.wire\x1a%internal/transport/wire/promise.proto\"\x87\x03\n" +
 	"\tConfirmed\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x1c\n" +
 	"\tdatabases\x18\x02 \x03(\tR\tdatabases\x123\n" +
@@ -1216,7 +1224,9 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\x04lane\x18\x04 \x01(\tR\x04lane\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\x12\x16\n" +
 	"\x06number\x18\x06 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05steps\x18\a \x01(\fR\x05steps\x12\x16\n" +
+	"\x05steps\x18\a \x01(\fR\x05steps\x12&\n" +
+	"\x04pass\x18\xa8\n" +
+	" \x01(\v2\x11.sluice.wire.PassR\x04pass\x12\x16\n" +
 	"\x06server\x18\b \x01(\tR\x06server\x12\x10\n" +
 	"\x03key\x18\t \x01(\tR\x03key\x12'\n" +
 	"\x10key_ends_wall_ms\x18\n" +
@@ -1344,27 +1354,29 @@ var file_internal_transport_wire_lost_proto_goTypes = []any{
 	(*ReplayReply)(nil),      // 12: sluice.wire.ReplayReply
 	(*EndedLane)(nil),        // 13: sluice.wire.EndedLane
 	(*EndedLane_Intent)(nil), // 14: sluice.wire.EndedLane.Intent
+	(*Pass)(nil),             // 15: sluice.wire.Pass
 }
 var file_internal_transport_wire_lost_proto_depIdxs = []int32{
-	1,  // 0: sluice.wire.ConfirmedList.entries:type_name -> sluice.wire.Confirmed
-	3,  // 1: sluice.wire.TailPage.reaches:type_name -> sluice.wire.Reach
-	3,  // 2: sluice.wire.TailRow.forgotten:type_name -> sluice.wire.Reach
-	3,  // 3: sluice.wire.TailRow.reported:type_name -> sluice.wire.Reach
-	3,  // 4: sluice.wire.Audit.reaches:type_name -> sluice.wire.Reach
-	4,  // 5: sluice.wire.AuditReply.page:type_name -> sluice.wire.TailPage
-	3,  // 6: sluice.wire.AuditReply.forgotten:type_name -> sluice.wire.Reach
-	3,  // 7: sluice.wire.Lacking.behind:type_name -> sluice.wire.Reach
-	8,  // 8: sluice.wire.NamedRow.losses:type_name -> sluice.wire.Lacking
-	3,  // 9: sluice.wire.LossRow.behind:type_name -> sluice.wire.Reach
-	0,  // 10: sluice.wire.Replay.step:type_name -> sluice.wire.Replay.Step
-	13, // 11: sluice.wire.ReplayReply.lanes:type_name -> sluice.wire.EndedLane
-	1,  // 12: sluice.wire.ReplayReply.intent:type_name -> sluice.wire.Confirmed
-	14, // 13: sluice.wire.EndedLane.intents:type_name -> sluice.wire.EndedLane.Intent
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	15, // 0: sluice.wire.Confirmed.pass:type_name -> sluice.wire.Pass
+	1,  // 1: sluice.wire.ConfirmedList.entries:type_name -> sluice.wire.Confirmed
+	3,  // 2: sluice.wire.TailPage.reaches:type_name -> sluice.wire.Reach
+	3,  // 3: sluice.wire.TailRow.forgotten:type_name -> sluice.wire.Reach
+	3,  // 4: sluice.wire.TailRow.reported:type_name -> sluice.wire.Reach
+	3,  // 5: sluice.wire.Audit.reaches:type_name -> sluice.wire.Reach
+	4,  // 6: sluice.wire.AuditReply.page:type_name -> sluice.wire.TailPage
+	3,  // 7: sluice.wire.AuditReply.forgotten:type_name -> sluice.wire.Reach
+	3,  // 8: sluice.wire.Lacking.behind:type_name -> sluice.wire.Reach
+	8,  // 9: sluice.wire.NamedRow.losses:type_name -> sluice.wire.Lacking
+	3,  // 10: sluice.wire.LossRow.behind:type_name -> sluice.wire.Reach
+	0,  // 11: sluice.wire.Replay.step:type_name -> sluice.wire.Replay.Step
+	13, // 12: sluice.wire.ReplayReply.lanes:type_name -> sluice.wire.EndedLane
+	1,  // 13: sluice.wire.ReplayReply.intent:type_name -> sluice.wire.Confirmed
+	14, // 14: sluice.wire.EndedLane.intents:type_name -> sluice.wire.EndedLane.Intent
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_lost_proto_init() }
@@ -1372,6 +1384,7 @@ func file_internal_transport_wire_lost_proto_init() {
 	if File_internal_transport_wire_lost_proto != nil {
 		return
 	}
+	file_internal_transport_wire_promise_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

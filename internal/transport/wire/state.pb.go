@@ -80,6 +80,61 @@ func (Turn_Phase) EnumDescriptor() ([]byte, []int) {
 	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{18, 0}
 }
 
+type Promise_Stage int32
+
+const (
+	Promise_PROMISING Promise_Stage = 0
+	Promise_CALLING   Promise_Stage = 1
+	Promise_APPLYING  Promise_Stage = 2
+	Promise_RELEASING Promise_Stage = 3
+	Promise_BROKEN    Promise_Stage = 4 // the database has turned its second pass down, and it is parked
+)
+
+// Enum value maps for Promise_Stage.
+var (
+	Promise_Stage_name = map[int32]string{
+		0: "PROMISING",
+		1: "CALLING",
+		2: "APPLYING",
+		3: "RELEASING",
+		4: "BROKEN",
+	}
+	Promise_Stage_value = map[string]int32{
+		"PROMISING": 0,
+		"CALLING":   1,
+		"APPLYING":  2,
+		"RELEASING": 3,
+		"BROKEN":    4,
+	}
+)
+
+func (x Promise_Stage) Enum() *Promise_Stage {
+	p := new(Promise_Stage)
+	*p = x
+	return p
+}
+
+func (x Promise_Stage) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Promise_Stage) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_transport_wire_state_proto_enumTypes[1].Descriptor()
+}
+
+func (Promise_Stage) Type() protoreflect.EnumType {
+	return &file_internal_transport_wire_state_proto_enumTypes[1]
+}
+
+func (x Promise_Stage) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Promise_Stage.Descriptor instead.
+func (Promise_Stage) EnumDescriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{27, 0}
+}
+
 type ClusterRow struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	Identity              *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
@@ -2551,6 +2606,7 @@ type PendingIntent struct {
 	Deferred      []*Wait                `protobuf:"bytes,6,rep,name=deferred,proto3" json:"deferred,omitempty"`                     // aborts, and commands of later incarnations, which are executed after the verdict
 	SetAside      bool                   `protobuf:"varint,1100,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"` // others may pass it, unless they share a resource with it
 	Held          *Verdict               `protobuf:"bytes,1101,opt,name=held,proto3" json:"held,omitempty"`                          // its verdict, if that has come and must wait
+	Promise       *Promise               `protobuf:"bytes,1320,opt,name=promise,proto3" json:"promise,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2648,6 +2704,236 @@ func (x *PendingIntent) GetHeld() *Verdict {
 	return nil
 }
 
+func (x *PendingIntent) GetPromise() *Promise {
+	if x != nil {
+		return x.Promise
+	}
+	return nil
+}
+
+// Promise is the state of an intent that has both a lane and a deciding call: see txn/intents/promise.go.
+type Promise struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stage         Promise_Stage          `protobuf:"varint,1,opt,name=stage,proto3,enum=sluice.wire.Promise_Stage" json:"stage,omitempty"`
+	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	OverdueUs     int64                  `protobuf:"varint,3,opt,name=overdue_us,json=overdueUs,proto3" json:"overdue_us,omitempty"` // when it becomes overdue, or 0 once it has
+	DueUs         int64                  `protobuf:"varint,4,opt,name=due_us,json=dueUs,proto3" json:"due_us,omitempty"`             // before this, its second pass does not join the lane
+	Result        []byte                 `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`                         // of its call
+	Verdict       *Verdict               `protobuf:"bytes,6,opt,name=verdict,proto3" json:"verdict,omitempty"`                       // with which it ends once it is released
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Promise) Reset() {
+	*x = Promise{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Promise) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Promise) ProtoMessage() {}
+
+func (x *Promise) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Promise.ProtoReflect.Descriptor instead.
+func (*Promise) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *Promise) GetStage() Promise_Stage {
+	if x != nil {
+		return x.Stage
+	}
+	return Promise_PROMISING
+}
+
+func (x *Promise) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Promise) GetOverdueUs() int64 {
+	if x != nil {
+		return x.OverdueUs
+	}
+	return 0
+}
+
+func (x *Promise) GetDueUs() int64 {
+	if x != nil {
+		return x.DueUs
+	}
+	return 0
+}
+
+func (x *Promise) GetResult() []byte {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *Promise) GetVerdict() *Verdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return nil
+}
+
+// PhaseRow is an attempt that has waited for promises, and that new ones wait for in turn: see txn/intents/phases.go.
+type PhaseRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Attempt       uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"` // its birth
+	Timestamp     uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Uses          []*PhaseRow_Use        `protobuf:"bytes,3,rep,name=uses,proto3" json:"uses,omitempty"`
+	Quick         bool                   `protobuf:"varint,4,opt,name=quick,proto3" json:"quick,omitempty"` // it makes no promise itself
+	UntilUs       int64                  `protobuf:"varint,5,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PhaseRow) Reset() {
+	*x = PhaseRow{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PhaseRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PhaseRow) ProtoMessage() {}
+
+func (x *PhaseRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PhaseRow.ProtoReflect.Descriptor instead.
+func (*PhaseRow) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *PhaseRow) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *PhaseRow) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *PhaseRow) GetUses() []*PhaseRow_Use {
+	if x != nil {
+		return x.Uses
+	}
+	return nil
+}
+
+func (x *PhaseRow) GetQuick() bool {
+	if x != nil {
+		return x.Quick
+	}
+	return false
+}
+
+func (x *PhaseRow) GetUntilUs() int64 {
+	if x != nil {
+		return x.UntilUs
+	}
+	return 0
+}
+
+// CalleeRow is a service that has answered none of the promises' calls since one was sent.
+type CalleeRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	FailingUs     int64                  `protobuf:"varint,2,opt,name=failing_us,json=failingUs,proto3" json:"failing_us,omitempty"` // from when it counts as failing
+	ProbeUs       int64                  `protobuf:"varint,3,opt,name=probe_us,json=probeUs,proto3" json:"probe_us,omitempty"`       // from when one more promise may be made all the same
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CalleeRow) Reset() {
+	*x = CalleeRow{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CalleeRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CalleeRow) ProtoMessage() {}
+
+func (x *CalleeRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CalleeRow.ProtoReflect.Descriptor instead.
+func (*CalleeRow) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *CalleeRow) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *CalleeRow) GetFailingUs() int64 {
+	if x != nil {
+		return x.FailingUs
+	}
+	return 0
+}
+
+func (x *CalleeRow) GetProbeUs() int64 {
+	if x != nil {
+		return x.ProbeUs
+	}
+	return 0
+}
+
 // LaneRow is the numbered stream of one database's intents.
 type LaneRow struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -2677,15 +2963,16 @@ type LaneRow struct {
 	TurnAsked     uint64                `protobuf:"varint,1101,opt,name=turn_asked,json=turnAsked,proto3" json:"turn_asked,omitempty"`
 	TurnDatabases []string              `protobuf:"bytes,1102,rep,name=turn_databases,json=turnDatabases,proto3" json:"turn_databases,omitempty"`
 	Awaited       []*AwaitedParticipant `protobuf:"bytes,1103,rep,name=awaited,proto3" json:"awaited,omitempty"`
-	ProbedUs      int64                 `protobuf:"varint,1450,opt,name=probed_us,json=probedUs,proto3" json:"probed_us,omitempty"` // since when its database owes the answer to a probe, or 0
-	Server        string                `protobuf:"bytes,1250,opt,name=server,proto3" json:"server,omitempty"`                      // the one that gave the verdict on `decided`
+	ProbedUs      int64                 `protobuf:"varint,1450,opt,name=probed_us,json=probedUs,proto3" json:"probed_us,omitempty"`                // since when its database owes the answer to a probe, or 0
+	OrphansBefore uint64                `protobuf:"varint,1320,opt,name=orphans_before,json=orphansBefore,proto3" json:"orphans_before,omitempty"` // every promise below this had ended when the lane started
+	Server        string                `protobuf:"bytes,1250,opt,name=server,proto3" json:"server,omitempty"`                                     // the one that gave the verdict on `decided`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LaneRow) Reset() {
 	*x = LaneRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2697,7 +2984,7 @@ func (x *LaneRow) String() string {
 func (*LaneRow) ProtoMessage() {}
 
 func (x *LaneRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2710,7 +2997,7 @@ func (x *LaneRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneRow.ProtoReflect.Descriptor instead.
 func (*LaneRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LaneRow) GetService() string {
@@ -2895,6 +3182,13 @@ func (x *LaneRow) GetProbedUs() int64 {
 	return 0
 }
 
+func (x *LaneRow) GetOrphansBefore() uint64 {
+	if x != nil {
+		return x.OrphansBefore
+	}
+	return 0
+}
+
 func (x *LaneRow) GetServer() string {
 	if x != nil {
 		return x.Server
@@ -2916,7 +3210,7 @@ type AwaitedParticipant struct {
 
 func (x *AwaitedParticipant) Reset() {
 	*x = AwaitedParticipant{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2928,7 +3222,7 @@ func (x *AwaitedParticipant) String() string {
 func (*AwaitedParticipant) ProtoMessage() {}
 
 func (x *AwaitedParticipant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2941,7 +3235,7 @@ func (x *AwaitedParticipant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitedParticipant.ProtoReflect.Descriptor instead.
 func (*AwaitedParticipant) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AwaitedParticipant) GetService() string {
@@ -2994,7 +3288,7 @@ type RetryState struct {
 
 func (x *RetryState) Reset() {
 	*x = RetryState{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3006,7 +3300,7 @@ func (x *RetryState) String() string {
 func (*RetryState) ProtoMessage() {}
 
 func (x *RetryState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3019,7 +3313,7 @@ func (x *RetryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryState.ProtoReflect.Descriptor instead.
 func (*RetryState) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RetryState) GetSince() uint64 {
@@ -3063,7 +3357,7 @@ type ApprovalRequest struct {
 
 func (x *ApprovalRequest) Reset() {
 	*x = ApprovalRequest{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3075,7 +3369,7 @@ func (x *ApprovalRequest) String() string {
 func (*ApprovalRequest) ProtoMessage() {}
 
 func (x *ApprovalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3088,7 +3382,7 @@ func (x *ApprovalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalRequest.ProtoReflect.Descriptor instead.
 func (*ApprovalRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{30}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ApprovalRequest) GetAsk() *Ask {
@@ -3130,7 +3424,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3142,7 +3436,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3155,7 +3449,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{31}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Claim) GetResource() string {
@@ -3204,7 +3498,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3216,7 +3510,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3229,7 +3523,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{32}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Wait) GetGateway() uint64 {
@@ -3369,7 +3663,7 @@ type ResourceRow struct {
 
 func (x *ResourceRow) Reset() {
 	*x = ResourceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3381,7 +3675,7 @@ func (x *ResourceRow) String() string {
 func (*ResourceRow) ProtoMessage() {}
 
 func (x *ResourceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3394,7 +3688,7 @@ func (x *ResourceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceRow.ProtoReflect.Descriptor instead.
 func (*ResourceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{33}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ResourceRow) GetName() string {
@@ -3529,7 +3823,7 @@ type ResourcesRow struct {
 
 func (x *ResourcesRow) Reset() {
 	*x = ResourcesRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3541,7 +3835,7 @@ func (x *ResourcesRow) String() string {
 func (*ResourcesRow) ProtoMessage() {}
 
 func (x *ResourcesRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3554,7 +3848,7 @@ func (x *ResourcesRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourcesRow.ProtoReflect.Descriptor instead.
 func (*ResourcesRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{34}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ResourcesRow) GetHorizon() uint64 {
@@ -3595,7 +3889,7 @@ type NarrowedRow struct {
 
 func (x *NarrowedRow) Reset() {
 	*x = NarrowedRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3607,7 +3901,7 @@ func (x *NarrowedRow) String() string {
 func (*NarrowedRow) ProtoMessage() {}
 
 func (x *NarrowedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3620,7 +3914,7 @@ func (x *NarrowedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NarrowedRow.ProtoReflect.Descriptor instead.
 func (*NarrowedRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{35}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *NarrowedRow) GetResources() []string {
@@ -3643,7 +3937,7 @@ type IndexRow struct {
 
 func (x *IndexRow) Reset() {
 	*x = IndexRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3655,7 +3949,7 @@ func (x *IndexRow) String() string {
 func (*IndexRow) ProtoMessage() {}
 
 func (x *IndexRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3668,7 +3962,7 @@ func (x *IndexRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRow.ProtoReflect.Descriptor instead.
 func (*IndexRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{36}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *IndexRow) GetCollection() string {
@@ -3712,7 +4006,7 @@ type OrderingKeyRow struct {
 
 func (x *OrderingKeyRow) Reset() {
 	*x = OrderingKeyRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3724,7 +4018,7 @@ func (x *OrderingKeyRow) String() string {
 func (*OrderingKeyRow) ProtoMessage() {}
 
 func (x *OrderingKeyRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3737,7 +4031,7 @@ func (x *OrderingKeyRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderingKeyRow.ProtoReflect.Descriptor instead.
 func (*OrderingKeyRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{37}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *OrderingKeyRow) GetKey() string {
@@ -3800,7 +4094,7 @@ type BalanceTracker struct {
 
 func (x *BalanceTracker) Reset() {
 	*x = BalanceTracker{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3812,7 +4106,7 @@ func (x *BalanceTracker) String() string {
 func (*BalanceTracker) ProtoMessage() {}
 
 func (x *BalanceTracker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3825,7 +4119,7 @@ func (x *BalanceTracker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceTracker.ProtoReflect.Descriptor instead.
 func (*BalanceTracker) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{38}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *BalanceTracker) GetUncommitted() int64 {
@@ -3996,7 +4290,7 @@ type Reconciliation struct {
 
 func (x *Reconciliation) Reset() {
 	*x = Reconciliation{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4008,7 +4302,7 @@ func (x *Reconciliation) String() string {
 func (*Reconciliation) ProtoMessage() {}
 
 func (x *Reconciliation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4021,7 +4315,7 @@ func (x *Reconciliation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconciliation.ProtoReflect.Descriptor instead.
 func (*Reconciliation) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{39}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Reconciliation) GetStartedAt() uint64 {
@@ -4071,7 +4365,7 @@ type Unchanged struct {
 
 func (x *Unchanged) Reset() {
 	*x = Unchanged{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4083,7 +4377,7 @@ func (x *Unchanged) String() string {
 func (*Unchanged) ProtoMessage() {}
 
 func (x *Unchanged) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4096,7 +4390,7 @@ func (x *Unchanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unchanged.ProtoReflect.Descriptor instead.
 func (*Unchanged) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{40}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Unchanged) GetResource() string {
@@ -4132,7 +4426,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4144,7 +4438,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4157,7 +4451,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{41}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Reading) GetAccount() string {
@@ -4201,7 +4495,7 @@ type OutcomeRow struct {
 
 func (x *OutcomeRow) Reset() {
 	*x = OutcomeRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4213,7 +4507,7 @@ func (x *OutcomeRow) String() string {
 func (*OutcomeRow) ProtoMessage() {}
 
 func (x *OutcomeRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4226,7 +4520,7 @@ func (x *OutcomeRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRow.ProtoReflect.Descriptor instead.
 func (*OutcomeRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{42}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *OutcomeRow) GetOutcome() *api.Outcome {
@@ -4317,7 +4611,7 @@ type Pointer struct {
 
 func (x *Pointer) Reset() {
 	*x = Pointer{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4329,7 +4623,7 @@ func (x *Pointer) String() string {
 func (*Pointer) ProtoMessage() {}
 
 func (x *Pointer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4342,7 +4636,7 @@ func (x *Pointer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pointer.ProtoReflect.Descriptor instead.
 func (*Pointer) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{43}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Pointer) GetEffect() uint64 {
@@ -4380,7 +4674,7 @@ type ServiceRow struct {
 
 func (x *ServiceRow) Reset() {
 	*x = ServiceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4392,7 +4686,7 @@ func (x *ServiceRow) String() string {
 func (*ServiceRow) ProtoMessage() {}
 
 func (x *ServiceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4405,7 +4699,7 @@ func (x *ServiceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRow.ProtoReflect.Descriptor instead.
 func (*ServiceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{44}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ServiceRow) GetWithholding() bool {
@@ -4514,7 +4808,7 @@ type JobRow struct {
 
 func (x *JobRow) Reset() {
 	*x = JobRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4526,7 +4820,7 @@ func (x *JobRow) String() string {
 func (*JobRow) ProtoMessage() {}
 
 func (x *JobRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4539,7 +4833,7 @@ func (x *JobRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRow.ProtoReflect.Descriptor instead.
 func (*JobRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{45}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *JobRow) GetEffect() uint64 {
@@ -4602,7 +4896,7 @@ type PostponedRow struct {
 
 func (x *PostponedRow) Reset() {
 	*x = PostponedRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4614,7 +4908,7 @@ func (x *PostponedRow) String() string {
 func (*PostponedRow) ProtoMessage() {}
 
 func (x *PostponedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4627,7 +4921,7 @@ func (x *PostponedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostponedRow.ProtoReflect.Descriptor instead.
 func (*PostponedRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{46}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *PostponedRow) GetEffect() uint64 {
@@ -4662,7 +4956,7 @@ type LingeringRow struct {
 
 func (x *LingeringRow) Reset() {
 	*x = LingeringRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4674,7 +4968,7 @@ func (x *LingeringRow) String() string {
 func (*LingeringRow) ProtoMessage() {}
 
 func (x *LingeringRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4687,7 +4981,7 @@ func (x *LingeringRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LingeringRow.ProtoReflect.Descriptor instead.
 func (*LingeringRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{47}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *LingeringRow) GetPurchase() *Effect {
@@ -4716,7 +5010,7 @@ type SpanRow struct {
 
 func (x *SpanRow) Reset() {
 	*x = SpanRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4728,7 +5022,7 @@ func (x *SpanRow) String() string {
 func (*SpanRow) ProtoMessage() {}
 
 func (x *SpanRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4741,7 +5035,7 @@ func (x *SpanRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanRow.ProtoReflect.Descriptor instead.
 func (*SpanRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{48}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SpanRow) GetSpan() uint64 {
@@ -4779,7 +5073,7 @@ type RelayRow struct {
 
 func (x *RelayRow) Reset() {
 	*x = RelayRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4791,7 +5085,7 @@ func (x *RelayRow) String() string {
 func (*RelayRow) ProtoMessage() {}
 
 func (x *RelayRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4804,7 +5098,7 @@ func (x *RelayRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRow.ProtoReflect.Descriptor instead.
 func (*RelayRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{49}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RelayRow) GetGateway() uint64 {
@@ -4860,7 +5154,7 @@ type Detour struct {
 
 func (x *Detour) Reset() {
 	*x = Detour{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4872,7 +5166,7 @@ func (x *Detour) String() string {
 func (*Detour) ProtoMessage() {}
 
 func (x *Detour) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4885,7 +5179,7 @@ func (x *Detour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detour.ProtoReflect.Descriptor instead.
 func (*Detour) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{50}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Detour) GetService() string {
@@ -4914,7 +5208,7 @@ type GivenUpRow struct {
 
 func (x *GivenUpRow) Reset() {
 	*x = GivenUpRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4926,7 +5220,7 @@ func (x *GivenUpRow) String() string {
 func (*GivenUpRow) ProtoMessage() {}
 
 func (x *GivenUpRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4939,7 +5233,7 @@ func (x *GivenUpRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GivenUpRow.ProtoReflect.Descriptor instead.
 func (*GivenUpRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{51}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GivenUpRow) GetWorkflow() string {
@@ -4988,7 +5282,7 @@ type RateRow struct {
 
 func (x *RateRow) Reset() {
 	*x = RateRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5000,7 +5294,7 @@ func (x *RateRow) String() string {
 func (*RateRow) ProtoMessage() {}
 
 func (x *RateRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5013,7 +5307,7 @@ func (x *RateRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RateRow.ProtoReflect.Descriptor instead.
 func (*RateRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{52}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RateRow) GetService() string {
@@ -5142,7 +5436,7 @@ type ShelfRow struct {
 
 func (x *ShelfRow) Reset() {
 	*x = ShelfRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5154,7 +5448,7 @@ func (x *ShelfRow) String() string {
 func (*ShelfRow) ProtoMessage() {}
 
 func (x *ShelfRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5167,7 +5461,7 @@ func (x *ShelfRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShelfRow.ProtoReflect.Descriptor instead.
 func (*ShelfRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{53}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ShelfRow) GetName() string {
@@ -5216,7 +5510,7 @@ type ShelfPlaceRow struct {
 
 func (x *ShelfPlaceRow) Reset() {
 	*x = ShelfPlaceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5228,7 +5522,7 @@ func (x *ShelfPlaceRow) String() string {
 func (*ShelfPlaceRow) ProtoMessage() {}
 
 func (x *ShelfPlaceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5241,7 +5535,7 @@ func (x *ShelfPlaceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShelfPlaceRow.ProtoReflect.Descriptor instead.
 func (*ShelfPlaceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{54}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ShelfPlaceRow) GetState() int32 {
@@ -5271,7 +5565,7 @@ type Watermark struct {
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5283,7 +5577,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5296,7 +5590,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{55}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Watermark) GetPosition() uint64 {
@@ -5323,6 +5617,58 @@ func (x *Watermark) GetWallMs() int64 {
 func (x *Watermark) GetLostMs() int64 {
 	if x != nil {
 		return x.LostMs
+	}
+	return 0
+}
+
+type PhaseRow_Use struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Resource      string                 `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
+	Mode          uint32                 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PhaseRow_Use) Reset() {
+	*x = PhaseRow_Use{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[59]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PhaseRow_Use) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PhaseRow_Use) ProtoMessage() {}
+
+func (x *PhaseRow_Use) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[59]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PhaseRow_Use.ProtoReflect.Descriptor instead.
+func (*PhaseRow_Use) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{28, 0}
+}
+
+func (x *PhaseRow_Use) GetResource() string {
+	if x != nil {
+		return x.Resource
+	}
+	return ""
+}
+
+func (x *PhaseRow_Use) GetMode() uint32 {
+	if x != nil {
+		return x.Mode
 	}
 	return 0
 }
@@ -5591,7 +5937,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\fovertaken_at\x18\xea\a \x01(\x04R\vovertakenAt\"[\n" +
 	"\x11ContradictionsRow\x12#\n" +
 	"\rother_writers\x18\x01 \x03(\tR\fotherWriters\x12!\n" +
-	"\ffalse_bounds\x18\x02 \x03(\tR\vfalseBounds\"\xac\x02\n" +
+	"\ffalse_bounds\x18\x02 \x03(\tR\vfalseBounds\"\xdd\x02\n" +
 	"\rPendingIntent\x12\x18\n" +
 	"\aattempt\x18\a \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
@@ -5601,7 +5947,38 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x04owed\x18\x05 \x03(\tR\x04owed\x12-\n" +
 	"\bdeferred\x18\x06 \x03(\v2\x11.sluice.wire.WaitR\bdeferred\x12\x1c\n" +
 	"\tset_aside\x18\xcc\b \x01(\bR\bsetAside\x12)\n" +
-	"\x04held\x18\xcd\b \x01(\v2\x14.sluice.wire.VerdictR\x04held\"\xdd\x06\n" +
+	"\x04held\x18\xcd\b \x01(\v2\x14.sluice.wire.VerdictR\x04held\x12/\n" +
+	"\apromise\x18\xa8\n" +
+	" \x01(\v2\x14.sluice.wire.PromiseR\apromise\"\x97\x02\n" +
+	"\aPromise\x120\n" +
+	"\x05stage\x18\x01 \x01(\x0e2\x1a.sluice.wire.Promise.StageR\x05stage\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1d\n" +
+	"\n" +
+	"overdue_us\x18\x03 \x01(\x03R\toverdueUs\x12\x15\n" +
+	"\x06due_us\x18\x04 \x01(\x03R\x05dueUs\x12\x16\n" +
+	"\x06result\x18\x05 \x01(\fR\x06result\x12.\n" +
+	"\averdict\x18\x06 \x01(\v2\x14.sluice.wire.VerdictR\averdict\"L\n" +
+	"\x05Stage\x12\r\n" +
+	"\tPROMISING\x10\x00\x12\v\n" +
+	"\aCALLING\x10\x01\x12\f\n" +
+	"\bAPPLYING\x10\x02\x12\r\n" +
+	"\tRELEASING\x10\x03\x12\n" +
+	"\n" +
+	"\x06BROKEN\x10\x04\"\xd9\x01\n" +
+	"\bPhaseRow\x12\x18\n" +
+	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12-\n" +
+	"\x04uses\x18\x03 \x03(\v2\x19.sluice.wire.PhaseRow.UseR\x04uses\x12\x14\n" +
+	"\x05quick\x18\x04 \x01(\bR\x05quick\x12\x19\n" +
+	"\buntil_us\x18\x05 \x01(\x03R\auntilUs\x1a5\n" +
+	"\x03Use\x12\x1a\n" +
+	"\bresource\x18\x01 \x01(\tR\bresource\x12\x12\n" +
+	"\x04mode\x18\x02 \x01(\rR\x04mode\"_\n" +
+	"\tCalleeRow\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1d\n" +
+	"\n" +
+	"failing_us\x18\x02 \x01(\x03R\tfailingUs\x12\x19\n" +
+	"\bprobe_us\x18\x03 \x01(\x03R\aprobeUs\"\x85\a\n" +
 	"\aLaneRow\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -5637,7 +6014,9 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"turn_asked\x18\xcd\b \x01(\x04R\tturnAsked\x12&\n" +
 	"\x0eturn_databases\x18\xce\b \x03(\tR\rturnDatabases\x12:\n" +
 	"\aawaited\x18\xcf\b \x03(\v2\x1f.sluice.wire.AwaitedParticipantR\aawaited\x12\x1c\n" +
-	"\tprobed_us\x18\xaa\v \x01(\x03R\bprobedUs\x12\x17\n" +
+	"\tprobed_us\x18\xaa\v \x01(\x03R\bprobedUs\x12&\n" +
+	"\x0eorphans_before\x18\xa8\n" +
+	" \x01(\x04R\rorphansBefore\x12\x17\n" +
 	"\x06server\x18\xe2\t \x01(\tR\x06server\"\xb2\x01\n" +
 	"\x12AwaitedParticipant\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x19\n" +
@@ -5892,151 +6271,160 @@ func file_internal_transport_wire_state_proto_rawDescGZIP() []byte {
 	return file_internal_transport_wire_state_proto_rawDescData
 }
 
-var file_internal_transport_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_internal_transport_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_internal_transport_wire_state_proto_goTypes = []any{
 	(Turn_Phase)(0),              // 0: sluice.wire.Turn.Phase
-	(*ClusterRow)(nil),           // 1: sluice.wire.ClusterRow
-	(*WaitingListsRow)(nil),      // 2: sluice.wire.WaitingListsRow
-	(*WaitingList)(nil),          // 3: sluice.wire.WaitingList
-	(*Place)(nil),                // 4: sluice.wire.Place
-	(*OverflowRow)(nil),          // 5: sluice.wire.OverflowRow
-	(*OverflowPlaceRow)(nil),     // 6: sluice.wire.OverflowPlaceRow
-	(*LeaseRow)(nil),             // 7: sluice.wire.LeaseRow
-	(*AttemptRow)(nil),           // 8: sluice.wire.AttemptRow
-	(*SubmissionRow)(nil),        // 9: sluice.wire.SubmissionRow
-	(*Waiter)(nil),               // 10: sluice.wire.Waiter
-	(*TakerRow)(nil),             // 11: sluice.wire.TakerRow
-	(*WorkflowNameRow)(nil),      // 12: sluice.wire.WorkflowNameRow
-	(*TraceRow)(nil),             // 13: sluice.wire.TraceRow
-	(*UndoCountRow)(nil),         // 14: sluice.wire.UndoCountRow
-	(*BlobRow)(nil),              // 15: sluice.wire.BlobRow
-	(*ClaimsRow)(nil),            // 16: sluice.wire.ClaimsRow
-	(*ReadQueueRow)(nil),         // 17: sluice.wire.ReadQueueRow
-	(*ApprovalRow)(nil),          // 18: sluice.wire.ApprovalRow
-	(*Turn)(nil),                 // 19: sluice.wire.Turn
-	(*RestRow)(nil),              // 20: sluice.wire.RestRow
-	(*ExpiredRow)(nil),           // 21: sluice.wire.ExpiredRow
-	(*ExpiredRequest)(nil),       // 22: sluice.wire.ExpiredRequest
-	(*Obstacle)(nil),             // 23: sluice.wire.Obstacle
-	(*DecisionsRow)(nil),         // 24: sluice.wire.DecisionsRow
-	(*BalanceUseRow)(nil),        // 25: sluice.wire.BalanceUseRow
-	(*ContradictionsRow)(nil),    // 26: sluice.wire.ContradictionsRow
-	(*PendingIntent)(nil),        // 27: sluice.wire.PendingIntent
-	(*LaneRow)(nil),              // 28: sluice.wire.LaneRow
-	(*AwaitedParticipant)(nil),   // 29: sluice.wire.AwaitedParticipant
-	(*RetryState)(nil),           // 30: sluice.wire.RetryState
-	(*ApprovalRequest)(nil),      // 31: sluice.wire.ApprovalRequest
-	(*Claim)(nil),                // 32: sluice.wire.Claim
-	(*Wait)(nil),                 // 33: sluice.wire.Wait
-	(*ResourceRow)(nil),          // 34: sluice.wire.ResourceRow
-	(*ResourcesRow)(nil),         // 35: sluice.wire.ResourcesRow
-	(*NarrowedRow)(nil),          // 36: sluice.wire.NarrowedRow
-	(*IndexRow)(nil),             // 37: sluice.wire.IndexRow
-	(*OrderingKeyRow)(nil),       // 38: sluice.wire.OrderingKeyRow
-	(*BalanceTracker)(nil),       // 39: sluice.wire.BalanceTracker
-	(*Reconciliation)(nil),       // 40: sluice.wire.Reconciliation
-	(*Unchanged)(nil),            // 41: sluice.wire.Unchanged
-	(*Reading)(nil),              // 42: sluice.wire.Reading
-	(*OutcomeRow)(nil),           // 43: sluice.wire.OutcomeRow
-	(*Pointer)(nil),              // 44: sluice.wire.Pointer
-	(*ServiceRow)(nil),           // 45: sluice.wire.ServiceRow
-	(*JobRow)(nil),               // 46: sluice.wire.JobRow
-	(*PostponedRow)(nil),         // 47: sluice.wire.PostponedRow
-	(*LingeringRow)(nil),         // 48: sluice.wire.LingeringRow
-	(*SpanRow)(nil),              // 49: sluice.wire.SpanRow
-	(*RelayRow)(nil),             // 50: sluice.wire.RelayRow
-	(*Detour)(nil),               // 51: sluice.wire.Detour
-	(*GivenUpRow)(nil),           // 52: sluice.wire.GivenUpRow
-	(*RateRow)(nil),              // 53: sluice.wire.RateRow
-	(*ShelfRow)(nil),             // 54: sluice.wire.ShelfRow
-	(*ShelfPlaceRow)(nil),        // 55: sluice.wire.ShelfPlaceRow
-	(*Watermark)(nil),            // 56: sluice.wire.Watermark
-	(*Identity)(nil),             // 57: sluice.wire.Identity
-	(*Settings)(nil),             // 58: sluice.wire.Settings
-	(*Mark)(nil),                 // 59: sluice.wire.Mark
-	(*api.Resolution)(nil),       // 60: sluice.v1.Resolution
-	(*ErasingTools)(nil),         // 61: sluice.wire.ErasingTools
-	(*Digest)(nil),               // 62: sluice.wire.Digest
-	(*Attempt)(nil),              // 63: sluice.wire.Attempt
-	(*Standing)(nil),             // 64: sluice.wire.Standing
-	(api.Priority)(0),            // 65: sluice.v1.Priority
-	(api.Submission_State)(0),    // 66: sluice.v1.Submission.State
-	(*api.Question)(nil),         // 67: sluice.v1.Question
-	(*api.Offer)(nil),            // 68: sluice.v1.Offer
-	(*Told)(nil),                 // 69: sluice.wire.Told
-	(*BuriedRead)(nil),           // 70: sluice.wire.BuriedRead
-	(*api.ApprovalDecision)(nil), // 71: sluice.v1.ApprovalDecision
-	(*Payload)(nil),              // 72: sluice.wire.Payload
-	(*Base)(nil),                 // 73: sluice.wire.Base
-	(*Watched)(nil),              // 74: sluice.wire.Watched
-	(*api.Error)(nil),            // 75: sluice.v1.Error
-	(*Verdict)(nil),              // 76: sluice.wire.Verdict
-	(*Ask)(nil),                  // 77: sluice.wire.Ask
-	(*Op)(nil),                   // 78: sluice.wire.Op
-	(*Command)(nil),              // 79: sluice.wire.Command
-	(*api.Outcome)(nil),          // 80: sluice.v1.Outcome
-	(*Effect)(nil),               // 81: sluice.wire.Effect
-	(Result_Kind)(0),             // 82: sluice.wire.Result.Kind
-	(*Offers)(nil),               // 83: sluice.wire.Offers
+	(Promise_Stage)(0),           // 1: sluice.wire.Promise.Stage
+	(*ClusterRow)(nil),           // 2: sluice.wire.ClusterRow
+	(*WaitingListsRow)(nil),      // 3: sluice.wire.WaitingListsRow
+	(*WaitingList)(nil),          // 4: sluice.wire.WaitingList
+	(*Place)(nil),                // 5: sluice.wire.Place
+	(*OverflowRow)(nil),          // 6: sluice.wire.OverflowRow
+	(*OverflowPlaceRow)(nil),     // 7: sluice.wire.OverflowPlaceRow
+	(*LeaseRow)(nil),             // 8: sluice.wire.LeaseRow
+	(*AttemptRow)(nil),           // 9: sluice.wire.AttemptRow
+	(*SubmissionRow)(nil),        // 10: sluice.wire.SubmissionRow
+	(*Waiter)(nil),               // 11: sluice.wire.Waiter
+	(*TakerRow)(nil),             // 12: sluice.wire.TakerRow
+	(*WorkflowNameRow)(nil),      // 13: sluice.wire.WorkflowNameRow
+	(*TraceRow)(nil),             // 14: sluice.wire.TraceRow
+	(*UndoCountRow)(nil),         // 15: sluice.wire.UndoCountRow
+	(*BlobRow)(nil),              // 16: sluice.wire.BlobRow
+	(*ClaimsRow)(nil),            // 17: sluice.wire.ClaimsRow
+	(*ReadQueueRow)(nil),         // 18: sluice.wire.ReadQueueRow
+	(*ApprovalRow)(nil),          // 19: sluice.wire.ApprovalRow
+	(*Turn)(nil),                 // 20: sluice.wire.Turn
+	(*RestRow)(nil),              // 21: sluice.wire.RestRow
+	(*ExpiredRow)(nil),           // 22: sluice.wire.ExpiredRow
+	(*ExpiredRequest)(nil),       // 23: sluice.wire.ExpiredRequest
+	(*Obstacle)(nil),             // 24: sluice.wire.Obstacle
+	(*DecisionsRow)(nil),         // 25: sluice.wire.DecisionsRow
+	(*BalanceUseRow)(nil),        // 26: sluice.wire.BalanceUseRow
+	(*ContradictionsRow)(nil),    // 27: sluice.wire.ContradictionsRow
+	(*PendingIntent)(nil),        // 28: sluice.wire.PendingIntent
+	(*Promise)(nil),              // 29: sluice.wire.Promise
+	(*PhaseRow)(nil),             // 30: sluice.wire.PhaseRow
+	(*CalleeRow)(nil),            // 31: sluice.wire.CalleeRow
+	(*LaneRow)(nil),              // 32: sluice.wire.LaneRow
+	(*AwaitedParticipant)(nil),   // 33: sluice.wire.AwaitedParticipant
+	(*RetryState)(nil),           // 34: sluice.wire.RetryState
+	(*ApprovalRequest)(nil),      // 35: sluice.wire.ApprovalRequest
+	(*Claim)(nil),                // 36: sluice.wire.Claim
+	(*Wait)(nil),                 // 37: sluice.wire.Wait
+	(*ResourceRow)(nil),          // 38: sluice.wire.ResourceRow
+	(*ResourcesRow)(nil),         // 39: sluice.wire.ResourcesRow
+	(*NarrowedRow)(nil),          // 40: sluice.wire.NarrowedRow
+	(*IndexRow)(nil),             // 41: sluice.wire.IndexRow
+	(*OrderingKeyRow)(nil),       // 42: sluice.wire.OrderingKeyRow
+	(*BalanceTracker)(nil),       // 43: sluice.wire.BalanceTracker
+	(*Reconciliation)(nil),       // 44: sluice.wire.Reconciliation
+	(*Unchanged)(nil),            // 45: sluice.wire.Unchanged
+	(*Reading)(nil),              // 46: sluice.wire.Reading
+	(*OutcomeRow)(nil),           // 47: sluice.wire.OutcomeRow
+	(*Pointer)(nil),              // 48: sluice.wire.Pointer
+	(*ServiceRow)(nil),           // 49: sluice.wire.ServiceRow
+	(*JobRow)(nil),               // 50: sluice.wire.JobRow
+	(*PostponedRow)(nil),         // 51: sluice.wire.PostponedRow
+	(*LingeringRow)(nil),         // 52: sluice.wire.LingeringRow
+	(*SpanRow)(nil),              // 53: sluice.wire.SpanRow
+	(*RelayRow)(nil),             // 54: sluice.wire.RelayRow
+	(*Detour)(nil),               // 55: sluice.wire.Detour
+	(*GivenUpRow)(nil),           // 56: sluice.wire.GivenUpRow
+	(*RateRow)(nil),              // 57: sluice.wire.RateRow
+	(*ShelfRow)(nil),             // 58: sluice.wire.ShelfRow
+	(*ShelfPlaceRow)(nil),        // 59: sluice.wire.ShelfPlaceRow
+	(*Watermark)(nil),            // 60: sluice.wire.Watermark
+	(*PhaseRow_Use)(nil),         // 61: sluice.wire.PhaseRow.Use
+	(*Identity)(nil),             // 62: sluice.wire.Identity
+	(*Settings)(nil),             // 63: sluice.wire.Settings
+	(*Mark)(nil),                 // 64: sluice.wire.Mark
+	(*api.Resolution)(nil),       // 65: sluice.v1.Resolution
+	(*ErasingTools)(nil),         // 66: sluice.wire.ErasingTools
+	(*Digest)(nil),               // 67: sluice.wire.Digest
+	(*Attempt)(nil),              // 68: sluice.wire.Attempt
+	(*Standing)(nil),             // 69: sluice.wire.Standing
+	(api.Priority)(0),            // 70: sluice.v1.Priority
+	(api.Submission_State)(0),    // 71: sluice.v1.Submission.State
+	(*api.Question)(nil),         // 72: sluice.v1.Question
+	(*api.Offer)(nil),            // 73: sluice.v1.Offer
+	(*Told)(nil),                 // 74: sluice.wire.Told
+	(*BuriedRead)(nil),           // 75: sluice.wire.BuriedRead
+	(*api.ApprovalDecision)(nil), // 76: sluice.v1.ApprovalDecision
+	(*Payload)(nil),              // 77: sluice.wire.Payload
+	(*Base)(nil),                 // 78: sluice.wire.Base
+	(*Watched)(nil),              // 79: sluice.wire.Watched
+	(*api.Error)(nil),            // 80: sluice.v1.Error
+	(*Verdict)(nil),              // 81: sluice.wire.Verdict
+	(*Ask)(nil),                  // 82: sluice.wire.Ask
+	(*Op)(nil),                   // 83: sluice.wire.Op
+	(*Command)(nil),              // 84: sluice.wire.Command
+	(*api.Outcome)(nil),          // 85: sluice.v1.Outcome
+	(*Effect)(nil),               // 86: sluice.wire.Effect
+	(Result_Kind)(0),             // 87: sluice.wire.Result.Kind
+	(*Offers)(nil),               // 88: sluice.wire.Offers
 }
 var file_internal_transport_wire_state_proto_depIdxs = []int32{
-	57, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
-	56, // 1: sluice.wire.ClusterRow.restored:type_name -> sluice.wire.Watermark
-	58, // 2: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
-	59, // 3: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
-	60, // 4: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
-	61, // 5: sluice.wire.ClusterRow.erasing_tools:type_name -> sluice.wire.ErasingTools
-	62, // 6: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
-	3,  // 7: sluice.wire.WaitingListsRow.lists:type_name -> sluice.wire.WaitingList
-	4,  // 8: sluice.wire.WaitingList.places:type_name -> sluice.wire.Place
-	63, // 9: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
-	33, // 10: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
-	64, // 11: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
-	65, // 12: sluice.wire.SubmissionRow.priority:type_name -> sluice.v1.Priority
-	66, // 13: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
-	23, // 14: sluice.wire.SubmissionRow.obstacle:type_name -> sluice.wire.Obstacle
-	67, // 15: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
-	10, // 16: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
-	10, // 17: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
-	68, // 18: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
-	69, // 19: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
-	70, // 20: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
-	32, // 21: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
-	32, // 22: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
-	41, // 23: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
-	31, // 24: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
-	71, // 25: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
-	41, // 26: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
-	19, // 27: sluice.wire.ApprovalRow.turn:type_name -> sluice.wire.Turn
+	62, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
+	60, // 1: sluice.wire.ClusterRow.restored:type_name -> sluice.wire.Watermark
+	63, // 2: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
+	64, // 3: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
+	65, // 4: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
+	66, // 5: sluice.wire.ClusterRow.erasing_tools:type_name -> sluice.wire.ErasingTools
+	67, // 6: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
+	4,  // 7: sluice.wire.WaitingListsRow.lists:type_name -> sluice.wire.WaitingList
+	5,  // 8: sluice.wire.WaitingList.places:type_name -> sluice.wire.Place
+	68, // 9: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
+	37, // 10: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
+	69, // 11: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
+	70, // 12: sluice.wire.SubmissionRow.priority:type_name -> sluice.v1.Priority
+	71, // 13: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
+	24, // 14: sluice.wire.SubmissionRow.obstacle:type_name -> sluice.wire.Obstacle
+	72, // 15: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
+	11, // 16: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
+	11, // 17: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
+	73, // 18: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
+	74, // 19: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
+	75, // 20: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
+	36, // 21: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
+	36, // 22: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
+	45, // 23: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
+	35, // 24: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
+	76, // 25: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
+	45, // 26: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
+	20, // 27: sluice.wire.ApprovalRow.turn:type_name -> sluice.wire.Turn
 	0,  // 28: sluice.wire.Turn.phase:type_name -> sluice.wire.Turn.Phase
-	22, // 29: sluice.wire.ExpiredRow.requests:type_name -> sluice.wire.ExpiredRequest
-	71, // 30: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
-	72, // 31: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
-	71, // 32: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
-	42, // 33: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
-	73, // 34: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
-	74, // 35: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
-	75, // 36: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
-	33, // 37: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
-	76, // 38: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
-	29, // 39: sluice.wire.LaneRow.awaited:type_name -> sluice.wire.AwaitedParticipant
-	77, // 40: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
-	78, // 41: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	79, // 42: sluice.wire.Wait.command:type_name -> sluice.wire.Command
-	40, // 43: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
-	80, // 44: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
-	30, // 45: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
-	13, // 46: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
-	81, // 47: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
-	82, // 48: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
-	83, // 49: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
-	51, // 50: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	23, // 29: sluice.wire.ExpiredRow.requests:type_name -> sluice.wire.ExpiredRequest
+	76, // 30: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
+	77, // 31: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
+	76, // 32: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
+	46, // 33: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
+	78, // 34: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
+	79, // 35: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
+	80, // 36: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
+	37, // 37: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
+	81, // 38: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
+	29, // 39: sluice.wire.PendingIntent.promise:type_name -> sluice.wire.Promise
+	1,  // 40: sluice.wire.Promise.stage:type_name -> sluice.wire.Promise.Stage
+	81, // 41: sluice.wire.Promise.verdict:type_name -> sluice.wire.Verdict
+	61, // 42: sluice.wire.PhaseRow.uses:type_name -> sluice.wire.PhaseRow.Use
+	33, // 43: sluice.wire.LaneRow.awaited:type_name -> sluice.wire.AwaitedParticipant
+	82, // 44: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
+	83, // 45: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	84, // 46: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	44, // 47: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
+	85, // 48: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	34, // 49: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
+	14, // 50: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
+	86, // 51: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
+	87, // 52: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
+	88, // 53: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	55, // 54: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_state_proto_init() }
@@ -6045,15 +6433,15 @@ func file_internal_transport_wire_state_proto_init() {
 		return
 	}
 	file_internal_transport_wire_log_proto_init()
-	file_internal_transport_wire_state_proto_msgTypes[32].OneofWrappers = []any{}
-	file_internal_transport_wire_state_proto_msgTypes[38].OneofWrappers = []any{}
+	file_internal_transport_wire_state_proto_msgTypes[35].OneofWrappers = []any{}
+	file_internal_transport_wire_state_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_state_proto_rawDesc), len(file_internal_transport_wire_state_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   56,
+			NumEnums:      2,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -23,8 +23,10 @@ import (
 
 // Owner is the state machine around the intents.
 type Owner interface {
-	// Conclude calls End, and commits, repairs or aborts the attempt. result is that of a deciding call, or nil.
+	// Conclude calls Advance. If that ends the intent, it calls End, and commits, repairs or aborts the attempt. result is that of a deciding call, or nil.
 	Conclude(t *attempts.Attempt, v *wire.Verdict, result []byte)
+	// SendDecidingCall puts that of an attempt's seal in the outbox, as the Effect of its intent.
+	SendDecidingCall(t *attempts.Attempt)
 	// NewEffect starts an effect in the built-in home.
 	NewEffect(workflow, service string) *wire.Effect
 	// PushIntents hands intents to a gateway's relay.
@@ -54,7 +56,12 @@ type Table struct {
 	rows  *table.Table[uint64, wire.PendingIntent, *wire.PendingIntent] // by the attempt's birth
 	lanes *table.Table[string, lane, *lane]
 
+	phaseRows *table.Table[uint64, wire.PhaseRow, *wire.PhaseRow] // by the attempt's birth
+	callees   *table.Table[string, wire.CalleeRow, *wire.CalleeRow]
+
 	// Indexes.
+	phases
+	returning   map[string][]*attempts.Attempt // the second passes that wait for each lane, oldest first
 	locks       frontier.Table
 	orderLocks  frontier.Table     // see orderLocksOf
 	aside       footprints         // of the intents that are set aside
@@ -69,7 +76,7 @@ type Table struct {
 	unsealed []*attempts.Attempt
 }
 
-// Load opens the tables, whose prefixes are 'i' and 'n'.
+// Load opens the tables, whose prefixes are 'i', 'j', 'n' and 'z'.
 func Load(set *table.Set, log *cluster.State, owner Owner, parts Parts) *Table {
 	in := &Table{
 		log: log, owner: owner, resources: parts.Resources, attempts: parts.Attempts, claims: parts.Claims,
@@ -77,7 +84,9 @@ func Load(set *table.Set, log *cluster.State, owner Owner, parts Parts) *Table {
 		rows: table.Resident[uint64, wire.PendingIntent](set, 'i'), lanes: table.Resident[string, lane](set, 'n'),
 		children: map[string]child{}, purchases: map[string]int64{},
 		escrow: map[string]*escrow{}, byTimestamp: map[frontier.Timestamp]*attempts.Attempt{}, embeddedVersions: map[uint64]int{},
-		byLaneKey: map[string][]*attempts.Attempt{},
+		byLaneKey: map[string][]*attempts.Attempt{}, returning: map[string][]*attempts.Attempt{},
+		phaseRows: table.Resident[uint64, wire.PhaseRow](set, 'j'), callees: table.Resident[string, wire.CalleeRow](set, 'z'),
+		phases: phases{promises: map[uint64]*attempts.Attempt{}, waiters: map[frontier.Timestamp]*attempts.Attempt{}},
 	}
 	byNumber := func(a, b *wire.PendingIntent) int { return cmp.Compare(a.Number, b.Number) }
 	for _, intent := range slices.SortedFunc(in.rows.All(), byNumber) {
@@ -94,7 +103,15 @@ func Load(set *table.Set, log *cluster.State, owner Owner, parts Parts) *Table {
 			l.hold(t)
 		} else if intent.Number != 0 {
 			in.add(l, t)
+		} else if intent.Promise != nil && intent.Effect == 0 {
+			in.awaitReturn(t)
 		}
+		if intent.Promise != nil {
+			in.lockPromise(t, intent.Promise)
+		}
+	}
+	for row := range in.phaseRows.All() {
+		in.indexPhase(row)
 	}
 	slices.SortFunc(in.unsealed, attempts.ByBirth)
 	return in
@@ -124,6 +141,9 @@ func (in *Table) Start(t *attempts.Attempt) {
 	intent.Attempt, intent.SinceUs = t.Born, in.log.ClockUs
 	in.lock(t, seal)
 	in.pin(intent, seal)
+	if isPromise(seal) {
+		in.startPromise(t, intent)
+	}
 	if seal.Decider.Kind == wire.Decider_LANE {
 		in.joinLane(t, seal.Decider.Service)
 	}
@@ -131,13 +151,17 @@ func (in *Table) Start(t *attempts.Attempt) {
 
 // Effect starts the effect whose result will be an intent's verdict.
 func (in *Table) Effect(t *attempts.Attempt) *wire.Effect {
-	e := in.newEffect(t)
+	e := in.newEffect(t, in.rows.Get(t.Born))
 	in.rows.Edit(t.Born).Effect = e.Id
 	return e
 }
 
-func (in *Table) newEffect(t *attempts.Attempt) *wire.Effect {
-	e := in.owner.NewEffect(t.Id.Workflow, t.Seal().Decider.Service)
+func (in *Table) newEffect(t *attempts.Attempt, intent *wire.PendingIntent) *wire.Effect {
+	service := t.Seal().Decider.Service
+	if intent.Promise.GetStage() == wire.Promise_CALLING {
+		service = DecidingCall(t.Seal()).Service
+	}
+	e := in.owner.NewEffect(t.Id.Workflow, service)
 	e.Links.Intent, e.ConfigurationVersion = t.Born, t.Seal().ConfigurationVersion
 	return e
 }
@@ -147,6 +171,9 @@ func (in *Table) End(t *attempts.Attempt) *wire.PendingIntent {
 	intent := in.rows.Get(t.Born)
 	in.rows.Delete(t.Born)
 	in.unlock(t, t.Seal())
+	if intent.Promise != nil {
+		in.unlockPromise(t, intent.Promise)
+	}
 	if intent.SetAside {
 		in.aside.remove(t)
 	}
@@ -321,16 +348,22 @@ func (in *Table) Discard() {
 		intent := in.End(t)
 		in.Unpin(intent)
 		in.outbox.Cancel(intent.Effect)
-		in.parkInDoubt(in.newEffect(t))
+		in.parkInDoubt(in.newEffect(t, intent), t.Seal())
 	}
+	clear(in.returning)
 	for _, l := range in.allLanes() {
 		in.restartLane(l)
 	}
 }
 
-func (in *Table) parkInDoubt(e *wire.Effect) {
-	in.outbox.Park(e, &wire.Result{Kind: wire.Result_IN_DOUBT, Reason: "its commit was with this service, which may " +
-		"have applied it; look before the workflow is run again, and resolve this in any way, as nothing will be sent"})
+func (in *Table) parkInDoubt(e *wire.Effect, seal *wire.Seal) {
+	doubt := "its commit was with this service, which may have applied it"
+	if isPromise(seal) {
+		doubt = fmt.Sprintf("its call may have been made at service %s, with or without its writes in %s",
+			DecidingCall(seal).Service, strings.Join(databasesOf(seal.Decider), " and "))
+	}
+	in.outbox.Park(e, &wire.Result{Kind: wire.Result_IN_DOUBT,
+		Reason: doubt + "; look before the workflow is run again, and resolve this in any way, as nothing will be sent"})
 }
 
 // discardUnsealed is Discard for an intent that has no locks. Only its seal named its lane, so each that may have had it gets a parked effect.
@@ -353,7 +386,7 @@ func (in *Table) discardUnsealed(t *attempts.Attempt) {
 	for _, service := range services {
 		e := in.owner.NewEffect(t.Id.Workflow, service)
 		e.Links.Intent = t.Born
-		in.parkInDoubt(e)
+		in.parkInDoubt(e, nil)
 	}
 }
 
@@ -396,7 +429,8 @@ func RowsOf(v *wire.Verdict) map[string]*wire.Row {
 
 // Empty reports whether no intent is pending.
 func (in *Table) Empty() bool {
-	return in.rows.Len()+len(in.byTimestamp)+len(in.escrow)+len(in.byLaneKey) == 0 && in.locks.Empty() && in.aside.Empty()
+	return in.rows.Len()+len(in.byTimestamp)+len(in.escrow)+len(in.byLaneKey)+len(in.returning) == 0 &&
+		in.locks.Empty() && in.aside.Empty() && in.promised.Empty() && in.overdue.Empty() && in.waiting.Empty()
 }
 
 // SealedBefore names the oldest few workflows whose intents were sealed under a configuration before a version.

@@ -3,6 +3,7 @@ package intents
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -62,7 +63,9 @@ func (in *Table) remove(l *lane, t *attempts.Attempt) {
 
 // intentID tells an intent from the one that a copy of this log would give the same number.
 // A gateway's id is random, and new each time that it starts.
-func intentID(t *attempts.Attempt) uint64 { return t.Waits[0].Gateway + t.Waits[0].Command.Id }
+func (in *Table) intentID(t *attempts.Attempt) uint64 {
+	return t.Waits[0].Gateway + t.Waits[0].Command.Id + uint64(in.rows.Get(t.Born).Promise.GetStage())<<56
+}
 
 // lane returns a row for editing, and makes it if need be.
 func (in *Table) lane(service string) *lane {
@@ -70,6 +73,7 @@ func (in *Table) lane(service string) *lane {
 	if l == nil {
 		l = in.lanes.Insert(service)
 		l.Service, l.Incarnation = service, in.log.Next()
+		in.markOrphans(l)
 	}
 	return l
 }
@@ -98,15 +102,20 @@ func (in *Table) pushIntents(l *lane, attempts ...*attempts.Attempt) {
 	}
 	intents := &wire.Intents{Service: l.Service, Incarnation: l.Incarnation, Decided: l.Decided, DecidedId: l.DecidedId, Server: l.Server}
 	intents.Issued, intents.Probe = l.Decided+uint64(len(l.intents)), l.ProbedUs != 0
+	intents.OrphansBefore = l.OrphansBefore
 	for _, p := range l.Awaited {
 		intents.Awaited = append(intents.Awaited, &wire.ParticipantMark{Service: p.Service, Number: p.Number, ConfigurationVersion: p.ConfigurationVersion})
 	}
 	for _, t := range attempts {
 		intent := in.rows.Get(t.Born)
 		crowded, behind := in.claims.MostCrowded(t.Seal())
+		if intent.Promise != nil { // whose successor is not sent ahead
+			crowded, behind = "", 0
+		}
 		intents.Intents = append(intents.Intents, &wire.Intent{
-			CrowdedRow: crowded, SealsBehind: uint32(behind),
-			Number: intent.Number, Id: intentID(t), Steps: t.Seal().Decider.Steps, Revoked: intent.Revoked != nil,
+			CrowdedRow: crowded, SealsBehind: uint32(behind), Pass: passOf(intent),
+			Number: intent.Number, Id: in.intentID(t), Steps: t.Seal().Decider.Steps,
+			Revoked:              intent.Revoked != nil && intent.Promise.GetStage() == wire.Promise_PROMISING,
 			ConfigurationVersion: t.Seal().ConfigurationVersion, Databases: t.Seal().Decider.Databases,
 		})
 	}
@@ -125,6 +134,7 @@ func (in *Table) moveLane(l *lane) {
 
 // TendLanes looks after the lanes that are getting no verdicts.
 func (in *Table) TendLanes() {
+	in.tendPromises()
 	for _, l := range in.allLanes() {
 		if l.idle() || l.Stopped {
 			continue
@@ -161,6 +171,7 @@ func (in *Table) TakeVerdicts(report *wire.Verdicts) {
 	if l == nil || l.Stopped || l.Incarnation != report.Incarnation || report.Grant != l.Grant && !in.heedsOldGrants() {
 		return
 	}
+	defer in.returnToLanes()
 	if report.Finished != nil {
 		in.finishSubordinates(l, report)
 		return
@@ -176,7 +187,7 @@ func (in *Table) TakeVerdicts(report *wire.Verdicts) {
 			continue
 		}
 		t := l.intents[0]
-		l.Decided, l.DecidedId, l.ProgressUs, l.FailingUs = v.Number, intentID(t), in.log.ClockUs, 0
+		l.Decided, l.DecidedId, l.ProgressUs, l.FailingUs = v.Number, in.intentID(t), in.log.ClockUs, 0
 		l.ProbedUs = 0
 		if l.Server != report.Server {
 			l.Server = strings.Clone(report.Server)
@@ -207,7 +218,7 @@ func (in *Table) TakeVerdicts(report *wire.Verdicts) {
 func (in *Table) stopLane(l *lane) {
 	l.Stopped = true
 	for _, t := range l.intents {
-		l.StoppedIds = append(l.StoppedIds, intentID(t))
+		l.StoppedIds = append(l.StoppedIds, in.intentID(t))
 	}
 	in.dropHeldVerdicts(l)
 	reason := fmt.Sprintf("the database and the log disagree, so it is not known whether this commit was applied: %s", l.Trouble)
@@ -228,10 +239,10 @@ func (in *Table) StoppedIntent(e *wire.Effect) *wire.StoppedIntent {
 
 // RetryStopped takes an operator's word that a parked intent of a lane was not applied, and
 // reports whether e is one. Its seal goes back to the gateway, which sends it again.
-// After a restore there is no such seal, and the effect just ends.
+// A promise's second pass joins its lane again. After a restore there is no such seal, and the effect just ends.
 func (in *Table) RetryStopped(e *wire.Effect) bool {
 	t := in.attempts.BornAt(e.Links.Intent)
-	if e.Links.Intent == 0 || t != nil && in.rows.Get(t.Born).GetNumber() == 0 {
+	if e.Links.Intent == 0 || t != nil && in.rows.Get(t.Born).GetNumber() == 0 && in.rows.Get(t.Born).GetPromise().GetStage() != wire.Promise_BROKEN {
 		return false
 	}
 	in.outbox.Settle(e.Id, &wire.Result{Verdict: &wire.Verdict{Kind: wire.Verdict_BUSY, Reason: "an operator asked for a retry"}})
@@ -252,6 +263,7 @@ func (in *Table) restartLane(l *lane) {
 	in.lanes.Edit(service)
 	*l = lane{}
 	l.Service, l.Incarnation = service, in.log.Next()
+	in.markOrphans(l)
 }
 
 // BusyLanes returns the databases that the lanes' intents use. One may come several times.
@@ -260,6 +272,9 @@ func (in *Table) BusyLanes() (services []string) {
 		for _, t := range slices.Concat(l.held, l.intents) {
 			services = append(services, databasesOf(t.Seal().Decider)...)
 		}
+	}
+	for _, t := range slices.SortedFunc(maps.Values(in.promises), attempts.ByBirth) {
+		services = append(services, databasesOf(t.Seal().Decider)...)
 	}
 	return services
 }

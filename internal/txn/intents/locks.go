@@ -56,7 +56,6 @@ type use struct {
 
 // uses yields a seal's footprint in the terms of intents' locks.
 func usesOf(t *attempts.Attempt, seal *wire.Seal) iter.Seq[use] {
-	inLane := seal.Decider != nil && seal.Decider.Kind == wire.Decider_LANE
 	var uses []use
 	add := func(waits, locks frontier.Mode, resources ...string) {
 		for _, resource := range resources {
@@ -65,7 +64,7 @@ func usesOf(t *attempts.Attempt, seal *wire.Seal) iter.Seq[use] {
 	}
 	for _, a := range seal.Records {
 		switch resource, writes := a.Base.Resource, slices.ContainsFunc(a.Ops, record.Writes); {
-		case a.Decided && inLane:
+		case judgedAtItsEpoch(seal, a):
 			if record.Exact(a.Ops) {
 				add(frontier.Read, frontier.LogCall, resource)
 			}
@@ -104,7 +103,7 @@ func usesOf(t *attempts.Attempt, seal *wire.Seal) iter.Seq[use] {
 		// Effects that are released at the verdict go out in epoch order, and need not wait for each other.
 		// A deciding call goes out before it has an epoch, so it must have its place to itself. So must a purchase, which may follow nobody (I28).
 		resources, key := frontier.Add, frontier.Add
-		if held.Decided && inLane {
+		if appliedInLane(seal, held) {
 			add(frontier.LogCall, frontier.Write, held.Resources...)
 			continue // order.go sees to its ordering key
 		}
@@ -122,6 +121,11 @@ func usesOf(t *attempts.Attempt, seal *wire.Seal) iter.Seq[use] {
 	return slices.Values(uses)
 }
 
+// judgedAtItsEpoch reports whether a lane judges an access in the pass that commits its seal. What a promise only reads is judged before its call.
+func judgedAtItsEpoch(seal *wire.Seal, a *wire.Access) bool {
+	return a.Decided && laneOf(seal) != "" && (!isPromise(seal) || a.Reservation != wire.Reservation_UNRESERVED)
+}
+
 // orderLocksOf returns the resources and ordering keys on which nobody may commit an effect ahead of an intent's.
 //
 // Effects go out in epoch order, and an intent gets its epoch only when its verdict arrives. But if it has read what another
@@ -132,12 +136,11 @@ func usesOf(t *attempts.Attempt, seal *wire.Seal) iter.Seq[use] {
 //
 // A lane's verdicts come in the database's own order, so its reads need none of this.
 func orderLocksOf(seal *wire.Seal) (locked []string) {
-	inLane := seal.Decider.GetKind() == wire.Decider_LANE
-	if !slices.ContainsFunc(seal.Records, func(a *wire.Access) bool { return a.Decided && !inLane || a.Account && !escrowed(a) }) {
+	if !slices.ContainsFunc(seal.Records, func(a *wire.Access) bool { return a.Decided && !judgedAtItsEpoch(seal, a) || a.Account && !escrowed(a) }) {
 		return nil
 	}
 	for _, held := range seal.Held {
-		if held.Decided && inLane {
+		if appliedInLane(seal, held) {
 			continue
 		}
 		if held.Ordered {
@@ -235,6 +238,9 @@ func (in *Table) unlock(t *attempts.Attempt, seal *wire.Seal) {
 // The seal claims what it waits for. Otherwise, on a record that gets a stream of adds, there would
 // always be another intent by the time that the last one had its verdict.
 func (in *Table) Blocker(t *attempts.Attempt, seal *wire.Seal) *claims.Blocker {
+	if o := in.awaitPromises(t, seal); o != nil {
+		return o
+	}
 	if in.rows.Len() == 0 {
 		return nil
 	}

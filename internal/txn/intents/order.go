@@ -36,7 +36,7 @@ func OrderingResource(key string) string { return orderingKeys + key }
 func laneKeys(seal *wire.Seal) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for _, held := range seal.Held {
-			if held.Decided && held.OrderingKey != "" && laneOf(seal) != "" && !yield(held.OrderingKey) {
+			if appliedInLane(seal, held) && held.OrderingKey != "" && !yield(held.OrderingKey) {
 				return
 			}
 		}
@@ -68,7 +68,7 @@ func (in *Table) AwaitOrder(t *attempts.Attempt, seal *wire.Seal, owed func(key 
 			continue
 		}
 		resource, mode := in.name.Join(orderingKeys, held.OrderingKey), frontier.Add // which a wait or a claim copies
-		inLane := held.Decided && laneOf(seal) != ""
+		inLane := appliedInLane(seal, held)
 		first := inLane || held.IsPurchase()
 		if first {
 			mode = frontier.Write

@@ -88,18 +88,32 @@ func (in *Table) joinQueue(l *lane, decider *wire.Decider) *claims.Blocker {
 		l.FullUs = in.log.ClockUs
 	}
 	if strings.HasPrefix(queue, turnQueue) {
-		if first {
-			l.TurnAsked, l.TurnDatabases = in.log.Next(), nil
-		}
-		l.TurnDatabases = append(l.TurnDatabases, databasesOf(decider)...)
-		slices.Sort(l.TurnDatabases)
-		l.TurnDatabases = slices.Compact(l.TurnDatabases)
+		in.askForTurn(l, decider, !in.wantsTurn(l) || l.TurnAsked == 0 && first)
 	}
 	return &claims.Blocker{Resource: queue, InServiceQueue: true}
 }
 
-// QueueMoves reports whether a queue is one that AwaitLanes named, and if so whether its first seal may go on.
+// askForTurn is told whether the lane has no place among those that wait for a turn.
+func (in *Table) askForTurn(l *lane, decider *wire.Decider, first bool) {
+	if first {
+		l.TurnAsked, l.TurnDatabases = in.log.Next(), nil
+	}
+	l.TurnDatabases = append(l.TurnDatabases, databasesOf(decider)...)
+	slices.Sort(l.TurnDatabases)
+	l.TurnDatabases = slices.Compact(l.TurnDatabases)
+}
+
+// wantsTurn reports whether a seal, or the second pass of a promise, waits for a lane's turn.
+func (in *Table) wantsTurn(l *lane) bool {
+	mayReturn := func(t *attempts.Attempt) bool { return in.mayReturn(l, t) }
+	return in.claims.HasServiceQueue(turnQueue+l.Service) || slices.ContainsFunc(in.returning[l.Service], mayReturn)
+}
+
+// QueueMoves reports whether a queue is one that AwaitLanes or AwaitCallee named, and if so whether its first seal may go on.
 func (in *Table) QueueMoves(queue string) (moves, isLane bool) {
+	if service, ok := strings.CutPrefix(queue, calleeQueue); ok {
+		return in.mayCall(service), true
+	}
 	if service, ok := strings.CutPrefix(queue, laneQueue); ok {
 		l := in.lanes.Get(service)
 		return l.Stopped || l.hasRoom(), true
@@ -121,7 +135,7 @@ func (in *Table) hasTurn(l *lane, databases []string) bool {
 		if other.Service == l.Service {
 			continue
 		}
-		ahead := other.TurnAsked != 0 && (l.TurnAsked == 0 || other.TurnAsked < l.TurnAsked) && in.claims.HasServiceQueue(turnQueue+other.Service)
+		ahead := other.TurnAsked != 0 && (l.TurnAsked == 0 || other.TurnAsked < l.TurnAsked) && in.wantsTurn(other)
 		for _, service := range databases {
 			if other.uses[service] > 0 || ahead && slices.Contains(other.TurnDatabases, service) {
 				return false
@@ -133,7 +147,7 @@ func (in *Table) hasTurn(l *lane, databases []string) bool {
 
 // spendTurn follows a lane's verdicts. Its newcomers then give way to any lane that waits.
 func (in *Table) spendTurn(l *lane) {
-	if l.TurnAsked != 0 && !in.claims.HasServiceQueue(turnQueue+l.Service) {
+	if l.TurnAsked != 0 && !in.wantsTurn(l) {
 		l.TurnAsked, l.TurnDatabases = 0, nil
 	}
 }
@@ -145,7 +159,7 @@ func (in *Table) endLongTurn(l *lane) {
 	}
 	used := func(service string) bool { return l.uses[service] > 0 }
 	waits := func(other *lane) bool {
-		return other.Service != l.Service && in.claims.HasServiceQueue(turnQueue+other.Service) && slices.ContainsFunc(other.TurnDatabases, used)
+		return other.Service != l.Service && in.wantsTurn(other) && slices.ContainsFunc(other.TurnDatabases, used)
 	}
 	if !slices.ContainsFunc(in.allLanes(), waits) {
 		return

@@ -56,7 +56,7 @@ func (in *Table) measure(l *lane, verdicts int) {
 // VerdictWithinUs returns a time within which an intent should have its verdict, or 0 if it is in no lane or may take long.
 func (in *Table) VerdictWithinUs(t *attempts.Attempt) int64 {
 	intent := in.rows.Get(t.Born)
-	if intent.Number == 0 {
+	if intent.Number == 0 || intent.Promise != nil {
 		return 0
 	}
 	allowedUs := 2 * in.lanes.Get(t.Seal().Decider.Service).LatestUs

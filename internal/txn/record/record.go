@@ -109,6 +109,11 @@ func Commutes(ops []*wire.Op) bool {
 	return true
 }
 
+// Monotone reports whether ops are only checks and adds that were granted, and that any greater number would grant too.
+func Monotone(ops []*wire.Op) bool {
+	return Commutes(ops) && !slices.ContainsFunc(ops, func(op *wire.Op) bool { return op.Refused || op.Max != nil })
+}
+
 // Unconditional reports whether ops are only adds that no value refuses.
 func Unconditional(ops []*wire.Op) bool {
 	for _, op := range ops {

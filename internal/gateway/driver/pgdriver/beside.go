@@ -8,6 +8,7 @@ import (
 
 	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
+	"sluice/internal/txn/record"
 )
 
 // Lanes take turns in a database, so a cluster usually has one transaction there. But a late one is passed, and so is a subordinate that
@@ -63,7 +64,7 @@ func absences(steps []driver.Step) (found []int) {
 			continue
 		}
 		changes := func(other driver.Step) bool {
-			return other.Records == step.Records && other.Key == step.Key && writes(other)
+			return other.Records == step.Records && other.Key == step.Key && record.Writes(other.Op)
 		}
 		inserts := func(other driver.Step) bool { return changes(other) && other.Op.Kind != wire.Op_DELETE }
 		if !slices.ContainsFunc(steps[:i], changes) && !slices.ContainsFunc(steps[i:], inserts) {

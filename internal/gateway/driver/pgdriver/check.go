@@ -38,6 +38,7 @@ func (d *Driver) Check(ctx context.Context, c *catalog.Catalog) (mistakes []stri
 	for _, name := range slices.Sorted(maps.Keys(c.Records)) {
 		if records := c.Records[name]; records.Service == d.service && !records.Documents { // whose table may not be made yet
 			check("records."+name, func(ctx context.Context, conn *pgconn.PgConn) error { return d.checkTable(ctx, conn, c, records) })
+			mistakes = append(mistakes, d.checkPromising(ctx, records)...)
 		}
 	}
 	for field, request := range c.Requests(d.service) {
@@ -82,4 +83,28 @@ func (d *Driver) checkTable(ctx context.Context, conn *pgconn.PgConn, c *catalog
 		}
 	}
 	return nil
+}
+
+// checkPromising says nothing of a table that checkTable could not describe.
+func (d *Driver) checkPromising(ctx context.Context, records *catalog.Records) (mistakes []string) {
+	t := d.cachedTable(records)
+	if t == nil || !records.Promising.Declared() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, d.service.Timeout)
+	defer cancel()
+	err := d.borrow(ctx, func(conn *pgconn.PgConn) error {
+		p, err := promisingOf(ctx, sendOn(conn), t)
+		if err == nil {
+			mistakes = p.mistakes()
+		}
+		return err
+	})
+	if err != nil {
+		mistakes = append(mistakes, d.reason(err))
+	}
+	for i, mistake := range mistakes {
+		mistakes[i] = "records." + records.Name + ": " + mistake
+	}
+	return mistakes
 }

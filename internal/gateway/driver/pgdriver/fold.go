@@ -64,6 +64,8 @@ type foldedRow struct {
 	flawed bool           // one of those is, so the next may well be
 	assumption
 
+	held, heldAtStart int64 // see promisefold.go
+
 	now    version
 	met    bool // an intent has found it busy
 	relied bool // an accepted intent has used it
@@ -106,6 +108,7 @@ type doubt struct {
 // judge gives verdicts to as many of the intents as fold, from the rows as they were read.
 func (f *fold) judge() {
 	f.verdicts, f.reported, f.inserts, f.doubts, f.logged, f.children = nil, 0, 0, nil, nil, nil
+	f.forgetPasses()
 	for _, r := range f.rows {
 		r.startAt(r.start)
 	}
@@ -131,7 +134,7 @@ func (f *fold) judgeIntent(in *foldedIntent, apply func(*driver.Step, *usage, *f
 		before[i] = in.rows[u.firstStep].now
 	}
 	logged := f.logged
-	step, err := in.applyAll(apply)
+	step, err := f.applyPass(in, apply, before)
 	if err != nil {
 		f.logged = logged
 	}
@@ -140,6 +143,8 @@ func (f *fold) judgeIntent(in *foldedIntent, apply func(*driver.Step, *usage, *f
 	case in.foregone != nil:
 		verdict = in.foregone
 	case err == nil, errors.Is(err, errUnfoldable):
+	case errors.Is(err, errHeld):
+		verdict = heldVerdict(step)
 	case errors.Is(err, errStale):
 		r := in.rows[step]
 		verdict = &wire.Verdict{Kind: wire.Verdict_STALE, Step: uint32(step + 1), Found: r.now.json, Reason: r.resource() + " has changed"}
@@ -160,7 +165,7 @@ func (f *fold) judgeIntent(in *foldedIntent, apply func(*driver.Step, *usage, *f
 		if r.state == 0 {
 			continue // a forecast reports nothing
 		}
-		if verdict.Kind == wire.Verdict_STALE && !r.unread || err == nil && u.writes {
+		if verdict.Kind == wire.Verdict_STALE && !r.unread || err == nil && u.writes && in.Pass.Kind.Writes() {
 			report(verdict, &f.reported, u, r.now.json)
 		}
 	}
@@ -177,13 +182,8 @@ func (in *foldedIntent) applyAll(apply func(*driver.Step, *usage, *foldedRow) er
 	if isJointRehearsal(*in.Intent) && slices.ContainsFunc(in.rows, func(r *foldedRow) bool { return r.start == nil }) {
 		return 0, errUnfoldable
 	}
-	for i, r := range in.rows {
-		switch {
-		case r.state == rowUnfit, r.state == rowBusy && in.mayStoreTheTime():
-			return i, errUnfoldable
-		case r.state == rowBusy:
-			return i, serverError(lockNotAvailable, "another program holds "+nameOf(&in.Steps[i]).String())
-		}
+	if step, err := in.checkLocked(); err != nil {
+		return step, err
 	}
 	for i, r := range in.rows {
 		if err := apply(&in.Steps[i], in.uses[i], r); err != nil {
@@ -194,6 +194,19 @@ func (in *foldedIntent) applyAll(apply func(*driver.Step, *usage, *foldedRow) er
 	inAnotherPart := func(r *foldedRow) bool { return r.in.part != in.rows[0].in.part }
 	if slices.ContainsFunc(in.rows, (*foldedRow).staysAbsent) && slices.ContainsFunc(in.rows, inAnotherPart) {
 		return 0, errUnfoldable
+	}
+	return 0, nil
+}
+
+// checkLocked fails unless the fold has all of the intent's rows.
+func (in *foldedIntent) checkLocked() (step int, err error) {
+	for i, r := range in.rows {
+		switch {
+		case r.state == rowUnfit, r.state == rowBusy && in.mayStoreTheTime():
+			return i, errUnfoldable
+		case r.state == rowBusy:
+			return i, serverError(lockNotAvailable, "another program holds "+nameOf(&in.Steps[i]).String())
+		}
 	}
 	return 0, nil
 }
@@ -216,8 +229,8 @@ func (f *fold) apply(step *driver.Step, u *usage, r *foldedRow) error {
 	if refused != step.Op.Refused {
 		return errStale
 	}
-	if !record.Writes(step.Op) {
-		return nil
+	if err := r.in.promising.checkHeld(step.Op, text, r.held); err != nil || !record.Writes(step.Op) {
+		return err
 	}
 	after, err := u.parseValue(text)
 	switch {

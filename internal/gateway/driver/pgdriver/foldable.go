@@ -145,7 +145,7 @@ func (f *folding) narrow(t *table) {
 		if t.isConfigured(c) {
 			f.reads = f.reads && !c.Domain && (c.OID < firstUserOID || c.Category == "E")
 			f.Writes = f.Writes && !c.Generated
-		} else {
+		} else if c.Name != t.records.Promising.HeldColumn {
 			f.Inserts = f.Inserts && !c.Domain && !f.Columns[c.Name].Checked && (c.HasDefault || !c.NotNull)
 		}
 	}

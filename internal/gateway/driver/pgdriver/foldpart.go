@@ -19,11 +19,14 @@ type foldPart struct {
 	pending []query // which go with the next round trip
 	// skips says that the lane has lately waited in vain for a lock. It then passes over the rows that are locked, and so learns which they are.
 	skips bool
+
+	reservations reservations // of the latest pass over the intents
 }
 
 type foldedTable struct {
 	*folding
 	described *table
+	promising *promising // if it has a held column, or a pass reserves its rows
 	part      *foldPart
 	rows      []*foldedRow
 	spellings map[assignment]string // how the server stores a member
@@ -121,7 +124,7 @@ func (p *foldPart) lockAndRead(f *fold) []query {
 		}
 	}
 	limits := texts(milliseconds(p.driver.locks.laneLimit()), milliseconds(p.driver.limitFor(false)))
-	return append([]query{{sql: keepPlansSQL + byKeySQL + ", " + limitsSQL, params: limits}}, p.probe(probes)...)
+	return append([]query{{sql: keepPlansSQL + byKeySQL + ", " + limitsSQL, params: limits}}, append(p.probe(probes), p.readHeld()...)...)
 }
 
 // probe returns the queries that evaluate those of some versions that are in this database.
@@ -199,6 +202,7 @@ func (p *foldPart) write(doubts []doubt, logged []loggedWrite) (queries []query)
 	if probes := p.probe(doubts); len(probes) > 0 {
 		queries = slices.Concat([]query{{sql: forgetSurprisesSQL}}, probes, []query{{sql: unsurprisedSQL, guards: errSurprised}})
 	}
+	queries = append(queries, p.reservations.endings()...)
 	var inserts, deletes, guards []query
 	loggedAt := 0 // among the inserts, after those of their parents
 	for _, t := range p.parentsFirst() {
@@ -234,7 +238,7 @@ func (p *foldPart) write(doubts []doubt, logged []loggedWrite) (queries []query)
 	if len(inserts) > 0 {
 		inserts = append(inserts, query{sql: checkConstraintsSQL})
 	}
-	return slices.Concat(queries, inserts, deletes, guards)
+	return slices.Concat(queries, inserts, deletes, p.reservations.makings(), guards)
 }
 
 // unaltered returns the queries that follow a transaction's last writes. They fail if a table has been altered.

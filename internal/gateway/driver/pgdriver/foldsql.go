@@ -137,6 +137,8 @@ func probeSQL(t *table, f *folding, inputs []string, hasKey, lock string) string
 			spelled = append(spelled, fmt.Sprintf("%s = u.k%d", c.spelling(fmt.Sprint("u.k", k)), k))
 		} else if i := slices.Index(t.columns, c); i >= 0 {
 			value = c.inVersion(i, "r") + "::" + c.Declared
+		} else if c.Name == t.records.Promising.HeldColumn { // see promisefold.go
+			value = "0::" + c.Declared
 		} else if !f.Writes || !f.Columns[c.Name].Checked && !f.Columns[c.Name].Indexed {
 			continue
 		}

@@ -95,7 +95,7 @@ func (f *fold) admit(ctx context.Context, in *foldedIntent) error {
 			in.rows[i].unread = false
 		}
 	}
-	return nil
+	return f.admitPass(ctx, in)
 }
 
 func (f *fold) partOf(step *driver.Step) *foldPart {

@@ -71,7 +71,10 @@ func (s *stepper) decide(ctx context.Context) (verdict *wire.Verdict, step int, 
 		r.initial = r.json
 	}
 	s.seen = s.firstSightings()
-	err = s.applyAll(ctx)
+	err = s.applyPass(ctx)
+	if errors.Is(err, errHeld) {
+		return heldVerdict(s.step), s.step, nil
+	}
 	if hasCode(err, uniqueViolation) {
 		err = s.blameInsert(ctx, err)
 	}
@@ -290,7 +293,7 @@ func (s *stepper) verdict(accepted bool) *wire.Verdict {
 	for _, u := range s.distinct {
 		if !accepted {
 			s.report(v, u, s.records[u].initial)
-		} else if u.writes {
+		} else if u.writes && s.Pass.Kind.Writes() {
 			s.report(v, u, s.records[u].json)
 		}
 	}
@@ -388,8 +391,8 @@ func (s *stepper) apply(ctx context.Context, step *driver.Step, u *usage) error 
 	if refused != step.Op.Refused {
 		return errStale
 	}
-	if !record.Writes(step.Op) {
-		return nil
+	if err := s.checkHeld(ctx, step, u, after); err != nil || !record.Writes(step.Op) {
+		return err
 	}
 	return s.putWithoutUndoing(ctx, u, after)
 }

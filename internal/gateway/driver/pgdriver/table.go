@@ -118,6 +118,8 @@ type table struct {
 	manySQL      string                  // see readMany
 	restless     atomic.Int32            // see restlessIntents
 	fragments
+
+	promises atomic.Pointer[promising] // once a pass has asked for it
 }
 
 type column struct {

@@ -475,6 +475,9 @@ func report(verdict *wire.Verdict, reported *int, u *usage, value []byte) {
 }
 
 func (d *Driver) verdictFor(kind wire.Verdict_Kind, step int, err error) *wire.Verdict {
+	if meetsAPin(err) {
+		return heldVerdict(step)
+	}
 	passing := kind == wire.Verdict_REFUSED && causeOf(err) != causeIntent
 	return &wire.Verdict{Kind: kind, Step: uint32(step + 1), Reason: d.reason(err), Retryable: passing}
 }

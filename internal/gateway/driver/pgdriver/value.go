@@ -164,7 +164,7 @@ func writes(step driver.Step) bool {
 	if step.Call != nil {
 		return step.Result == nil
 	}
-	return record.Writes(step.Op)
+	return record.Writes(step.Op) || step.Reservation != wire.Reservation_UNRESERVED
 }
 
 // fieldColumn returns the position of the column that holds a check's or an add's number, or -1.
@@ -226,7 +226,7 @@ func usages(steps []driver.Step, tableOf func(*driver.Step) (*table, error)) (of
 			before, _ := t.parseValue(step.Before) // a value that does not parse makes the step stale
 			u.saw(before)
 		}
-		u.writes = u.writes || record.Writes(step.Op)
+		u.writes = u.writes || record.Writes(step.Op) || step.Reservation == wire.Reservation_SHARED
 		ofStep[i] = u
 	}
 	return ofStep, distinct, 0, nil

@@ -1,0 +1,117 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+
+	"sluice/internal/transport/wire"
+	"sluice/internal/txn/record"
+)
+
+// Promising is what a collection in a database declares, so that its rows can be reserved while a deciding call is out (I45).
+// Each is off because it needs a change to the schema, or the user's word. See journal/promises.md.
+type Promising struct {
+	// Pinned says that the table has a table of pins, so that workflows can share a row.
+	Pinned bool
+	// HeldColumn counts the units of HeldField that are reserved. Both may be "".
+	HeldField, HeldColumn string
+	// The rest is the user's word: that only record tools write the table, that nothing else inserts under
+	// a key which those use, and that its triggers and policies would never refuse a write which they have once allowed.
+	SoleWriter, OwnKeys, NeverRefuses bool
+
+	AddedFields []string // by its tools
+	LeastMin    int64    // of the tools that add to HeldField, or 0 if that is less
+}
+
+func (p *Promising) noteOperation(op *operation) {
+	if op.kind != wire.Op_ADD {
+		return
+	}
+	p.AddedFields = append(p.AddedFields, op.field)
+	if op.min != nil && op.field == p.HeldField {
+		p.LeastMin = min(p.LeastMin, op.min.constant)
+	}
+}
+
+// Declared reports whether the collection has any of those.
+func (p *Promising) Declared() bool { return p.Pinned || p.SoleWriter || p.OwnKeys }
+
+func parsePromising(t *table, sql *SQLTable) (s Promising) {
+	s.SoleWriter, s.OwnKeys, s.NeverRefuses = t.flag("sole_writer"), t.flag("own_keys"), t.flag("never_refuses")
+	s.Pinned = t.flag("pinned") || t.has("held")
+	const form = `a table that names one of the columns, and the column that counts its held units, such as { qty = "held" }`
+	held := get[map[string]any](t, "held", nil, form)
+	for field, column := range held {
+		s.HeldField = field
+		s.HeldColumn, _ = column.(string)
+	}
+	switch {
+	case held == nil:
+	case len(held) != 1 || s.HeldColumn == "" || !slices.Contains(sql.Columns, s.HeldField):
+		t.failf("held", "must be %s", form)
+	case slices.Contains(slices.Concat(sql.Key, sql.Columns), s.HeldColumn):
+		t.failf("held", "names the column %s, which is Sluice's own, and so cannot be among columns or key_columns", s.HeldColumn)
+	}
+	return s
+}
+
+// Reservation says how a promise reserves a row of a database, given a run's operations on it.
+// It returns an error, with the remedy, if they cannot be promised. The database has the last word.
+func (r *Records) Reservation(ops []*wire.Op) (wire.Reservation, error) {
+	s := &r.Promising
+	some := func(test func(*wire.Op) bool) bool { return slices.ContainsFunc(ops, test) }
+	unheld := slices.IndexFunc(ops, func(op *wire.Op) bool { return (op.Delta < 0 || op.Min != nil) && op.Field != s.HeldField })
+	switch {
+	case record.Monotone(ops) && s.Pinned && unheld < 0:
+		return wire.Reservation_SHARED, nil
+	case !some(record.Writes):
+		return wire.Reservation_UNRESERVED, nil
+	case some(func(op *wire.Op) bool { return op.Kind == wire.Op_DELETE }):
+		return 0, fmt.Errorf("a delete in records.%s cannot be promised, since another program might refer to the row meanwhile", r.Name)
+	case s.SoleWriter || s.OwnKeys:
+		return wire.Reservation_EXCLUSIVE, nil
+	case !record.Monotone(ops) || r.Documents:
+		return 0, fmt.Errorf("to put a row, to add to one that has been read, or to add with a max, records.%s must declare sole_writer, "+
+			"or own_keys if the row is new", r.Name)
+	case unheld >= 0:
+		return 0, fmt.Errorf(`records.%s must declare held = { %s = "held" }`, r.Name, ops[unheld].Field)
+	}
+	return 0, fmt.Errorf("records.%s must declare pinned = true", r.Name)
+}
+
+// CheckPromisable returns an error for a statement that no promise can cover.
+func (t *Tool) CheckPromisable() error {
+	switch {
+	case t.Records != nil || t.Searches != nil:
+	case t.InLane():
+		return fmt.Errorf("%s is a SQL statement that writes, and only record tools can be promised", t.Name)
+	case len(t.resources) == 0:
+		return fmt.Errorf("%s must name its resources, so that they can be kept as it read them", t.Name)
+	}
+	return nil
+}
+
+// TouchesPromises reports whether the tool is a statement that could use a row which is promised.
+func (t *Tool) TouchesPromises() bool {
+	return t.InLane() && t.Records == nil && !t.sparesRecords && t.Service.MakesPromises()
+}
+
+// MakesPromises reports whether a database has a collection whose rows can be reserved.
+func (s *Service) MakesPromises() bool {
+	return slices.ContainsFunc(s.Postgres.Collections, func(r *Records) bool { return r.Promising.Declared() })
+}
+
+// sharesAPromise reports whether one of two tools is a deciding call, and a database could promise the other.
+func (t *Tool) sharesAPromise(other *Tool) bool {
+	return t.Decides && other.mayBePromised() || other.Decides && t.mayBePromised()
+}
+
+func (t *Tool) mayBePromised() bool {
+	if !t.DecidedInLane() {
+		return false
+	}
+	if t.Records == nil {
+		return t.CheckPromisable() == nil
+	}
+	return t.Tier == Read || t.Records.Promising.Declared() && t.op.kind != wire.Op_DELETE
+}

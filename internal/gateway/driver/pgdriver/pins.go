@@ -1,0 +1,135 @@
+package pgdriver
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"sluice/internal/gateway/driver"
+)
+
+// This file has the statements on tables of pins. A held column changes only together with the pins that account for it (I47).
+
+// pinStatements are one table's.
+type pinStatements struct{ readHeld, make, end, endOrphans string }
+
+func (p *promising) statements(t *table) (s pinStatements) {
+	var keys, ownPins, isOwn, names, values []string
+	inputs := []string{"cluster text", "promise int8", "held int8"}
+	for i, c := range t.key {
+		name := quote(p.own.Pins[i])
+		keys, ownPins = append(keys, fmt.Sprintf("k%d text", i)), append(ownPins, name)
+		isOwn = append(isOwn, fmt.Sprintf("t.%s %s sums.%s", c.quoted, c.equals(), name))
+	}
+	for i, c := range p.pinColumns {
+		inputs = append(inputs, fmt.Sprintf("c%d text", i))
+		names, values = append(names, quote(c.name)), append(values, c.like.fromText(fmt.Sprint("u.c", i)))
+	}
+	counted := func(change, sign string) string {
+		if p.held == nil {
+			return change
+		}
+		return fmt.Sprintf("WITH pins AS (%s RETURNING *) UPDATE %s t SET %s = greatest(0, t.%[3]s %s sums.held) "+
+			"FROM (SELECT %s, sum(held) AS held FROM pins WHERE held > 0 GROUP BY %[5]s) sums WHERE %s",
+			change, t.Qualified, p.held.quoted, sign, strings.Join(ownPins, ", "), strings.Join(isOwn, " AND "))
+	}
+	s.make = counted(fmt.Sprintf("INSERT INTO %s (cluster, promise, held, %s) SELECT u.cluster, u.promise, u.held, %s FROM %s",
+		p.Pins, strings.Join(names, ", "), strings.Join(values, ", "), unnest(inputs)), "+")
+	s.end = counted("DELETE FROM "+p.Pins+" WHERE promise = ANY ($1::int8[]) AND cluster = $2", "-")
+	s.endOrphans = counted("DELETE FROM "+p.Pins+" WHERE promise < $1 AND cluster = $2", "-")
+	if p.held != nil {
+		hasKey, _ := t.keyFragments(func(i int) string { return fmt.Sprint("u.k", i) })
+		s.readHeld = fmt.Sprintf("SELECT u.place, t.%s FROM %s, %s t WHERE %s AND t.%[1]s <> 0", p.held.quoted, unnest(keys), t.Qualified, hasKey)
+	}
+	return s
+}
+
+func quote(name string) string { return pgx.Identifier{name}.Sanitize() }
+
+// reservations collects the changes that some passes of one cluster make to the pins of one database.
+type reservations []*pinChanges
+
+type pinChanges struct {
+	of          *promising
+	made, ended arrays
+	last        driver.Pass // that has ended
+}
+
+func (r *reservations) in(p *promising) *pinChanges {
+	i := slices.IndexFunc(*r, func(c *pinChanges) bool { return c.of == p })
+	if i < 0 {
+		i, *r = len(*r), append(*r, &pinChanges{of: p})
+	}
+	return (*r)[i]
+}
+
+func (r *reservations) make(pass driver.Pass, pins ...pin) {
+	for _, p := range pins {
+		made := &r.in(p.of).made
+		made.next = 0
+		made.text([]byte(pass.Cluster))
+		made.integer(int64(pass.Promise))
+		made.integer(p.held)
+		for _, c := range p.of.pinColumns {
+			made.text(p.values[c.name])
+		}
+	}
+}
+
+func (r *reservations) end(p *promising, pass driver.Pass) {
+	if c := r.in(p); p.PinsExist && c.last != pass {
+		c.last, c.ended.next = pass, 0
+		c.ended.integer(int64(pass.Promise))
+	}
+}
+
+func (r reservations) makings() (queries []query) {
+	for _, c := range r {
+		queries = c.made.appendQuery(queries, query{sql: c.of.sql.make})
+	}
+	return queries
+}
+
+func (r reservations) endings() (queries []query) {
+	for _, c := range r {
+		for _, q := range c.ended.appendQuery(nil, query{sql: c.of.sql.end}) {
+			q.params = append(q.params, []byte(c.last.Cluster))
+			queries = append(queries, q)
+		}
+	}
+	return queries
+}
+
+var _ driver.Promiser = (*Driver)(nil)
+
+// ReleaseOrphans implements driver.Promiser.
+func (d *Driver) ReleaseOrphans(ctx context.Context, deadline time.Time, cluster string, before uint64) driver.Answer {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	answer := driver.Answer{Kind: driver.Done}
+	for _, records := range d.service.Postgres.Collections {
+		if !records.Promising.Declared() {
+			continue
+		}
+		err := d.borrow(ctx, func(conn *pgconn.PgConn) error {
+			t, err := d.table(ctx, conn, records)
+			if err != nil {
+				return err
+			}
+			p, err := promisingOf(ctx, sendOn(conn), t)
+			if err != nil || !p.PinsExist {
+				return err
+			}
+			return exchangeAndReset(ctx, conn, query{sql: p.sql.endOrphans, params: texts(number(before), cluster)})
+		})
+		if err != nil {
+			answer = d.failed(driver.Retry, err)
+		}
+	}
+	return answer
+}

@@ -1,0 +1,382 @@
+package pgdriver
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"sluice/internal/catalog"
+)
+
+// This file says which writes can be promised (I45): those that nothing can come to refuse, once they have been rehearsed and pinned.
+
+const pinsPrefix = "sluice_pins_"
+
+// pinsNameSQL names the table of pins of the table c.
+const pinsNameSQL = `format('%s.%I', c.relnamespace::regnamespace, ('` + pinsPrefix + `' || c.relname)::name)`
+
+// foreignKeysSQL lists those of the table `source`, each as a pinnedKey. It leaves out the copies for a parent's partitions.
+const foreignKeysSQL = `(SELECT json_agg(json_build_object('Parent', format('%s.%I', parent.relnamespace::regnamespace, parent.relname),
+	'From', ARRAY(SELECT (SELECT attname FROM pg_attribute WHERE (attrelid, attnum) = (conrelid, n)) FROM unnest(conkey) n),
+	'To', ARRAY(SELECT (SELECT attname FROM pg_attribute WHERE (attrelid, attnum) = (confrelid, n)) FROM unnest(confkey) n),
+	'Restricts', confdeltype IN ('a', 'r') AND confupdtype IN ('a', 'r') AND NOT condeferrable) ORDER BY conname)
+	FROM pg_constraint k JOIN pg_class parent ON parent.oid = confrelid WHERE conrelid = source AND contype = 'f'
+	AND NOT EXISTS (SELECT FROM pg_constraint whole WHERE whole.oid = k.conparentid AND whole.conrelid = source))`
+
+// promisingSQL describes the table named $1, as a promising struct in JSON. $2 lists its key's columns, and $3 its configured ones.
+const promisingSQL = `SELECT json_build_object('Pins', ` + pinsNameSQL + `, 'PinsExist', pins IS NOT NULL,
+	'PinsUsable', (SELECT bool_and(has_table_privilege(pins, privilege)) FROM unnest('{SELECT,INSERT,DELETE}'::text[]) privilege)
+		AND (SELECT relpersistence = 'p' FROM pg_class WHERE oid = pins),
+	'Parents', (SELECT ` + foreignKeysSQL + ` FROM (SELECT c.oid) one (source)),
+	'PinKeys', (SELECT ` + foreignKeysSQL + ` FROM (SELECT pins) one (source)),
+	'Checks', (SELECT json_agg(json_build_object('Name', conname, 'SQL', pg_get_expr(conbin, conrelid),
+		'Columns', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = conrelid AND (attnum = ANY (conkey) OR 0 = ANY (conkey))),
+		'Whole', conrelid = c.oid)) FROM pg_constraint WHERE conrelid = ANY (parts) AND contype = 'c'),
+	'Entangled', ARRAY(SELECT attname FROM pg_attribute a WHERE attrelid = ANY (parts) AND attnum > 0 AND EXISTS (SELECT FROM pg_depend d
+		LEFT JOIN pg_constraint k ON (d.classid, d.objid) = (k.tableoid, k.oid) LEFT JOIN pg_index i ON (d.classid, d.objid) = (c.tableoid, i.indexrelid)
+		LEFT JOIN pg_attrdef g ON (d.classid, d.objid) = (g.tableoid, g.oid)
+		WHERE (d.refclassid, d.refobjid, d.refobjsubid) = (c.tableoid, a.attrelid, a.attnum) AND (k.contype NOT IN ('c', 'n') OR i.indisunique
+		OR i.indisexclusion OR i.indexprs IS NOT NULL OR g.adnum <> a.attnum OR (d.classid, d.objid) = (c.tableoid, a.attrelid)))),
+	'Rival', coalesce((SELECT min(indexrelid::regclass::text) FROM pg_index i WHERE indrelid = ANY (parts) AND (indisexclusion OR indisunique
+		AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = indrelid AND attname IN (SELECT json_array_elements_text($2::json))
+			AND attnum <> ALL ((indkey::int2[])[0:indnkeyatts - 1]))
+		AND NOT EXISTS (SELECT FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) WHERE attrelid = indrelid
+			AND attnum = ANY ((indkey::int2[])[0:indnkeyatts - 1])
+			AND attname NOT IN (SELECT json_array_elements_text($2::json) UNION SELECT json_array_elements_text($3::json))
+			AND (attidentity <> '' OR pg_get_expr(adbin, adrelid) ~ '^(nextval|gen_random_uuid|uuidv[47])\([^()]*\)$')))),
+		(SELECT min(conname::text) FROM pg_constraint WHERE contype = 'f' AND (conrelid = ANY (parts) AND conrelid <> c.oid AND conparentid = 0
+			OR confrelid = ANY (parts) AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = confrelid AND attnum = ANY (confkey)
+			AND attname IN (SELECT json_array_elements_text($3::json)))))),
+	'Unsteady', EXISTS (SELECT FROM (SELECT conbin::text FROM pg_constraint WHERE conrelid = ANY (parts) OR contypid IN (` + usersTypesSQL + `)) checks (tree)
+		WHERE tree ~ 'SQLVALUEFUNCTION' OR EXISTS (SELECT ` + callsSQL + ` WHERE provolatile <> 'i'))
+		OR EXISTS (SELECT FROM (SELECT adbin::text, adnum FROM pg_attrdef WHERE adrelid = c.oid) defaults (tree, n),
+		LATERAL (SELECT EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND contype = 'c' AND n = ANY (conkey))) one (checked)
+		WHERE checked AND tree ~ 'SQLVALUEFUNCTION' OR EXISTS (SELECT ` + callsSQL + ` WHERE provolatile <> 'i' AND (checked OR p.oid >= 16384))))
+	FROM pg_class c, to_regclass(` + pinsNameSQL + `) pins, LATERAL (SELECT c.oid || ARRAY` + partitionsSQL + `) family (parts) WHERE c.oid = to_regclass($1)`
+
+// promising is what passes, and steps on held rows, need to know of a table. It lasts as long as the table's description.
+type promising struct {
+	catalog.Promising `json:"-"`
+
+	Pins                  string // the name of its table of pins, quoted
+	PinsExist, PinsUsable bool
+	Parents, PinKeys      []*pinnedKey // the foreign keys of the two tables
+	Checks                []struct {
+		Name, SQL string
+		Columns   []string
+		Whole     bool // it is not one partition's
+	}
+	Entangled []string // the columns on which a key, an indexed expression or a generated column depends
+	Rival     string   // a constraint by which another row could come to rule out a put
+	Unsteady  bool     // a check or a default may give another result the next time
+
+	own        *pinnedKey // from a pin to its row
+	pinColumns []pinColumn
+	held       *column // or nil
+	floor      int64   // that the held field keeps, beside its held units
+	sql        pinStatements
+
+	// Each is why something cannot be promised, with the remedy.
+	unshared, unexclusive, unheld string
+	unadded, uncredited           map[string]string // by column
+	limits                        map[string]int64  // the greatest value of each column's type
+}
+
+// pinnedKey is a foreign key.
+type pinnedKey struct {
+	Parent    string
+	From, To  []string
+	Restricts bool
+	Pins      []string // the columns that stand for From in the table of pins
+}
+
+type pinColumn struct {
+	name string
+	like *column
+}
+
+// promisingOf asks once for each description of a table.
+func promisingOf(ctx context.Context, send sender, t *table) (*promising, error) {
+	if p := t.promises.Load(); p != nil {
+		return p, nil
+	}
+	key, _ := json.Marshal(t.records.Table.Key) // strings always can be
+	columns, _ := json.Marshal(t.records.Table.Columns)
+	var text string
+	describe := query{sql: promisingSQL, params: [][]byte{[]byte(t.Qualified), key, columns}, onRow: scan(&text)}
+	if _, err := send(ctx, query{sql: "SELECT set_config('jit', 'off', true)"}, describe); err != nil {
+		return nil, err
+	}
+	p := &promising{Promising: t.records.Promising}
+	if err := json.Unmarshal([]byte(text), p); err != nil {
+		return nil, misfitf("there is no table %s", t.name)
+	}
+	if err := p.layOutPins(t); err != nil {
+		return nil, err
+	}
+	p.findFloor(t)
+	p.judgeTable(t)
+	p.judgeColumns(t)
+	p.sql = p.statements(t)
+	t.promises.Store(p)
+	return p, nil
+}
+
+func (p *promising) layOutPins(t *table) error {
+	p.own = &pinnedKey{Parent: t.Qualified, From: t.records.Table.Key, To: t.records.Table.Key}
+	for _, key := range p.keys() {
+		columns, err := t.find(key.From)
+		if err != nil {
+			return err
+		}
+		for i, c := range columns {
+			name := fmt.Sprintf("ref%d_%.50s", i+1, strings.Join(key.From, "_"))
+			if key == p.own {
+				name = fmt.Sprint("key", i+1)
+			}
+			key.Pins = append(key.Pins, name)
+			if !slices.Contains(p.pinColumns, pinColumn{name, c}) {
+				p.pinColumns = append(p.pinColumns, pinColumn{name, c})
+			}
+		}
+	}
+	return nil
+}
+
+func (p *promising) keys() []*pinnedKey { return append([]*pinnedKey{p.own}, p.Parents...) }
+
+// missingPins returns the statements that make a fit table of pins, or "" if there is one.
+func (p *promising) missingPins() string {
+	list := func(names []string) string {
+		return strings.ReplaceAll(quote(strings.Join(names, "\x01")), "\x01", `", "`)
+	}
+	var ddl, clauses []string
+	if !p.PinsExist {
+		ddl = append(ddl, "CREATE TABLE "+p.Pins+" (cluster text NOT NULL, promise bigint NOT NULL, held bigint NOT NULL) WITH (vacuum_truncate = off);",
+			"CREATE INDEX ON "+p.Pins+" (promise);", "ALTER TABLE "+p.Pins+" REPLICA IDENTITY FULL;")
+	}
+	for _, key := range p.keys() {
+		if slices.ContainsFunc(p.PinKeys, func(has *pinnedKey) bool {
+			return has.Restricts && has.Parent == key.Parent && slices.Equal(has.From, key.Pins) && slices.Equal(has.To, key.To)
+		}) {
+			continue
+		}
+		for _, c := range p.pinColumns {
+			if slices.Contains(key.Pins, c.name) {
+				clauses = append(clauses, "ADD COLUMN IF NOT EXISTS "+quote(c.name)+" "+c.like.Base)
+			}
+		}
+		clauses = append(clauses, fmt.Sprintf("ADD FOREIGN KEY (%s) REFERENCES %s (%s)", list(key.Pins), key.Parent, list(key.To)))
+	}
+	switch {
+	case len(clauses) > 0:
+		return "its table of pins is missing or incomplete; run: " + strings.Join(append(ddl, "ALTER TABLE "+p.Pins+" "+strings.Join(clauses, ", ")+";"), " ")
+	case !p.PinsUsable:
+		return p.Pins + " must be a logged table on which the role has SELECT, INSERT and DELETE"
+	}
+	return ""
+}
+
+// decoration finds all that PostgreSQL adds when it prints a comparison of integers.
+var decoration = regexp.MustCompile(`::(smallint|integer|bigint|numeric)|[()'"]`)
+
+var plainBound = regexp.MustCompile(`^(\S+) ([<>])=? (-?\d+)$`)
+
+// conjuncts splits a check. A part that has an OR, a NOT or a function is not plain, so neither is its check.
+func conjuncts(check string) []string {
+	return strings.Split(decoration.ReplaceAllString(check, ""), " AND ")
+}
+
+// floorIn reports whether a conjunct keeps the held units, and above which number.
+func (p *promising) floorIn(conjunct string) (int64, bool) {
+	if conjunct == p.HeldField+" >= "+p.HeldColumn || conjunct == p.HeldColumn+" <= "+p.HeldField {
+		return 0, true
+	}
+	text, found := strings.CutPrefix(conjunct, p.HeldField+" - "+p.HeldColumn+" >= ")
+	floor, err := strconv.ParseInt(text, 10, 64)
+	return floor, found && err == nil && isModest(floor)
+}
+
+func (p *promising) isPlain(t *table, check string) bool {
+	return !slices.ContainsFunc(conjuncts(check), func(conjunct string) bool {
+		_, keeps := p.floorIn(conjunct)
+		bound := plainBound.FindStringSubmatch(conjunct)
+		return !keeps && (bound == nil || !slices.ContainsFunc(t.All, func(c *column) bool { return c.Name == bound[1] }))
+	})
+}
+
+// bounds is what a table's checks say of one column.
+type bounds struct {
+	low            int64
+	ceiling, other string // a check that gives it an upper bound, and one that is not plain
+}
+
+func (p *promising) boundsOf(t *table, name string) bounds {
+	b := bounds{low: math.MinInt64}
+	for _, check := range p.Checks {
+		if !slices.Contains(check.Columns, name) {
+			continue
+		}
+		if !p.isPlain(t, check.SQL) {
+			b.other = check.Name
+			continue
+		}
+		for _, conjunct := range conjuncts(check.SQL) {
+			switch bound := plainBound.FindStringSubmatch(conjunct); {
+			case bound == nil || bound[1] != name:
+			case bound[2] == "<":
+				b.ceiling = check.Name
+			default:
+				low, _ := strconv.ParseInt(bound[3], 10, 64) // which gives the nearest that it can
+				if !strings.Contains(conjunct, ">=") && low < math.MaxInt64 {
+					low++
+				}
+				b.low = max(b.low, low)
+			}
+		}
+	}
+	return b
+}
+
+// findFloor looks for the held column and its check.
+func (p *promising) findFloor(t *table) {
+	if p.HeldColumn == "" {
+		return
+	}
+	floors := []int64{}
+	for _, check := range p.Checks {
+		for _, conjunct := range conjuncts(check.SQL) {
+			if floor, keeps := p.floorIn(conjunct); keeps && check.Whole && p.isPlain(t, check.SQL) {
+				floors = append(floors, floor)
+			}
+		}
+	}
+	field, held := quote(p.HeldField), quote(p.HeldColumn)
+	var clauses []string
+	if found, err := t.find([]string{p.HeldColumn}); err != nil {
+		clauses = append(clauses, "ADD COLUMN "+held+" bigint NOT NULL DEFAULT 0")
+	} else if c := found[0]; c.integerBits() == 0 || !c.NotNull || !c.HasDefault || c.Domain {
+		clauses = append(clauses, fmt.Sprintf("ALTER %s TYPE bigint, ALTER %[1]s SET NOT NULL, ALTER %[1]s SET DEFAULT 0", held))
+	} else {
+		p.held = c
+	}
+	low := p.boundsOf(t, p.HeldField).low
+	if len(floors) > 0 {
+		p.floor = slices.Max(floors)
+	}
+	if len(floors) == 0 || p.floor < low {
+		if low == math.MinInt64 {
+			low = p.LeastMin
+		}
+		clauses = append(clauses, fmt.Sprintf("ADD CHECK (%s >= 0 AND %s - %[1]s >= %[3]d)", held, field, low))
+	}
+	if own := p.boundsOf(t, p.HeldColumn); len(clauses) > 0 {
+		p.unheld = "nothing keeps its held units; run: ALTER TABLE " + t.Qualified + " " + strings.Join(clauses, ", ") + ";"
+	} else if own.other != "" || own.low > 0 || slices.Contains(p.Entangled, p.HeldColumn) {
+		p.unheld = "no constraint but its own check may use the column " + held
+	}
+}
+
+func (p *promising) judgeTable(t *table) {
+	var code string
+	if (t.Triggers || t.Rules || t.RowSecurity || p.Unsteady) && !p.NeverRefuses {
+		code = t.name + " has a trigger, a rule, a policy, or a check or default that is not immutable; " +
+			"declare never_refuses = true if that cannot refuse a write which it allowed a moment before"
+	}
+	p.unshared, p.unexclusive = joinReasons(p.missingPins(), p.unheld, code), code
+	if len(p.Parents) > 0 {
+		p.unexclusive = joinReasons(p.missingPins(), code)
+	}
+	if p.Rival != "" {
+		p.unexclusive = joinReasons(p.unexclusive, "through "+p.Rival+", another row could come to rule out a put; a unique index must have "+
+			"all of key_columns, and a foreign key may refer to none of columns")
+	}
+}
+
+func joinReasons(reasons ...string) string {
+	return strings.Join(slices.DeleteFunc(reasons, func(reason string) bool { return reason == "" }), "\n")
+}
+
+func (p *promising) judgeColumns(t *table) {
+	p.unadded, p.uncredited, p.limits = map[string]string{}, map[string]string{}, map[string]int64{}
+	for _, c := range t.columns {
+		b := p.boundsOf(t, c.Name)
+		switch {
+		case !c.counts() || c.Domain || c.Generated || c.integerBits() == 0 && c.Modifier < 0:
+			p.unadded[c.Name] = "the column " + c.quoted + " must have an integer type, or be a numeric with a scale of 0"
+		case !c.NotNull:
+			p.unadded[c.Name] = "the column " + c.quoted + " may be null; run: ALTER TABLE " + t.Qualified + " ALTER " + c.quoted + " SET NOT NULL;"
+		case b.other != "":
+			p.unadded[c.Name] = "the check " + b.other + " is more than a plain bound on the column " + c.quoted
+		case slices.Contains(p.Entangled, c.Name):
+			p.unadded[c.Name] = "a key, an indexed expression or a generated column depends on the column " + c.quoted
+		}
+		if b.ceiling != "" {
+			p.uncredited[c.Name] = "the check " + b.ceiling + " gives the column " + c.quoted + " an upper bound, so an add needs a tool with a max, and sole_writer"
+		}
+		p.limits[c.Name] = c.greatest()
+	}
+}
+
+// greatest returns the limit of a column that counts.
+func (c *column) greatest() int64 {
+	const header = 4 // of a numeric's modifier
+	if bits := c.integerBits(); bits > 0 {
+		return math.MaxInt64 >> (64 - bits)
+	}
+	return int64(math.Pow10(min(18, (c.Modifier-header)>>16))) - 1
+}
+
+// maxSharers is more promises than a cluster lets one row have. Their credits together fit in the upper half of a column's range.
+const maxSharers = 1 << 16
+
+// checkShared says why a promise cannot add so much in all to a column that holds n.
+func (p *promising) checkShared(field string, n, added int64) error {
+	reason := joinReasons(p.unshared, p.unadded[field])
+	if half := p.limits[field] / 2; reason == "" && added > 0 {
+		reason = p.uncredited[field]
+		if n > half || added > half/maxSharers {
+			reason = "promised adds could overflow the column " + quote(field) + "; make it a bigint"
+		}
+	}
+	return p.refuse(reason)
+}
+
+// checkExclusive says why a promise cannot have a row to itself.
+func (p *promising) checkExclusive(r row, exists bool) error {
+	switch {
+	case p.SoleWriter, p.OwnKeys && !exists:
+		return p.refuse(p.unexclusive)
+	case exists:
+		return p.refuse("another program could change " + r.resource() + " meanwhile; its collection must declare sole_writer")
+	}
+	return p.refuse("there is no " + r.resource() + ", and another program could insert it meanwhile; its collection must declare own_keys")
+}
+
+func (p *promising) refuse(reason string) error {
+	if reason == "" {
+		return nil
+	}
+	return misfitf("a write to %s cannot be promised before the deciding call: %s", p.own.Parent, reason)
+}
+
+// mistakes says what keeps a table from doing what its collection declares.
+func (p *promising) mistakes() (reasons []string) {
+	if p.Pinned {
+		reasons = append(reasons, p.unshared, p.unadded[p.HeldField])
+	}
+	for _, field := range p.AddedFields {
+		if p.Pinned && p.HeldField == "" {
+			reasons = append(reasons, p.unadded[field], p.uncredited[field])
+		}
+	}
+	if p.SoleWriter || p.OwnKeys {
+		reasons = append(reasons, p.unexclusive)
+	}
+	return slices.Compact(slices.Sorted(strings.FieldsFuncSeq(joinReasons(reasons...), func(r rune) bool { return r == '\n' })))
+}

@@ -1,0 +1,122 @@
+package pgdriver
+
+import (
+	"context"
+	"strconv"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"sluice/internal/gateway/driver"
+	"sluice/internal/transport/wire"
+)
+
+// A fold judges held units itself, and its probes evaluate every version as if none were held. It ends its reservations
+// before its writes, and makes its new ones after them, so the table's own check holds after every statement.
+// A promise's rehearsal is the probes of its versions, and its pins check what those leave to an insert.
+
+// admitPass follows admit.
+func (f *fold) admitPass(ctx context.Context, in *foldedIntent) error {
+	for i, r := range in.rows {
+		t, reserved := r.in, in.Steps[i].Reservation != wire.Reservation_UNRESERVED
+		if !reserved && !r.mayBeHeld() {
+			continue
+		}
+		if reserved && (!t.Writes || r.Triggers) {
+			return errUnfoldable
+		}
+		f.certain = false
+		r.unread = r.unread && in.Pass.Kind != wire.Pass_PROMISE // which makes no insert that could find the row
+		if t.promising != nil {
+			continue
+		}
+		err := t.part.within(ctx, 1, func(ctx context.Context) (err error) {
+			t.promising, err = promisingOf(ctx, sendOn(t.part.conn), t.described)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readHeld returns the queries that follow the locking of the rows.
+func (p *foldPart) readHeld() (queries []query) {
+	for _, t := range p.tables {
+		if t.promising == nil || t.promising.held == nil {
+			continue
+		}
+		var keys arrays
+		for _, r := range t.rows {
+			keys.key(r.row)
+		}
+		queries = keys.appendQuery(queries, query{sql: t.promising.sql.readHeld, onRow: func(_ []pgconn.FieldDescription, c [][]byte) {
+			t.rows[parseNumber(c[0])-1].heldAtStart, _ = strconv.ParseInt(string(c[1]), 10, 64) // it is an integer
+		}})
+	}
+	return queries
+}
+
+// forgetPasses starts a pass over the intents.
+func (f *fold) forgetPasses() {
+	for _, p := range f.parts {
+		p.reservations = nil
+		for _, t := range p.tables {
+			for _, r := range t.rows {
+				r.held = r.heldAtStart
+			}
+		}
+	}
+}
+
+// applyPass is applyAll for any kind of intent. before has the version of each of its distinct rows.
+func (f *fold) applyPass(in *foldedIntent, apply func(*driver.Step, *usage, *foldedRow) error, before []version) (step int, err error) {
+	if in.Pass.Kind == wire.Pass_ORDINARY || len(in.rows) == 0 {
+		return in.applyAll(apply)
+	}
+	if in.Pass.Kind != wire.Pass_PROMISE {
+		return in.endReservation(apply)
+	}
+	rows, logged := make([]promisedRow, len(in.rows)), f.logged
+	for i, r := range in.rows {
+		rows[i] = promisedRow{in.uses[i], r.in.promising, r.now.json}
+	}
+	if step, err := in.applyAll(apply); err != nil {
+		return step, err
+	}
+	f.logged = logged
+	for i, u := range in.distinct {
+		in.rows[u.firstStep].now = before[i]
+	}
+	if isForecast := in.rows[0].state == 0; isForecast {
+		return 0, nil
+	}
+	pins, step, err := pinsOf(in.Steps, rows)
+	for _, p := range pins {
+		r := in.rows[p.step]
+		r.held += p.held
+		r.in.part.reservations.make(in.Pass, p)
+	}
+	return step, err
+}
+
+// endReservation judges a second pass. An apply needs no test of held units, since its own are among those. They stay counted
+// for the rest of the fold, which can only make another intent busy. If they were lost, the table's check fails the fold.
+func (in *foldedIntent) endReservation(apply func(*driver.Step, *usage, *foldedRow) error) (step int, err error) {
+	if in.Pass.Kind == wire.Pass_RELEASE {
+		step, err = in.checkLocked()
+	} else {
+		step, err = in.applyAll(func(step *driver.Step, u *usage, r *foldedRow) error {
+			defer func(held int64) { r.held = held }(r.held)
+			r.held = 0
+			return apply(step, u, r)
+		})
+	}
+	if err != nil {
+		return step, err
+	}
+	for _, r := range in.rows {
+		r.in.part.reservations.end(r.in.promising, in.Pass)
+	}
+	return 0, nil
+}

@@ -1,0 +1,28 @@
+package driver
+
+import (
+	"context"
+	"time"
+
+	"sluice/internal/transport/wire"
+)
+
+// Pass says what an intent's steps are for, if it is one pass of a promise (I44). Its zero value is for an ordinary intent.
+//
+//   - PROMISE gets the verdict that the steps would get, and makes none of their writes. If it is accepted, an APPLY
+//     will be too, whatever other programs do within the declared conditions (I45). It is refused if that cannot be arranged.
+//   - APPLY ends the reservation, and makes the steps. With any other verdict than ACCEPTED it does neither.
+//   - RELEASE ends the reservation. Its steps only name the rows.
+//
+// To end a reservation that does not exist does nothing (I47). Any intent is busy if a step's answer depends on how other promises end (I46).
+type Pass struct {
+	Kind    wire.Pass_Kind
+	Cluster string
+	Promise uint64
+}
+
+// Promiser is a Decider whose lanes take passes.
+type Promiser interface {
+	// ReleaseOrphans ends the reservations of all a cluster's promises below a number. It needs no grant, and may run at any time.
+	ReleaseOrphans(ctx context.Context, deadline time.Time, cluster string, before uint64) Answer
+}

@@ -1,0 +1,75 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"sluice/internal/gateway/driver"
+	"sluice/internal/transport/wire"
+)
+
+// sweepEvery is how often a busy lane looks for orphaned reservations again. A subordinate of a lost history may commit some late.
+const sweepEvery = 10 * time.Second
+
+func (c *Relay) passOf(pass *wire.Pass) driver.Pass {
+	if pass == nil {
+		return driver.Pass{}
+	}
+	return driver.Pass{Kind: pass.Kind, Cluster: c.config.Cluster, Promise: pass.Promise}
+}
+
+// isOutdated reports whether an intent must be withdrawn because the configuration has changed since its seal. Its gateway then
+// seals it anew. That is too late for a promise whose call has been made, which needs only the terms of its own records.
+func (c *Relay) isOutdated(intent *wire.Intent, steps []driver.Step) bool {
+	tools := c.config.Catalog
+	switch {
+	case intent.ConfigurationVersion == tools.Version, intent.Pass.GetKind() == wire.Pass_RELEASE:
+		return false
+	case intent.Pass.GetKind() == wire.Pass_APPLY:
+		return slices.ContainsFunc(steps, func(step driver.Step) bool {
+			return !tools.Honors(wire.RecordsRoute(step.Records.Name), intent.ConfigurationVersion)
+		})
+	}
+	return true
+}
+
+// latestVersion is not always that of the last intent, which may be a second pass.
+func latestVersion(intents []*wire.Intent) (version uint64) {
+	for _, intent := range intents {
+		version = max(version, intent.ConfigurationVersion)
+	}
+	return version
+}
+
+// sweep is the last search of one database for orphaned reservations.
+type sweep struct {
+	before uint64
+	began  time.Time
+}
+
+// sweepOrphans starts a search in each database of some intents, if one is due. The pool is locked.
+// The log gives a lane no intent for a database that awaits a replay, which may still need the reservations of promises that have ended.
+func (p *Pool) sweepOrphans(l *lane, news *wire.Intents) {
+	if news.OrphansBefore == 0 {
+		return
+	}
+	for _, intent := range news.Intents {
+		p.sweepIfDue(l, l.service, news.OrphansBefore)
+		for _, database := range intent.Databases {
+			p.sweepIfDue(l, database, news.OrphansBefore)
+		}
+	}
+}
+
+func (p *Pool) sweepIfDue(l *lane, database string, before uint64) {
+	config := &p.relay.latest.Load().config
+	now := config.Clock.Now()
+	if last := l.swept[database]; last.before == before && now.Sub(last.began) < sweepEvery {
+		return
+	}
+	l.swept[database] = sweep{before, now}
+	service := config.Catalog.Services[database]
+	if promiser, ok := config.Drivers[database].(driver.Promiser); ok && service.MakesPromises() {
+		p.spawn(func() { promiser.ReleaseOrphans(l.life, now.Add(service.Timeout), config.Cluster, before) }) // if it fails, there is the next
+	}
+}

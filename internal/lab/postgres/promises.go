@@ -1,0 +1,51 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"sluice/internal/lab/history"
+)
+
+// This file has what the databases need if the carrier decides: a held column, and tables of pins.
+
+func (t table) addHeld() []string {
+	const add = "ALTER TABLE %s ADD held bigint NOT NULL DEFAULT 0, ADD CHECK (held >= 0 AND %s >= held)"
+	return []string{fmt.Sprintf(add, t.name, t.column)}
+}
+
+// addPins is given the definition of a pin's column for the table's foreign key, or "".
+func addPins(table, reference string) []string {
+	const create = "CREATE TABLE sluice_pins_%s (cluster text NOT NULL, promise bigint NOT NULL, held bigint NOT NULL, " +
+		"key1 text REFERENCES %[1]s%s) WITH (vacuum_truncate = off)"
+	if reference != "" {
+		reference = ", " + reference
+	}
+	return []string{fmt.Sprintf(create, table, reference), "CREATE INDEX ON sluice_pins_" + table + " (promise)"}
+}
+
+// checkNothingHeld follows a run in which every workflow has ended.
+func (t table) checkNothingHeld(ctx context.Context, conn *pgx.Conn) error {
+	var held, pins int
+	const count = "SELECT (SELECT count(*) FROM %s WHERE held <> 0), (SELECT count(*) FROM sluice_pins_%[1]s)"
+	err := conn.QueryRow(ctx, fmt.Sprintf(count, t.name)).Scan(&held, &pins)
+	if held+pins > 0 {
+		return fmt.Errorf("%d rows of %s still have held units, and it has %d pins", held, t.name, pins)
+	}
+	return err
+}
+
+// heldRow is what a decoder has last seen of a row that has a held column.
+type heldRow struct{ value, held int64 }
+
+// onlyHolds reports whether a change has left the row's value as it was, and changed its held units.
+func (d *decoder) onlyHolds(change history.Effect, held int64) bool {
+	before, seen := d.heldRows[change.Key]
+	if space := d.workload.KeyspaceOf(change.Key); !seen && space != nil {
+		before.value = space.Initial
+	}
+	d.heldRows[change.Key] = heldRow{change.Value, held}
+	return before.value == change.Value && before.held != held
+}

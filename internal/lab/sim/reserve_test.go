@@ -1,0 +1,11 @@
+package sim
+
+import "testing"
+
+func TestSeedsWithPromises(t *testing.T) {
+	t.Parallel()
+	play(t, seedsFrom(FirstSeedWithPromises, 40), nil).mustReach(t,
+		"promise: PROMISE was ACCEPTED", "promise: PROMISE was BUSY", "promise: APPLY was ACCEPTED", "promise: APPLY was BUSY",
+		"promise: RELEASE was ACCEPTED", "promise: a second pass was refused", "database: a replay was ACCEPTED",
+	)
+}

@@ -1,0 +1,261 @@
+package intents
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"sluice/internal/transport/wire"
+	"sluice/internal/txn/attempts"
+)
+
+// A run that uses databases and makes a deciding call has two parties that may say no, and only the databases can take a yes back.
+// So its intent is a **promise**, and passes through its lane twice (I44, models/promise.pml):
+//
+//	PROMISING   the databases judge the steps, and reserve what those need
+//	CALLING     the call is in the outbox. Only its answer, or an operator, ends this stage
+//	APPLYING    after a yes, the databases make the steps. This verdict gives the epoch
+//	RELEASING   after a no or a revocation, they only end the reservation
+//
+// It keeps its locks throughout, and has more of them than other intents do (phases.go).
+
+const (
+	// passRetryUs is how long a second pass stays out of its lane after it has met another program's lock.
+	passRetryUs = 20_000
+	// passesUs is what a promise is allowed for its two passes, beside its call's time-out, before it is overdue.
+	passesUs = 1_000_000
+)
+
+func isPromise(seal *wire.Seal) bool { return seal.GetDecider().GetCallMs() != 0 }
+
+func reserves(seal *wire.Seal) bool {
+	return slices.ContainsFunc(seal.Records, func(a *wire.Access) bool { return a.Reservation != wire.Reservation_UNRESERVED })
+}
+
+// DecidingCall returns the held call whose answer decides a seal, or nil.
+func DecidingCall(seal *wire.Seal) *wire.Held {
+	for _, held := range seal.Held {
+		if held.Decided && !appliedInLane(seal, held) {
+			return held
+		}
+	}
+	return nil
+}
+
+// appliedInLane reports whether a held call is a statement among its lane's steps. A promise has none.
+func appliedInLane(seal *wire.Seal, held *wire.Held) bool {
+	return held.Decided && laneOf(seal) != "" && !isPromise(seal)
+}
+
+// passOf returns nil for an ordinary intent.
+func passOf(intent *wire.PendingIntent) *wire.Pass {
+	p := intent.Promise
+	if p == nil {
+		return nil
+	}
+	pass := &wire.Pass{Kind: wire.Pass_RELEASE, Promise: p.Id}
+	switch p.Stage {
+	case wire.Promise_PROMISING:
+		pass.Kind = wire.Pass_PROMISE
+	case wire.Promise_APPLYING:
+		pass.Kind = wire.Pass_APPLY
+	}
+	return pass
+}
+
+func (in *Table) startPromise(t *attempts.Attempt, intent *wire.PendingIntent) {
+	intent.Promise = &wire.Promise{Id: in.log.Next(), OverdueUs: in.log.ClockUs + t.Seal().Decider.CallMs*1000 + passesUs}
+	in.lockPromise(t, intent.Promise)
+	in.LeavePhase(t)
+	in.noteProbe(t.Seal())
+}
+
+// Advance takes a verdict, or the result of a call, and reports whether that ends its intent. If so, it returns the verdict and
+// the result with which the intent ends. Those of an ordinary intent are the ones that it was given.
+func (in *Table) Advance(t *attempts.Attempt, v *wire.Verdict, result []byte) (_ *wire.Verdict, _ []byte, ends bool) {
+	if in.rows.Get(t.Born).Promise == nil {
+		return v, result, true
+	}
+	intent := in.rows.Edit(t.Born)
+	p, stopped := intent.Promise, intent.Number != 0 && intent.Effect != 0
+	if intent.SetAside {
+		in.aside.remove(t)
+	}
+	intent.Number, intent.Effect, intent.Held, intent.SetAside = 0, 0, nil, false
+	if p.Stage == wire.Promise_CALLING {
+		p.Result = bytes.Clone(result)
+		in.noteAnswer(t.Seal())
+	}
+
+	next, final := transition(p, v, intent.Revoked != nil, stopped)
+	if final == nil && next != wire.Promise_CALLING && !reserves(t.Seal()) { // it has only read, and needs no second pass
+		final = cmp.Or(p.Verdict, v)
+	}
+	if final != nil {
+		return final, p.Result, true
+	}
+	if next == p.Stage {
+		p.DueUs = in.log.ClockUs + passRetryUs
+	}
+	p.Stage = next
+	switch next {
+	case wire.Promise_CALLING:
+		in.noteCall(t.Seal())
+		in.owner.SendDecidingCall(t)
+	case wire.Promise_BROKEN:
+		in.outbox.Park(in.Effect(t), &wire.Result{Kind: wire.Result_REFUSED, Reason: whyBroken(t.Seal(), p, v)})
+	default:
+		if !in.rejoin(t) {
+			in.awaitReturn(t)
+		}
+	}
+	return nil, nil, false
+}
+
+// transition returns a promise's next stage, or else the verdict with which it ends. Before a release it notes that verdict in p.
+// stopped says that v is an operator's word on a pass in a stopped lane.
+func transition(p *wire.Promise, v *wire.Verdict, revoked, stopped bool) (next wire.Promise_Stage, final *wire.Verdict) {
+	release := func(then *wire.Verdict) (wire.Promise_Stage, *wire.Verdict) {
+		p.Verdict = wire.Copy(then)
+		return wire.Promise_RELEASING, nil
+	}
+	yes, again := v.Kind == wire.Verdict_ACCEPTED, v.Kind == wire.Verdict_BUSY || v.Retryable
+	switch p.Stage {
+	case wire.Promise_PROMISING:
+		switch {
+		case stopped && v.Kind == wire.Verdict_REFUSED:
+			return release(v)
+		case stopped, yes && revoked: // no call may rest on a promise that a database may lack
+			return release(&wire.Verdict{Kind: wire.Verdict_BUSY, Reason: "its promise was released"})
+		case yes:
+			return wire.Promise_CALLING, nil
+		}
+		return 0, v
+	case wire.Promise_CALLING:
+		if yes {
+			return wire.Promise_APPLYING, nil
+		}
+		return release(v)
+	case wire.Promise_APPLYING:
+		switch {
+		case yes:
+			return 0, v
+		case again:
+			return wire.Promise_APPLYING, nil
+		case stopped:
+			return release(v)
+		}
+		return wire.Promise_BROKEN, nil
+	case wire.Promise_RELEASING:
+		switch {
+		case yes:
+			return 0, p.Verdict
+		case again, stopped, v.Kind == wire.Verdict_STALE:
+			return wire.Promise_RELEASING, nil
+		}
+		return wire.Promise_BROKEN, nil
+	}
+	// An operator's word on a broken pass.
+	switch wasApplying := p.Verdict == nil; {
+	case wasApplying && again:
+		return wire.Promise_APPLYING, nil
+	case wasApplying:
+		return release(v)
+	case again:
+		return wire.Promise_RELEASING, nil
+	}
+	return 0, p.Verdict
+}
+
+func whyBroken(seal *wire.Seal, p *wire.Promise, v *wire.Verdict) string {
+	reason := cmp.Or(v.Reason, "the configuration of its records has changed")
+	if p.Verdict != nil {
+		return fmt.Sprintf("the rows that were reserved for it cannot be released: %s. Remove the cause, and retry", reason)
+	}
+	return fmt.Sprintf("service %s has accepted its call, but the promised writes cannot be made: %s. Remove the cause and retry, "+
+		"or make the writes yourself and say done, or cancel the call yourself and give up", DecidingCall(seal).Service, reason)
+}
+
+// mayReturn reports whether a second pass needs no more than its lane's turn. It needs no room in the window, since it frees its rows.
+func (in *Table) mayReturn(l *lane, t *attempts.Attempt) bool {
+	for _, service := range databasesOf(t.Seal().Decider) {
+		if own := in.lanes.Get(service); own != nil && own.Stopped || l.awaited(service) != nil {
+			return false
+		}
+	}
+	return l.bytes < laneBytes && l.aside == 0 && in.rows.Get(t.Born).Promise.DueUs <= in.log.ClockUs
+}
+
+// rejoin puts a second pass in its lane if it can, and reports whether it did.
+func (in *Table) rejoin(t *attempts.Attempt) bool {
+	decider := t.Seal().Decider
+	l := in.lane(decider.Service)
+	if !in.mayReturn(l, t) {
+		return false
+	}
+	if !in.hasTurn(l, databasesOf(decider)) {
+		in.askForTurn(l, decider, l.TurnAsked == 0)
+		return false
+	}
+	in.rows.Edit(t.Born).SinceUs = in.log.ClockUs
+	in.joinLane(t, decider.Service)
+	return true
+}
+
+func (in *Table) awaitReturn(t *attempts.Attempt) {
+	service := t.Seal().Decider.Service
+	i, _ := slices.BinarySearchFunc(in.returning[service], t, attempts.ByBirth)
+	in.returning[in.lanes.Get(service).Service] = slices.Insert(in.returning[service], i, t)
+}
+
+// returnToLanes follows whatever may let a second pass into its lane.
+func (in *Table) returnToLanes() {
+	if len(in.returning) == 0 {
+		return
+	}
+	for _, service := range slices.Sorted(maps.Keys(in.returning)) {
+		in.returning[service] = slices.DeleteFunc(in.returning[service], in.rejoin)
+		if len(in.returning[service]) == 0 {
+			delete(in.returning, service)
+		}
+	}
+}
+
+// tendPromises marks those that have become overdue, and goes on with all that waits for time to pass.
+func (in *Table) tendPromises() {
+	for born, t := range in.promises {
+		if us := in.rows.Get(born).Promise.OverdueUs; us != 0 && us <= in.log.ClockUs {
+			in.rows.Edit(born).Promise.OverdueUs = 0
+			addAll(&in.overdue, promiseUses(t.Age(), t.Seal()))
+		}
+	}
+	in.tendPhases()
+	in.returnToLanes()
+	for _, l := range in.allLanes() {
+		in.markOrphans(l)
+	}
+}
+
+// markOrphans tells a lane's relay which reservations no open promise owns (I47). A restore leaves those, and so may
+// an operator's word in a stopped lane. Either starts a new lane. A later promise may yet be replayed, so its reservation stays.
+func (in *Table) markOrphans(l *lane) {
+	if l.OrphansBefore == l.Incarnation || !in.makesPromises() {
+		return
+	}
+	oldest := l.Incarnation
+	for born := range in.promises {
+		oldest = min(oldest, in.rows.Get(born).Promise.Id)
+	}
+	in.lanes.Edit(l.Service).OrphansBefore = oldest
+}
+
+// ExplainParked tells an operator what rests on a promise's call that has been parked.
+func (in *Table) ExplainParked(e *wire.Effect) {
+	if t := in.promises[e.Links.Intent]; t != nil && in.rows.Get(t.Born).Promise.Stage == wire.Promise_CALLING {
+		e.Parked.Reason += fmt.Sprintf("; its rows in %s stay reserved until you say done, which makes its writes, or give up, which releases them",
+			strings.Join(databasesOf(t.Seal().Decider), " and "))
+	}
+}

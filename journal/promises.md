@@ -1,0 +1,71 @@
+# PostgreSQL together with a call that may refuse
+
+## The problem
+
+The brief's own workflow had no safe form. It takes stock and money in PostgreSQL, and books a carrier that may refuse, takes no hold and cannot cancel.
+With `decides = true` the booking failed as a second decider. With `may_refuse` the customer was charged for a booking that was then refused and parked. We found that by writing the workflow as a shipper would.
+
+No form is both safe and fast on an unchanged table. Suppose that one unit is left, and the booking has been sent. If the unit was visibly taken, a no has shown an aborted write.
+If it was neither taken nor locked, another program can take it, and a yes has no stock. So the row stays locked, at one booking a second, unless the database itself enforces a reservation.
+
+## The options
+
+A prototype ran each on PostgreSQL 15 and five shared cores, without Sluice's log, mostly in two runs of 12 s. It was offered 3,000 a second, with 150 on one row.
+
+| form | all or nothing, and invisible? | a second | a call in doubt |
+| --- | --- | --- | --- |
+| prepare each workflow | yes, unless a trigger reads other rows: a limit of one admitted two | **1 on the hot row** | the row stays locked |
+| reserve adds, prepare the rest | the same | 3,000 with no foreign key, 2,800 with one to the stock, **890** with one to two warehouses | vacuum stops. 100,000 dead versions of the hot row gave 2,000 a second, and waits of 2 s |
+| compensate adds, prepare the rest | aborted takes are visible | not run | vacuum stops |
+| compensate everything | visible, and an undo can be refused | 3,000, with a p99 of 6 ms | stays visible |
+| the log's locks, and a rehearsal | **no, even with no other writer:** two rehearsals pass one unique index | not run | harmless |
+| **promise, call, apply** | yes, on conditions that the catalog shows | 3,000 with both foreign keys, and a p99 of 10 to 19 ms. At 10,000, 93 ms | its own units and rows stay reserved |
+
+We built the last: I44 to I47, P25 and P26 in [the protocol](../docs/protocol.md#promises).
+
+## The shape
+
+**One intent passes through its lane twice.** It keeps its row, its locks and its seal throughout, and has a stage with one transition function. So fencing, joint commits, turns, the tail and replays needed only to carry the kind of pass.
+
+**Passes are judged inside the fold and the stepper.** A path of their own would have been tidier. But a lane that mixes promises with other intents would then cut its batch at every change of kind.
+The fold tests held units itself, and its probes evaluate each version with none held. The constraint's name could not tell "too little" from "held by another" in any case: both break the same check.
+In a fold the probes are the rehearsal, so a promise writes no row that it must roll back.
+
+**Pins count the held units.** To release by amount is wrong once a pass can be in doubt: after a stopped lane, a lost commit or a restore, nobody knows whether there is anything to release.
+A release now deletes its pins, and subtracts what those say. So every doubt has one answer, which is to release again, and a sweep can find what a lost history has left. The model's `RELEASE_BY_AMOUNT` shows the difference.
+
+**A credit needs only its pin.** In the first design every write but a take was exact, which would have let `revenue` take two credits a second. An add is now shared if no check gives its column an upper bound.
+The type's own limit is a bound too. So the row must be in the lower half of its range, and 65,536 such credits must fit in the upper half.
+An insert needs only its pins as well, with `own_keys`, which leaves other programs free to write the rest of the table.
+
+**The configuration alone says how a row is reserved,** and the database may then refuse the promise. To ask its catalog at each call would have cost a cache on every gateway, and a race with each migration.
+That is why a table that is only credited must say `pinned`. Without that word `tools check` would also have demanded pins of every existing configuration that has both a database and a deciding tool.
+
+**An apply keeps its bounds and its exact reads.** They cannot fail while the conditions hold. If a declaration is false, or a hold was lost, the workflow is parked with its mail, and no update is lost.
+
+## Recounts
+
+A recount that fits beside the held units must still wait, or it gets an earlier epoch than a booking that has left (`RECOUNT_PASSES`). So must a refused check, which a promised credit could turn (`REFUSAL_PASSES`).
+
+The ordinary claims would not do for that wait. They are served by age, so takes that arrive between two recounts go between them, and each recount costs a whole call. Their budgets also run out long before a call ends.
+So a seal that has waited for a promise gets a place that new promises respect whatever their age. One that has waited for none gets no place, which bounds the pause (`ENDLESS_PHASE`).
+
+## What the first design had missed
+
+- A workflow's `DELETE` of a pinned parent was refused for good, though the pin might be released. It is now busy. The first fix was in the stepper, and a script went past it.
+- A gateway's rehearsal of "take 5, then check" would have broken the held check, and failed its call. A rehearsal now clears the holds in its own transaction.
+- A bufferable statement may write any table, so it could change a promised row. It now waits for every promise in its database, unless it has `touches_records = false`.
+- Any change of configuration withdraws a lane's intents. That is too late for an apply, which therefore depends only on its own collections' terms.
+- A lane asked for a turn only through waiting seals. A second pass is no seal, and would have starved beside a busy lane.
+- A promise that cannot be replayed must not stay parked as "it committed": an operator would make the writes of a workflow that was refused.
+
+## Limits
+
+- A table with a `held` column is never scripted, so what does not fold there takes a round trip for each step. That includes every promise on a table with a trigger, even a logger.
+- A collection has one held column. A delete cannot be promised.
+- Another program can change a row that a promise has only read. If it also reads what that promise has yet to write, the two are not serializable. The simulator's other program keeps off such rows.
+
+## Tests that changed
+
+`TestEveryWorkloadHasAConfiguration` expected a hold wherever the carrier rejects. It now expects `decides` in place of the hold where the workload says `hold = false`, and only there.
+For such a workload alone, the checker lets a booking's request precede its commit. It then requires the booking to follow the request to commit and every earlier conflicting commit, and the rows to follow the booking.
