@@ -193,7 +193,8 @@ class Records(Generic[T]):
             text, back = self._codec.round_trip(value, resource) if value is not None else ("null", None)
             if text == "null":
                 raise TypeError(f"a record of {self.name} cannot be None: discard it instead")
-            settled, again = self._codec.round_trip(back, resource)
+            settled = self._codec.dump(back)
+            again = self._codec.load(settled)
             if settled != text:  # as when a dict is given for a class
                 self._codec.require_whole(text)
         except ValueError as error:

@@ -12,7 +12,7 @@ from typing import Any
 
 import pydantic
 
-from .json import decode
+from .json import EXACT_SCALARS, decode
 from .parts import has_fields, parts
 
 _LONG_NUMBER = re.compile(r"[\d.]{16}|\d[eE][-+]?\d{3}")  # a float never rounds a number of 15 digits
@@ -44,7 +44,7 @@ def difference(
             return changed()
         if isinstance(given, OrderedDict) and list(given) != list(back):
             return changed()
-        pairs = ((member, back[key], f"{path}.{key}") for key, member in given.items())
+        pairs = ((ours, back[key], f"{path}.{key}") for key, ours in given.items() if not _is_kept(ours, back[key]))
     elif isinstance(given, list | tuple):
         kind = type(given) if hasattr(given, "_fields") else list if isinstance(given, list) else tuple
         if not isinstance(back, kind) or len(given) != len(back):
@@ -66,6 +66,10 @@ def difference(
         return None if _is_same(given, back, plain) else changed()
     changes = (difference(ours, theirs, place, plain, allowed) for ours, theirs, place in pairs)
     return next(filter(None, changes), None)
+
+
+def _is_kept(given: Any, back: Any) -> bool:
+    return type(given) in EXACT_SCALARS and type(back) is type(given) and given == back
 
 
 def _has_zone_rules(value: Any) -> bool:
@@ -125,7 +129,10 @@ def members_of(value: Any) -> dict[str, Any]:
     """Returns the parts of a value that is an object in JSON, by name."""
     if not has_fields(value):
         return {str(key): member for key, member in value.items()}
-    return {name: as_declared(member, _hint(value, name)) for name, member in _members(value).items()}
+    return {
+        name: as_declared(member, _hint(value, name)) if type(member) is tuple else member
+        for name, member in _members(value).items()
+    }
 
 
 def _members(value: Any) -> dict[str, Any]:

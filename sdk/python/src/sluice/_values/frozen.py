@@ -34,7 +34,7 @@ def freeze(value: Any) -> Any:
 def _with_frozen_fields(value: Any) -> Any:
     extra = (value.__pydantic_extra__ or {}) if isinstance(value, pydantic.BaseModel) else {}
     for name, member in list(members(value)):
-        if name not in extra:
+        if not isinstance(member, (str, int, float)) and name not in extra:
             object.__setattr__(value, str(name), freeze(member))
     if extra:
         object.__setattr__(value, "__pydantic_extra__", freeze(extra))

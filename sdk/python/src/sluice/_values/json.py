@@ -22,6 +22,8 @@ Omit = Callable[[pydantic.BaseModel, str], bool]
 """Says whether a model's field that is not set is left out of its JSON, so that it is loaded as not set."""
 
 _PLAIN_SCALARS = (type(None), str, int, float, bool)
+EXACT_SCALARS = frozenset({str, int, bool})
+"""Most parts of a large value have one of these types, and need none of the checks."""
 _scalar = json.JSONEncoder(ensure_ascii=False, allow_nan=False).encode
 _string = json.encoder.encode_basestring
 
@@ -109,6 +111,8 @@ def _tidy(value: Any, dumped: Any, omit: Omit | None, field: tuple[Any, str] | N
     `field` is the nearest model or dataclass around the value, and the name under which that has it. Pydantic makes a
     string of every `Decimal`. One that `decode` may have made is a number again if no type would convert it back.
     """
+    if type(value) in EXACT_SCALARS:
+        return dumped
     if isinstance(value, Decimal) and field and dumped == str(value) and _is_long(value) and is_untyped(*field):
         return value
     if not isinstance(dumped, list | dict):
@@ -142,6 +146,8 @@ def _is_long(number: Decimal) -> bool:
 
 def _check_dump(value: Any, dumped: Any, path: str) -> None:
     """Refuses a Pydantic model whose dump leaves something out, as it does for secrets and for excluded fields."""
+    if type(value) in EXACT_SCALARS and dumped is not None:
+        return
     masked = hasattr(value, "get_secret_value") and dumped == str(value)
     not_finite = isinstance(value, float) and not math.isfinite(value)
     merged = isinstance(value, Mapping) and isinstance(dumped, dict) and len({str(key) for key in value}) < len(value)
