@@ -54,7 +54,7 @@ func (in *inspection) marshal(value any) ([]byte, error) {
 }
 
 func (in *inspection) check(v reflect.Value, path string) error {
-	if !v.IsValid() || isPlain(v) {
+	if !v.IsValid() || isPlain(v) || !in.identity && isSimple(v.Type()) && hasValidText(v) {
 		return nil
 	}
 	if v.Kind() == reflect.Interface || v.Kind() == reflect.Pointer {
@@ -141,7 +141,7 @@ func (in *inspection) checkFields(v reflect.Value, path string) error {
 // checkHiddenFields refuses a value such as struct{ Order; Customer } when both have an ID, since JSON has neither.
 // In struct{ Customer; ID string } it has only the outer one.
 func checkHiddenFields(v reflect.Value, path string) error {
-	if !slices.ContainsFunc(slices.Collect(v.Type().Fields()), isInlined) {
+	if isSimple(v.Type()) || !slices.ContainsFunc(slices.Collect(v.Type().Fields()), isInlined) {
 		return nil
 	}
 	fields := jsonFields(v, nil)

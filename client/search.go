@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/tidwall/gjson"
 )
 
 // searchPage is the most records that one call finds.
@@ -103,9 +105,9 @@ func (tx *Tx) search(ctx context.Context, collection string, s Search, equals do
 		if err != nil {
 			return nil, err
 		}
-		var rows []Record[json.RawMessage]
-		if err := json.Unmarshal([]byte(c.answer.ValueJson), &rows); err != nil {
-			return nil, err
+		var rows []Record[string]
+		for _, row := range gjson.Parse(c.answer.ValueJson).ForEach { // each value is validated as it is loaded
+			rows = append(rows, Record[string]{strings.Clone(row.Get("key").Str), row.Get("value").Raw})
 		}
 		tx.locked(func() {
 			for _, row := range rows {

@@ -30,7 +30,7 @@ func encodeAs[T any](value T) ([]byte, error) {
 // Numbers, strings, and lists and maps of them come back in the types that encoding/json documents.
 func checkSameTypes(given, back reflect.Value, path string) error {
 	given, back = concrete(given), concrete(back)
-	if !given.IsValid() || !back.IsValid() || isPlain(given) || marshalsItself(given) && given.Type() == back.Type() {
+	if !given.IsValid() || !back.IsValid() || isPlain(given) || given.Type() == back.Type() && (isSimple(given.Type()) || marshalsItself(given)) {
 		return nil
 	}
 	changed := func() error {
