@@ -1,12 +1,16 @@
 package catalog
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 const shipmentSchema = `{"type": "object", "required": ["to"], "properties": {
 	"to": {"type": "object", "required": ["zip"], "properties": {"zip": {"type": "string", "maxLength": 5}, "floor": {"type": "integer"}}},
 	"speed": {"type": "string", "enum": ["ground", "air", 1]},
 	"note": {"anyOf": [{"type": "string"}, {"type": "null"}, {"items": {"type": "integer"}}, {"pattern": "x"}], "minLength": 2, "default": null},
 	"only": {"type": "string", "anyOf": [{"properties": {}}, {"type": "null"}], "items": {}},
+	"free": {"type": "object", "additionalProperties": true},
 	"parcels": {"type": "array", "items": {"properties": {"kg": {"type": "number", "minimum": 1, "maximum": 30}}}}}}`
 
 // FuzzFastCheck checks that the fast path accepts nothing that the full check refuses.
@@ -15,7 +19,7 @@ func FuzzFastCheck(f *testing.F) {
 	if err != nil {
 		f.Fatal(err)
 	}
-	usual := `{"to":{"zip":"23510","floor":2},"speed":"air","note":null,"parcels":[{"kg":1.5},{"kg":30}]}`
+	usual := `{"to":{"zip":"23510","floor":2},"speed":"air","note":null,"parcels":[{"kg":1.5},{"kg":30}],"free":{"a":["\"1e9"]}}`
 	if !quick.flat.Accepts(usual) {
 		f.Errorf("%s gets the full check", usual)
 	}
@@ -25,9 +29,10 @@ func FuzzFastCheck(f *testing.F) {
 	for _, value := range []string{
 		`null`, `1`, `1.5`, `""`, `"air"`, `"sea"`, `true`, `[]`, `{}`, `[1]`, `[1.5]`, `[null]`, `{"zip":1}`, `{"zip":"123456"}`, `{"zip":"1","floor":1.5}`,
 		`[{"kg":0.999}]`, `[{"kg":30.00000000000000000001}]`, `[{"kg":30.01}]`, `[{"kg":1.0e9999}]`, `[{"kg":"1"}]`, `{"kg":2}`,
+		`{"a":"\\","b":1e9999}`, "[" + strings.Repeat("1", 101) + "]", strings.Repeat(`["]",`, 70) + "1" + strings.Repeat("]", 70),
 	} {
 		f.Add(`{"to":` + value + `}`)
-		for _, name := range []string{"speed", "note", "only", "parcels"} {
+		for _, name := range []string{"speed", "note", "only", "parcels", "free", "undeclared"} {
 			f.Add(`{"to":{"zip":"1"},"` + name + `":` + value + `}`)
 		}
 	}

@@ -1,7 +1,6 @@
 package fastcheck
 
 import (
-	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -18,6 +17,7 @@ import (
 type Schema struct {
 	properties map[string]*rule
 	required   int
+	others     *rule // for any other member
 }
 
 type rule struct {
@@ -27,6 +27,7 @@ type rule struct {
 	minLength, maxLength int64
 
 	// An api.ArgumentRule cannot say these.
+	anyJSON bool // and not only the strings, integers and booleans on which an SDK's checks of names and amounts rely
 	enum    map[string]bool
 	members *Schema // of an object
 	items   *rule   // of a list
@@ -40,11 +41,14 @@ const maxDepth = 16
 func Parse(source string) *Schema { return parseObject(gjson.Parse(source), 0) }
 
 func parseObject(schema gjson.Result, depth int) *Schema {
-	flat := &Schema{properties: map[string]*rule{}}
+	flat := &Schema{properties: map[string]*rule{}, others: parseRule(gjson.Parse("{}"), 0)}
 	for keyword, value := range schema.ForEach {
 		switch keyword.Str {
 		case "title", "description", "properties", "required":
-		case "additionalProperties": // the fast path accepts none
+		case "additionalProperties":
+			if value.Type != gjson.True {
+				flat.others = nil
+			}
 		case "type":
 			if value.Str != "object" {
 				return nil
@@ -77,12 +81,13 @@ func parseRule(schema gjson.Result, depth int) *rule {
 		}
 		return nil
 	}
-	p := &rule{minimum: math.MinInt64, maximum: math.MaxInt64, maxLength: math.MaxInt64}
+	p := &rule{minimum: math.MinInt64, maximum: math.MaxInt64, maxLength: math.MaxInt64, anyJSON: true}
 	bounds := map[string]*int64{"minimum": &p.minimum, "maximum": &p.maximum, "minLength": &p.minLength, "maxLength": &p.maxLength}
 	for keyword, value := range schema.ForEach {
 		bound, err := strconv.ParseInt(value.Raw, 10, 64)
 		switch name := keyword.Str; {
 		case name == "title", name == "description", name == "default", name == "examples":
+		case name == "additionalProperties" && value.Type == gjson.True:
 		case name == "type" && value.Type == gjson.String:
 			p.kind = value.Str
 		case bounds[name] != nil && err == nil:
@@ -113,7 +118,10 @@ func (f *Schema) Accepts(arguments string) bool { return f.accepts(gjson.Parse(a
 func (f *Schema) accepts(object gjson.Result) bool {
 	required := 0
 	for name, value := range object.ForEach {
-		property := f.properties[name.Str]
+		property, declared := f.properties[name.Str]
+		if !declared {
+			property = f.others
+		}
 		if !property.accepts(value) {
 			return false
 		}
@@ -139,16 +147,45 @@ func (p *rule) accepts(value gjson.Result) bool {
 		return p.acceptsNumber(value)
 	case gjson.True, gjson.False:
 		return p.allows("boolean")
-	case gjson.Null: // a rule that says nothing leaves these to the full check, as the SDKs do
-		return p.kind == "null" || p.kind == "" && p.orNull != nil
+	case gjson.Null:
+		return p.anyJSON && p.allows("null")
 	}
 	switch {
 	case p.members != nil:
 		return value.IsObject() && p.members.accepts(value)
 	case p.items != nil:
 		return value.IsArray() && p.allows("array") && p.items.acceptsEach(value)
+	case value.IsArray():
+		return p.anyJSON && p.allows("array") && isTame(value.Raw)
 	}
-	return p.kind == "" && p.orNull != nil
+	return p.anyJSON && p.allows("object") && isTame(value.Raw)
+}
+
+// isTame reports whether valid JSON is well within the full check's limits on nesting and on the size of numbers.
+func isTame(text string) bool {
+	const maxDigits = 40
+	depth, digits := 0, 0
+	for i := 0; i < len(text); i++ {
+		switch c := text[i]; {
+		case '0' <= c && c <= '9' || c == '.':
+			digits++
+			continue
+		case digits > maxDigits, digits > 0 && (c == 'e' || c == 'E'), depth > maxDepth:
+			return false
+		case c == '{' || c == '[':
+			depth++
+		case c == '}' || c == ']':
+			depth--
+		case c == '"':
+			for i++; text[i] != '"'; i++ {
+				if text[i] == '\\' {
+					i++
+				}
+			}
+		}
+		digits = 0
+	}
+	return true
 }
 
 func (p *rule) allows(kind string) bool { return p.kind == "" || p.kind == kind }
@@ -164,7 +201,7 @@ func (p *rule) acceptsEach(list gjson.Result) bool {
 
 // acceptsNumber takes a fraction only if it is short, and so cannot be rounded across a bound.
 func (p *rule) acceptsNumber(value gjson.Result) bool {
-	if p.kind == "number" && len(value.Raw) <= 15 && strings.Contains(value.Raw, ".") && !strings.ContainsAny(value.Raw, "eE") {
+	if p.anyJSON && p.allows("number") && len(value.Raw) <= 15 && strings.Contains(value.Raw, ".") && !strings.ContainsAny(value.Raw, "eE") {
 		return float64(p.minimum) <= value.Num && value.Num <= float64(p.maximum)
 	}
 	n, err := strconv.ParseInt(value.Raw, 10, 64)
@@ -190,15 +227,12 @@ func (f *Schema) Rules() (rules []*api.ArgumentRule, ok bool) {
 	return rules, true
 }
 
-// inShortcuts keeps fractions and nulls from the calls that an SDK answers. The checks of names and amounts rely on that.
-var inShortcuts = map[string]string{"number": "integer", "null": "nothing"}
-
 // fromRules reverses Rules. A gateway may have made them narrower than the tool's schema.
 func fromRules(rules []*api.ArgumentRule) *Schema {
 	flat := &Schema{properties: map[string]*rule{}}
 	for _, r := range rules {
 		flat.properties[r.Name] = &rule{
-			kind: cmp.Or(inShortcuts[r.Type], r.Type), required: r.Required, minimum: r.Minimum, maximum: r.Maximum, minLength: r.MinLength, maxLength: r.MaxLength,
+			kind: r.Type, required: r.Required, minimum: r.Minimum, maximum: r.Maximum, minLength: r.MinLength, maxLength: r.MaxLength,
 		}
 		if r.Required {
 			flat.required++
