@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
+	"github.com/tidwall/gjson"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -33,6 +34,8 @@ var hidden = map[protoreflect.FullName]bool{
 	"sluice.v1.CallRequest.made":         true,
 	"sluice.v1.CommitRequest.made":       true,
 }
+
+var asSpelled = jsontext.PreserveRawStrings(true)
 
 type field struct {
 	protoreflect.FieldDescriptor
@@ -62,7 +65,7 @@ func appendMessage(b []byte, m protoreflect.Message) []byte {
 		if !f.IsList() && !m.Has(f.FieldDescriptor) && (f.Kind() == protoreflect.StringKind || f.HasPresence()) {
 			continue
 		}
-		b = append(appendJSON(b, f.name), ':')
+		b = append(append(append(b, '"'), f.name...), `":`...)
 		if v := m.Get(f.FieldDescriptor); f.IsList() {
 			b = appendList(b, f, v.List())
 		} else {
@@ -87,8 +90,11 @@ func appendValue(b []byte, f field, v protoreflect.Value) []byte {
 		return appendMessage(b, v.Message())
 	case f.Enum() != nil && f.Enum().Values().ByNumber(v.Enum()) != nil:
 		return appendJSON(b, f.Enum().Values().ByNumber(v.Enum()).Name())
-	case f.inline && json.Valid([]byte(v.String())):
-		return appendJSON(b, json.RawMessage(v.String()))
+	case f.inline:
+		lax := []jsontext.Options{asSpelled, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)}
+		if inlined, err := jsontext.AppendFormat(b, v.String(), lax...); err == nil {
+			return inlined
+		}
 	}
 	return appendJSON(b, v.Interface())
 }
@@ -112,12 +118,9 @@ func Unmarshal(body []byte, m proto.Message) error {
 	if !utf8.Valid(body) {
 		return api.Errorf(api.Error_INVALID, "the body is not UTF-8")
 	}
-	var given map[string]json.RawMessage
-	if err := json.Unmarshal(body, &given); err != nil {
-		return api.Errorf(api.Error_INVALID, "the body is not a JSON object: %v", err)
-	}
-	if _, err := jsontext.AppendFormat(nil, body); err != nil { // the map has kept only the last of a repeated name
-		return api.Errorf(api.Error_INVALID, "the body is ambiguous: %.200v", err)
+	given, err := membersOf(body)
+	if err != nil {
+		return err
 	}
 	var names []string
 	for _, f := range visibleFields(m.ProtoReflect()) {
@@ -134,9 +137,25 @@ func Unmarshal(body []byte, m proto.Message) error {
 	return nil
 }
 
+// membersOf returns the compact JSON of each of an object's members.
+func membersOf(body []byte) (map[string]json.RawMessage, error) {
+	members := map[string]json.RawMessage{}
+	compact, ambiguity := jsontext.AppendFormat(nil, body, asSpelled)
+	if ambiguity == nil && compact[0] == '{' {
+		for name, value := range gjson.ParseBytes(compact).ForEach {
+			members[name.Str] = json.RawMessage(value.Raw)
+		}
+	} else if err := json.Unmarshal(body, &members); err != nil {
+		return nil, api.Errorf(api.Error_INVALID, "the body is not a JSON object: %v", err)
+	} else if ambiguity != nil {
+		return nil, api.Errorf(api.Error_INVALID, "the body is ambiguous: %.200v", ambiguity)
+	}
+	return members, nil
+}
+
 func (f field) set(m proto.Message, raw json.RawMessage) bool {
 	if f.inline {
-		m.ProtoReflect().Set(f.FieldDescriptor, protoreflect.ValueOfString(string(appendJSON(nil, raw))))
+		m.ProtoReflect().Set(f.FieldDescriptor, protoreflect.ValueOfString(string(raw)))
 		return true
 	}
 	alone := m.ProtoReflect().New().Interface()
