@@ -18,7 +18,7 @@ const (
 	usualReplyBytes = 16 << 10
 	// piggybackWait is how long a command that nobody waits for is held, to share an entry
 	// of the log. Two commands in three are such, and an entry costs every replica a sync.
-	// A patient query is held as long, but only while commands leave more often than this.
+	// A patient call is held as long, but only while commands leave more often than this.
 	piggybackWait = 5 * time.Millisecond
 )
 
@@ -28,7 +28,7 @@ type call struct {
 	id      uint64
 	kind    link.Kind
 	payload []byte
-	patient bool              // as in wire.Query
+	patient bool              // as in wire.Query, or a command that only waits
 	reply   chan *wire.Reply  // nil if nobody waits; closed if the link is
 	heard   func(*wire.Reply) // gets the reply first, on the reader's goroutine
 
@@ -42,17 +42,17 @@ type channel struct {
 	writeLock writeLock
 	backlog   atomic.Int64 // len(unsent), len(piggybacked) and the sum of untaken
 
-	mu          sync.Mutex
-	ring        call // the unanswered calls, oldest first
-	byID        map[uint64]*call
-	unsent      []*call   // on this connection
-	piggybacked []*call   // follow unsent, with the next command that is waited for
-	untaken     []int     // the number of commands in each frame that the leader has not taken
-	abandoned   int       // since unsent was last weeded
-	heldSince   time.Time // of the first in piggybacked
-	timerArmed  bool      // flushOverdue is going to be called
-	lastCommand time.Time // when one that is waited for was last submitted
-	closed      bool
+	mu           sync.Mutex
+	ring         call // the unanswered calls, oldest first
+	byID         map[uint64]*call
+	unsent       []*call      // on this connection
+	piggybacked  []*call      // follow unsent, with the next command that is waited for
+	untaken      []int        // the number of commands in each frame that the leader has not taken
+	abandoned    int          // since unsent was last weeded
+	heldSince    time.Time    // of the first in piggybacked
+	timerArmed   bool         // flushOverdue is going to be called
+	lastCommands [2]time.Time // when the latest that are waited for were submitted, the newest first
+	closed       bool
 }
 
 func newChannel(role link.Role) *channel {
@@ -81,16 +81,24 @@ func (l *channel) submit(c *call) bool {
 // enqueue reports whether the call is held, to leave with another.
 func (l *channel) enqueue(c *call) (held bool) {
 	l.backlog.Add(1)
-	if c.reply == nil || c.patient && time.Since(l.lastCommand) < piggybackWait {
+	if c.reply == nil || c.patient && l.expectsCompany(c) {
 		l.hold(c)
 		return true
 	}
 	if c.kind != link.Query {
-		l.lastCommand = time.Now()
+		l.lastCommands = [2]time.Time{time.Now(), l.lastCommands[0]}
 		l.takePiggybacked()
 	}
 	l.unsent = append(l.unsent, c)
 	return false
+}
+
+// expectsCompany asks more of a command than of a query, since the last command is often the one that has led to it.
+func (l *channel) expectsCompany(c *call) bool {
+	if c.kind == link.Query {
+		return time.Since(l.lastCommands[0]) < piggybackWait
+	}
+	return time.Since(l.lastCommands[1]) < piggybackWait
 }
 
 func (l *channel) hold(c *call) {
