@@ -13,7 +13,11 @@ import (
 // cold read need not wait to be told so, a gateway follows the leader's list of writes, and for a record that is not
 // on it asks both at once. The leader's answer still decides, so a wrong guess costs a needless request and nothing else.
 
-const followWritesEvery = 100 * time.Millisecond
+const (
+	followWritesEvery = 100 * time.Millisecond
+	// A local gateway stops following after so many turns without a read, or hundreds would each be sent every write of the cluster.
+	turnsBeforeRest = 300
+)
 
 // recentWrites says which records the leader probably knows.
 type recentWrites struct {
@@ -22,11 +26,12 @@ type recentWrites struct {
 	// generations hold hashed names, the newest first. Together they span a little more than the record memory.
 	generations [3]nameFilter
 	turnedUs    int64
+	unread      int // turns since the last read
 }
 
 // FollowWrites keeps learning which records were written, until ctx ends or the leader client is closed.
 func (g *Gateway) FollowWrites(ctx context.Context, clock relay.Clock) {
-	for g.fetchWrites(ctx) == nil && clock.Sleep(ctx, followWritesEvery) == nil {
+	for (g.Local() && g.recentWrites.rests() || g.fetchWrites(ctx) == nil) && clock.Sleep(ctx, followWritesEvery) == nil {
 	}
 }
 
@@ -80,6 +85,17 @@ func asksService(reply *wire.Reply) bool {
 	return len(reply.Bases) == 1 && reply.Bases[0].State == wire.Base_ASK_SERVICE
 }
 
+// rests counts a turn, and reports whether it is to be left out. Reads then ask the leader first, until the next that is not.
+func (w *recentWrites) rests() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.unread++
+	if w.unread > turnsBeforeRest {
+		w.position = 0
+	}
+	return w.unread > turnsBeforeRest
+}
+
 func (w *recentWrites) followed() uint64 {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -111,6 +127,7 @@ func (w *recentWrites) cold(resource string) (position uint64) {
 	name := wire.HashName(resource)
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.unread = 0
 	for _, names := range w.generations {
 		if names.mayHave(name) {
 			return 0

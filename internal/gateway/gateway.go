@@ -130,6 +130,9 @@ func Join(life context.Context, config Config) (*Gateway, error) {
 // Local reports whether the gateway runs on a worker's machine, and so is given no deliveries.
 func (g *Gateway) Local() bool { return g.ID&wire.LocalGateway != 0 }
 
+// Begun counts the attempts that have been begun or resumed here.
+func (g *Gateway) Begun() uint64 { return g.begun.Load() }
+
 // Sick reports whether the gateway is so much slower than the others that they should have all its work.
 func (g *Gateway) Sick() bool {
 	verdict, now := g.verdict()

@@ -33,3 +33,18 @@ func TestColdReadsStayColdUnderMillionsOfWrites(t *testing.T) {
 		t.Errorf("of 10,000 records that were not written, %d are cold", cold)
 	}
 }
+
+func TestWritesAreFollowedOnlyWhileRecordsAreRead(t *testing.T) {
+	w := recentWrites{position: 7}
+	for range turnsBeforeRest {
+		if w.rests() {
+			t.Fatal("it rests too soon")
+		}
+	}
+	if !w.rests() || w.cold("a") != 0 {
+		t.Error("it does not rest, or goes by a list that it no longer follows")
+	}
+	if w.rests() {
+		t.Error("it rests after a read")
+	}
+}

@@ -123,7 +123,7 @@ func (s *server) runAdmitter(ctx context.Context) error {
 // process's cores and files, the connection to the leader, the log and the state machine. But it
 // never waits for a record or a service, so neither can be taken for an overload. A home that is slower counts in its place.
 func (s *server) probe(ctx context.Context) error {
-	for {
+	for last := (lastProbe{}); ctx.Err() == nil; {
 		due := time.Now().Add(admission.ProbeEvery)
 		time.Sleep(admission.ProbeEvery)
 		runtime.Gosched() // a timer jumps the scheduler's queue, where a worker's request stands at the back
@@ -131,12 +131,41 @@ func (s *server) probe(ctx context.Context) error {
 		if socket.Outgoing.Enter(ctx, time.Second) == nil {
 			socket.Outgoing.Leave()
 		}
-		s.probingSince.Store(new(time.Now()))
-		reply, err := s.gateway.Confirm(ctx, &wire.Query{Body: &wire.Query_Probe{Probe: &wire.Probe{Congested: s.admitter.congested()}}})
-		if err != nil {
-			return nil // the gateway is stopping
+		if !s.probeLog(ctx, due, &last) {
+			break
 		}
-		s.probingSince.Store(nil)
-		s.admitter.observe(max(time.Since(due), s.Homes.Delay()), int64(reply.Queued))
 	}
+	return nil
+}
+
+// probeLog is the rest of a probe that has had its turn in this process. It reports false if the gateway is stopping.
+func (s *server) probeLog(ctx context.Context, due time.Time, last *lastProbe) bool {
+	sent, begun := time.Now(), s.gateway.Begun()
+	if s.gateway.Local() && !s.admitter.congested() && last.standsFor(sent, begun) {
+		s.admitter.observe(max(sent.Sub(due)+last.took, s.Homes.Delay()), last.queued)
+		return true
+	}
+	s.probingSince.Store(&sent)
+	reply, err := s.gateway.Confirm(ctx, &wire.Query{Body: &wire.Query_Probe{Probe: &wire.Probe{Congested: s.admitter.congested()}}})
+	if err != nil {
+		return false
+	}
+	s.probingSince.Store(nil)
+	s.admitter.observe(max(time.Since(due), s.Homes.Delay()), int64(reply.Queued))
+	*last = lastProbe{sent, time.Since(sent), begun, int64(reply.Queued)}
+	return true
+}
+
+// lastProbe is the latest that went through the log.
+type lastProbe struct {
+	sent   time.Time
+	took   time.Duration
+	begun  uint64
+	queued int64
+}
+
+// standsFor reports whether a local gateway, of which there may be hundreds, need not ask the log again:
+// it has had nothing to admit since, and the log was quick.
+func (p lastProbe) standsFor(now time.Time, begun uint64) bool {
+	return begun == p.begun && p.took < admission.ProbeEvery && now.Sub(p.sent) < time.Second
 }
