@@ -19,6 +19,9 @@ type Uplink struct {
 	sent chan heldWrite
 }
 
+// leastSleep lets the writes of a busy process share a wake-up. None leaves early.
+const leastSleep = 200 * time.Microsecond
+
 type heldWrite struct {
 	conn net.Conn
 	segment
@@ -41,12 +44,13 @@ func (u *Uplink) Dial(ctx context.Context, addr string) (net.Conn, error) {
 }
 
 func (u *Uplink) deliver() {
-	bePunctual()
+	alarm := delay.NewAlarm()
+	defer alarm.Close()
 	for {
 		select {
 		case w := <-u.sent:
 			for left := time.Until(w.due); left > 0; left = time.Until(w.due) {
-				delay.Sleep(left)
+				alarm.Sleep(max(left, leastSleep))
 			}
 			if _, err := w.conn.Write(w.data); err != nil {
 				w.conn.Close() // which its reader notices
