@@ -42,6 +42,10 @@ func (l *probedLeader) Do(ctx context.Context, _ *wire.Command) (*wire.Reply, er
 	return &wire.Reply{}, ctx.Err()
 }
 
+type noHomes struct{ Homes }
+
+func (noHomes) Delay() time.Duration { return 0 }
+
 func TestOnlyAnIdleLocalGatewayWithAQuickLogProbesSeldom(t *testing.T) {
 	for _, c := range []struct {
 		id          uint64
@@ -51,6 +55,7 @@ func TestOnlyAnIdleLocalGatewayWithAQuickLogProbesSeldom(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			leader := &probedLeader{delay: c.delay}
 			s := &server{admitter: &admitter{started: time.Now()}, gateway: &gateway.Gateway{Config: gateway.Config{ID: c.id, LeaderClient: leader}}}
+			s.Homes = noHomes{}
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 			defer cancel()
 			var last lastProbe
