@@ -1,0 +1,33 @@
+package leaderclient
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"sluice/api"
+	"sluice/internal/replica/link"
+	"sluice/internal/transport/wire"
+)
+
+func TestAWatchWaitsForCompanyOnlyOnABusyLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &Link{ordered: newChannel(link.Ordered)}
+		submit := &wire.Command{Body: &wire.Command_Submit{Submit: &wire.Submit{}}}
+		watch := &wire.Command{Body: &wire.Command_Watch{Watch: &api.GetSubmissionRequest{WaitMs: 1000}}}
+		for i, step := range []struct {
+			command *wire.Command
+			leave   int
+		}{{submit, 1}, {watch, 1}, {submit, 1}, {watch, 0}, {submit, 2}, {watch, 0}, {nil, 1}, {watch, 1}} {
+			if step.command == nil {
+				time.Sleep(piggybackWait)
+				synctest.Wait()
+			} else {
+				l.Start(t.Context(), step.command, nil)
+			}
+			if commands, _, _ := l.ordered.next(nil, nil); len(commands) != step.leave {
+				t.Errorf("at step %d, %d commands leave", i, len(commands))
+			}
+		}
+	})
+}
