@@ -57,6 +57,9 @@ func benchCommand() *cobra.Command {
 	flags.StringVar((*string)(&options.FaultsOn), "faults-on", "both", "with --homes, whose replicas the file's faults hit: orderer, homes or both")
 	flags.IntVar(&options.LocalGateways, "local-gateways", 0, "put the workers on this many machines, each with a gateway of its own")
 	flags.IntVar(&options.Synthetic, "synthetic", 0, "add this many workflows a second from synthetic gateways, in whole thousands, and check them too")
+	flags.IntVar(&options.Sleepers.Count, "asleep", 0, "first submit this many workflows that sleep for a week, and afterwards restart each replica and empty one")
+	flags.Float64Var(&options.Sleepers.Rate, "asleep-rate", 10_000, "with --asleep, how many to submit a second")
+	flags.IntVar(&options.Sleepers.Stampede, "stampede", 0, "with --asleep, how many of those fall due at once, halfway through the load")
 	flags.StringVar(&options.Aged, "aged", "", "start the replicas on the disk that sluice age made in this `directory`, on the run's file system")
 	flags.StringVar(&options.UpgradeFrom, "upgrade-from", "", "start the cluster on this older `binary`, and upgrade it node by node under the load")
 	// Front ends keep the gateways on HTTP/1.1, at half the CPU a request, at rates for which one stub has too few sockets. They are

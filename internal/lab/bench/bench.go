@@ -24,6 +24,7 @@ import (
 	"sluice/internal/lab/outsider"
 	"sluice/internal/lab/postgres"
 	"sluice/internal/lab/rig"
+	"sluice/internal/lab/sleepers"
 	"sluice/internal/lab/stub"
 	"sluice/internal/lab/workload"
 )
@@ -51,6 +52,7 @@ type Options struct {
 	LocalGateways int
 	// Synthetic is how many more workflows a second package rig adds.
 	Synthetic int
+	Sleepers  sleepers.Plan
 	// Progress is told how the run goes, and Results what it came to.
 	Progress, Results io.Writer
 }
@@ -93,6 +95,7 @@ type run struct {
 	start     time.Time                // of the load
 	config    []byte
 	rig       *rig.Rig // nil without Synthetic
+	herd      *herd    // nil without Sleepers
 }
 
 // inDirectory calls do with a run whose directory holds its workload.
@@ -104,7 +107,7 @@ func inDirectory(ctx context.Context, options Options, do func(*run) error) erro
 	if err := checkClaims(options.Claims); err != nil {
 		return err
 	}
-	if err := options.SDK.Check(); err != nil {
+	if err := cmp.Or(options.SDK.Check(), options.Sleepers.Check()); err != nil {
 		return err
 	}
 	if w.Durable && options.SDK.Interpreted() && slices.ContainsFunc(w.Shapes, func(s *workload.Shape) bool { return s.Declared }) {
@@ -186,7 +189,7 @@ func (r *run) record(ctx context.Context) (manifest history.Manifest, err error)
 
 	if err = r.startServers(ctx); err == nil {
 		defer r.admin.Close()
-		manifest, err = r.play(ctx)
+		manifest, err = r.playBesideSleepers(ctx)
 	}
 	if err = cmp.Or(context.Cause(ctx), err); err != nil { // A death explains the errors that follow it.
 		return manifest, err
@@ -336,7 +339,7 @@ func (r *run) judge() (*figures.Report, error) {
 	if r.rig != nil {
 		err = errors.Join(err, r.rig.Judge(r.Results))
 	}
-	return report, errors.Join(report.Err(), err)
+	return report, errors.Join(report.Err(), err, r.judgeSleepers(report))
 }
 
 func (r *run) announce(text string) {

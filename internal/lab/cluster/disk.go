@@ -82,3 +82,14 @@ func copyFile(dst, src string) error {
 	_, err = io.Copy(out, in)
 	return errors.Join(err, out.Close())
 }
+
+// CheckpointBytes adds up the files of a replica's checkpoint. It leaves out those that a compaction removes meanwhile.
+func (c *Cluster) CheckpointBytes(replica *Process) (total int64) {
+	_ = filepath.Walk(filepath.Join(c.diskOf(replica.Name), "data", "checkpoint"), func(_ string, info fs.FileInfo, err error) error {
+		if err == nil {
+			total += info.Size()
+		}
+		return nil
+	})
+	return total
+}

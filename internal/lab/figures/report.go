@@ -72,6 +72,16 @@ type Report struct {
 	Verdict  *check.Verdict    `json:"-"`
 
 	manifest history.Manifest
+	arrivals []arrival
+}
+
+// AddedWaitAround returns the added wait of the workflows that arrived before a moment, and of the others.
+func (r *Report) AddedWaitAround(moment history.Time) (before, after Waits) {
+	waits := map[bool][]Millis{}
+	for _, a := range r.arrivals {
+		waits[a.at < moment] = append(waits[a.at < moment], a.wait)
+	}
+	return summarize(waits[true]), summarize(waits[false])
 }
 
 // Group is the figures of all workflows, or of one shape's or phase's.

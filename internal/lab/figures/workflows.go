@@ -23,7 +23,6 @@ type tally struct {
 
 	releaseLags, endToEnds []Millis
 	calmWaits              []Millis
-	arrivals               []arrival
 	opened, closed         []history.Time
 	commits                []history.Time // every acknowledgement of one to a worker
 	lastOutcome            history.Time
