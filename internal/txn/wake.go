@@ -10,3 +10,6 @@ func (m *Machine) NextErrand() func(table.Store) *wire.Command { return m.submis
 
 // ProbedPrefix implements core.Shelver.
 func (m *Machine) ProbedPrefix() []byte { return m.submissions.ProbedPrefix() }
+
+// WantsCheckpoint implements core.Shelver.
+func (m *Machine) WantsCheckpoint() bool { return m.submissions.WantsCheckpoint() }

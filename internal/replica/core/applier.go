@@ -95,6 +95,7 @@ func (a *Applier) Apply(task *Task, reply func(gateway uint64, r *wire.Reply)) P
 			a.applyEntry(e.Data, reply)
 		}
 	}
+	a.hastenCheckpoint()
 	return a.at
 }
 

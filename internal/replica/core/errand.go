@@ -12,6 +12,14 @@ type Shelver interface {
 	NextErrand() Errand
 	// ProbedPrefix is as in Checkpoint.
 	ProbedPrefix() []byte
+	// WantsCheckpoint brings the next one forward.
+	WantsCheckpoint() bool
+}
+
+func (a *Applier) hastenCheckpoint() {
+	if m, ok := a.machine.(Shelver); ok && m.WantsCheckpoint() && a.wanted == 0 {
+		a.CheckpointAfter(a.at.Index)
+	}
 }
 
 // NextErrand is that of the machine, if it is a Shelver.

@@ -61,7 +61,7 @@ func (s *Table) wakeUnfit(taker *wire.TakerRow) {
 		if taker.Slots == 0 || q.schemas[offer.Schema] > 0 {
 			continue
 		}
-		q.cursors[fitting].rewind(place{})
+		q.searchAnew(fitting)
 		for _, row := range slices.SortedFunc(maps.Keys(q.unfit), byBirth) {
 			if mayFit(row, offer.Schema) {
 				s.transition(row, schemaOffered, func() {})

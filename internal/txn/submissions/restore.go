@@ -29,8 +29,8 @@ func (s *Table) ParkDue(takenMs, skippedMs int64) {
 			WallMs: max(last.GetWallMs(), s.log.WallMs), LostMs: max(0, s.log.WallMs-s.log.LastWallMs),
 		}
 		for _, q := range s.queues {
-			q.cursors[belowWatermark].rewind(place{})
-			q.cursors[fitting].rewind(place{})
+			q.searchAnew(belowWatermark)
+			q.searchAnew(fitting)
 		}
 	}
 	s.log.DueOffsetMs -= skippedMs

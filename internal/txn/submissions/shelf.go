@@ -18,6 +18,10 @@ const (
 	// keyBytes is what a submission's keys count towards that, beside its id.
 	keyBytes = 48
 
+	// maxUnsaved is how many submissions may be shelved before a checkpoint is due. Each keeps about 1 kB in memory
+	// for up to three checkpoints, so by the clock alone a bulk import would take gigabytes.
+	maxUnsaved = 50_000
+
 	placesPrefix = '&'
 	// The store takes a while to fill its filter of more ids than manyShelved. Meanwhile a workflow that was
 	// never submitted would read the disk in each of its commands, so that many such ids are remembered.
@@ -33,10 +37,14 @@ var restingStates = []state{asleep, parked, unfit}
 // rewrite them, and the only key that is written at random is the small one that leads from an id to its row.
 type shelf struct {
 	// sorted has the rows, by state and birth. It also has the lines, which the waker reads:
-	// each name's sleepers by due time, and its unfit submissions.
+	// for each name and priority, its sleepers by due time, and its unfit submissions.
 	sorted  *table.Sorted
 	places  *table.Table[string, wire.ShelfPlaceRow, *wire.ShelfPlaceRow] // by id
 	tallies *table.Table[string, wire.ShelfRow, *wire.ShelfRow]           // by name
+
+	set        *table.Set
+	generation uint64 // of the set, in which
+	unsaved    int    // so many have been shelved
 
 	limit  int // maxShelfBytes, but for tests
 	total  wire.ShelfRow
@@ -52,7 +60,7 @@ func rowsIn(t *wire.ShelfRow) int { return int(t.Asleep + t.Parked + t.Unfit) }
 // loadShelf opens the tables whose prefixes are '$', '&' and '*'.
 func (s *Table) loadShelf(set *table.Set) {
 	s.shelf = shelf{
-		sorted: table.LoadSorted(set, '$'), places: table.Spilling[string, wire.ShelfPlaceRow](set, placesPrefix, 0),
+		set: set, sorted: table.LoadSorted(set, '$'), places: table.Spilling[string, wire.ShelfPlaceRow](set, placesPrefix, 0),
 		tallies: table.Resident[string, wire.ShelfRow](set, '*'), limit: maxShelfBytes, shares: wire.Shares{}, oldest: map[state]uint64{},
 	}
 	for t := range s.shelf.tallies.All() {
@@ -76,9 +84,18 @@ func (s *Table) shelve(row *Row) {
 		s.shelf.sorted.Put(lineKey(row), encodeRow(&Row{ShelvedAt: row.ShelvedAt, AtMs: row.AtMs, HandedBackBy: row.HandedBackBy}))
 	}
 	if in == asleep {
-		s.queue(row.Name).cursors[comingDue].rewind(placeOf(row))
+		s.queue(row.Name).cursors[comingDue][rankOf(row)].rewind(placeOf(row))
 	}
 	s.tally(row.Name, in, +1, shelfBytes(row))
+	if now := s.shelf.set.Generation(); now != s.shelf.generation {
+		s.shelf.generation, s.shelf.unsaved = now, 0
+	}
+	s.shelf.unsaved++
+}
+
+// WantsCheckpoint reports whether many submissions have been shelved since the last one started.
+func (s *Table) WantsCheckpoint() bool {
+	return s.shelf.unsaved >= maxUnsaved && s.shelf.generation == s.shelf.set.Generation()
 }
 
 // unshelve takes a row as shelve left it.
@@ -167,11 +184,13 @@ func rowKey(in state, born uint64) string {
 	return string(binary.BigEndian.AppendUint64([]byte(rowsPrefix(in)), born))
 }
 
-func linePrefix(in state, name string) string {
-	return string(binary.AppendUvarint(binary.BigEndian.AppendUint16([]byte{'l'}, uint16(in)), uint64(len(name)))) + name
+func linePrefix(in state, rank int, name string) string {
+	return string(binary.AppendUvarint(binary.BigEndian.AppendUint16([]byte{'l', byte(rank)}, uint16(in)), uint64(len(name)))) + name
 }
 
-func lineKey(row *Row) string { return linePrefix(stateOf(row), row.Name) + placeOf(row).key() }
+func lineKey(row *Row) string {
+	return linePrefix(stateOf(row), rankOf(row), row.Name) + placeOf(row).key()
+}
 
 // place is where a submission stands in its line. The zero place is before all.
 type place struct {

@@ -136,12 +136,13 @@ func TestNoStepVisitsEverySleeper(t *testing.T) {
 	}
 }
 
-func TestAStampedeStaysOnDiskAndSparesOtherNames(t *testing.T) {
+func TestAStampedeStaysOnDiskAndSparesOtherNamesAndPriorities(t *testing.T) {
 	r := newRoom(t, wire.Level)
 	for name := range 4 {
 		r.submitMany(1100, fmt.Sprint("bulk", name, "/"), 1000)
 	}
 	r.submitMany(1, "urgent", 1100)
+	r.Add(&wire.Submit{Request: &api.SubmitRequest{Workflow: "high", Name: "bulk0/", DelayMs: 3000, Priority: api.Priority_HIGH}})
 	r.restart()
 	if r.runWakerFor(950); r.rows.Len() != 0 {
 		t.Fatalf("%d have woken early", r.rows.Len())
@@ -155,6 +156,24 @@ func TestAStampedeStaysOnDiskAndSparesOtherNames(t *testing.T) {
 	r.End("bulk0/0", nil)
 	if r.runWakerFor(100); r.Get("bulk0/1000").State != waiting || r.Get("bulk0/1001").State != asleep {
 		t.Error("the room of one that has ended does not go to just the next")
+	}
+	if r.runWakerFor(500); r.Get("high").State != waiting {
+		t.Error("one with a high priority waits behind the stampede")
+	}
+}
+
+func TestABulkImportBringsACheckpointForward(t *testing.T) {
+	r := newRoom(t, wire.Level)
+	r.submitMany(maxUnsaved-1, "job", 1000)
+	if r.pass(0); r.WantsCheckpoint() {
+		t.Error("it is wanted too soon")
+	}
+	r.submit("last", "job", 1000)
+	if r.pass(0); !r.WantsCheckpoint() {
+		t.Error("it is not wanted")
+	}
+	if r.set.StartCheckpoint(r.disk.Put); r.WantsCheckpoint() {
+		t.Error("it is wanted again")
 	}
 }
 

@@ -228,7 +228,7 @@ func (s *Table) index(row *Row) {
 	}
 	s.queue(row.Name).count(row, +1)
 	s.listed.ReplaceOrInsert(listingOf(row))
-	s.queue(row.Name).countWoken(row, +1)
+	s.countWoken(row, +1)
 	s.shares.Count(wire.OwnerOf(row.Name), +1)
 	s.log.CountKept(row.Name, len(row.StepKeys)+row.Obstacle.SizeVT())
 	switch stateOf(row) {
@@ -253,7 +253,7 @@ func (s *Table) unindex(row *Row) {
 	}
 	s.queue(row.Name).count(row, -1)
 	s.listed.Delete(listingOf(row))
-	s.queue(row.Name).countWoken(row, -1)
+	s.countWoken(row, -1)
 	s.shares.Count(wire.OwnerOf(row.Name), -1)
 	s.log.CountKept(row.Name, -len(row.StepKeys)-row.Obstacle.SizeVT())
 	switch stateOf(row) {

@@ -19,9 +19,9 @@ import (
 const (
 	// wakeEveryUs is the pace: 5,000 a second. What was not used for wakeBurstUs is lost.
 	wakeEveryUs, wakeBurstUs = 200, 60_000
-	// maxWoken is how many of a name's submissions may be woken and wait for a worker. The rest of a stampede stays on disk.
+	// maxWoken is how many submissions of one name and priority may be woken and wait for a worker. The rest of a stampede stays on disk.
 	maxWoken = 1000
-	// maxWokenWithKeys is the same for those that have keys. They take turns only in memory, and one key's may wait long for its concurrency.
+	// Those that have keys take turns only in memory, and one key's may wait long for its concurrency. So all names share more room for those.
 	maxWokenWithKeys = maxSubmissions / keysShare / 2
 	// An errand reads on past what it may wake, by so many rows and so long, so that followers have those before their Wake.
 	readAheadRows, readAheadMs = 300, 200
@@ -42,15 +42,22 @@ const (
 // shelved is what a name's queue knows of the shelf.
 type shelved struct {
 	sleepers, unfitShelved int64
-	woken, wokenWithKeys   int
-	cursors                [purposes]cursor
+	woken, wokenWithKeys   [ranks]int
+	cursors                [purposes][ranks]cursor
 }
 
-func (sh *shelved) countWoken(row *Row, change int) {
+func (sh *shelved) searchAnew(p purpose) {
+	for rank := range ranks {
+		sh.cursors[p][rank].rewind(place{})
+	}
+}
+
+func (s *Table) countWoken(row *Row, change int) {
 	if row.Woken && row.Key != "" {
-		sh.wokenWithKeys += change
+		s.queue(row.Name).wokenWithKeys[rankOf(row)] += change
+		s.waker.wokenWithKeys += change
 	} else if row.Woken {
-		sh.woken += change
+		s.queue(row.Name).woken[rankOf(row)] += change
 	}
 }
 
@@ -75,9 +82,10 @@ func (c *cursor) rewind(to place) {
 }
 
 type waker struct {
-	spentToUs int64     // the time whose allowance has been used
-	turn      int       // the queue at which the next errand starts
-	searches  []*search // of the last errand
+	wokenWithKeys int       // of all names
+	spentToUs     int64     // the time whose allowance has been used
+	turn          int       // the queue at which the next errand starts
+	searches      []*search // of the last errand
 }
 
 func (w *waker) allowance(nowUs int64) int {
@@ -115,7 +123,13 @@ func (s *Table) NextErrand() func(table.Store) *wire.Command {
 		return nil
 	}
 	for i := 0; i < len(s.queues) && len(w.searches) < maxSearches; i++ {
-		s.planSearches((w.turn + i) % len(s.queues))
+		queue := (w.turn + i) % len(s.queues)
+		if q := s.queues[queue]; q.sleepers+q.unfitShelved == 0 {
+			continue
+		}
+		for rank := range ranks {
+			s.planSearches(queue, rank)
+		}
 	}
 	if w.searches == nil {
 		return nil
@@ -127,31 +141,28 @@ func (s *Table) NextErrand() func(table.Store) *wire.Command {
 	}
 }
 
-func (s *Table) planSearches(queue int) {
+func (s *Table) planSearches(queue, rank int) {
 	q, restored, nowMs := s.queues[queue], s.log.Restored, s.nowMs()
-	if q.sleepers+q.unfitShelved == 0 {
-		return
-	}
 	plan := func(p purpose, r search) {
-		c := &q.cursors[p]
-		r.cursor, r.queue, r.prefix, r.from, r.readTo = c, queue, linePrefix(r.in, q.name), c.from, c.readTo
+		c := &q.cursors[p][rank]
+		r.cursor, r.queue, r.prefix, r.from, r.readTo = c, queue, linePrefix(r.in, rank, q.name), c.from, c.readTo
 		c.rewound = endOfLine
 		s.waker.searches = append(s.waker.searches, &r)
 	}
-	if q.sleepers > 0 && restored != nil && q.cursors[belowWatermark].from.dueMs <= restored.DueMs {
+	if q.sleepers > 0 && restored != nil && q.cursors[belowWatermark][rank].from.dueMs <= restored.DueMs {
 		wants := func(row *Row) bool { return mayHaveRun(restored, row) }
 		plan(belowWatermark, search{in: asleep, wants: wants, dueMs: restored.DueMs, lastMs: restored.DueMs, room: math.MaxInt})
 	}
-	room := min(maxWoken-q.woken, maxWokenWithKeys-q.wokenWithKeys)
+	room := min(maxWoken-q.woken[rank], max(maxWoken-q.wokenWithKeys[rank], maxWokenWithKeys-s.waker.wokenWithKeys))
 	if room <= 0 || !s.hasMemoryFor(q.name) {
 		return
 	}
-	if q.unfitShelved > 0 && q.cursors[fitting].from != endOfLine {
+	if q.unfitShelved > 0 && q.cursors[fitting][rank].from != endOfLine {
 		schemas := slices.Collect(maps.Keys(q.schemas))
 		wants := func(row *Row) bool { return mayHaveRun(restored, row) || fitsAny(row, schemas) }
 		plan(fitting, search{in: unfit, wants: wants, dueMs: math.MaxInt64, lastMs: math.MaxInt64, room: room})
 	}
-	if q.sleepers > 0 && q.cursors[comingDue].from.dueMs <= nowMs+readAheadMs {
+	if q.sleepers > 0 && q.cursors[comingDue][rank].from.dueMs <= nowMs+readAheadMs {
 		plan(comingDue, search{in: asleep, wants: func(*Row) bool { return true }, dueMs: nowMs, lastMs: nowMs + readAheadMs, room: room})
 	}
 }
