@@ -85,3 +85,10 @@ func TestSyntheticWorkflowsKeepTheirPromisesBesideRealOnes(t *testing.T) {
 		t.Fatalf("%v: %v\n%s", bench, err, output)
 	}
 }
+
+func TestSleepersOutlastKillsAndAnEmptyDisk(t *testing.T) {
+	bench := exec.CommandContext(t.Context(), testbuild.Sluice(t), "bench", "testdata/leader-kill.toml", "--seed", "1", "--asleep", "3000", "--stampede", "1000")
+	if output, err := bench.CombinedOutput(); err != nil || !regexp.MustCompile(`(?s)from an empty disk.*1000 fell due`).Match(output) {
+		t.Fatalf("%v: %v\n%s", bench, err, output)
+	}
+}

@@ -44,11 +44,11 @@ func (r *run) playBesideSleepers(ctx context.Context) (manifest history.Manifest
 	if manifest, err = r.play(ctx); err != nil {
 		return manifest, err
 	}
-	r.announce("waiting for the end of the stampede, and then restarting the replicas")
-	if err = h.AwaitStampede(ctx); err != nil {
+	r.announce("restarting the replicas, under what is left of the stampede")
+	if err = h.Restart(ctx, &h.findings); err != nil {
 		return manifest, err
 	}
-	err = h.Restart(ctx, &h.findings)
+	err = h.AwaitStampede(ctx)
 	stop()
 	fmt.Fprintf(&h.findings, "the replicas' peak RSS, from the first sleeper on: %v MB\n", <-peakMB)
 	return manifest, err

@@ -43,7 +43,7 @@ func (h *Herd) Restart(ctx context.Context, out io.Writer) error {
 	for elections := 0; elections < 100; elections++ {
 		switch leader := h.Cluster.Leader(ctx); {
 		case leader == emptied:
-			return h.checkSample(ctx)
+			return nil
 		case leader != nil:
 			leader.Kill()
 			_, err = h.timeStart(ctx, leader)

@@ -171,14 +171,14 @@ func (h *Herd) Close() {
 	}
 }
 
-// AwaitStampede returns once only those that wait for a week are left.
+// AwaitStampede waits until only those that sleep for a week are left, and then checks a sample of all.
 func (h *Herd) AwaitStampede(ctx context.Context) error {
 	least, progressed := uint64(h.Count), time.Now()
 	for time.Since(progressed) < stalledAfter {
 		switch status, err := h.Admin.Status(ctx); {
 		case err != nil:
 		case status.Submissions <= uint64(h.Count-h.Stampede):
-			return nil
+			return h.checkSample(ctx)
 		case status.Submissions < least:
 			least, progressed = status.Submissions, time.Now()
 		}
