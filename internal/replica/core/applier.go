@@ -136,7 +136,7 @@ func (a *Applier) isWanted() bool { return a.wanted != 0 && a.wanted <= a.at.Ind
 // Overdue reports whether the next checkpoint is due while this one is still being
 // encoded. Changed rows stay in memory meanwhile, so Step must then get its share of the time.
 func (a *Applier) Overdue() bool {
-	return a.encoding != nil && (a.bytes >= a.limits.CheckpointBytes || a.elapsed >= a.limits.CheckpointTime)
+	return a.encoding != nil && (a.bytes >= a.limits.CheckpointBytes || a.elapsed >= a.limits.CheckpointTime || a.isWanted())
 }
 
 // Step does a little of a checkpoint, and returns it when it is ready to be saved.
