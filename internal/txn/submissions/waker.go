@@ -11,7 +11,7 @@ import (
 
 // The waker finds the shelved submissions whose wait is over, without the state machine waiting for the disk (W16).
 // Between entries the machine plans an **errand**, which another goroutine runs. That reads a little of some lines,
-// and the rows and inputs which they lead to, so that those are in the store's cache. Every replica does so.
+// and the rows and inputs which they lead to, and hands those to the machine. Every replica does so.
 // The leader also logs what it has found, as a Wake. So a slow disk makes sleepers late, and holds nobody else up.
 //
 // Nothing here is replicated. A wrong errand can only make a submission late.
@@ -82,10 +82,11 @@ func (c *cursor) rewind(to place) {
 }
 
 type waker struct {
-	wokenWithKeys int       // of all names
-	spentToUs     int64     // the time whose allowance has been used
-	turn          int       // the queue at which the next errand starts
-	searches      []*search // of the last errand
+	wokenWithKeys int              // of all names
+	spentToUs     int64            // the time whose allowance has been used
+	turn          int              // the queue at which the next errand starts
+	searches      []*search        // of the last errand, and
+	read          *table.ReadAhead // the rows that it has read
 }
 
 func (w *waker) allowance(nowUs int64) int {
@@ -118,7 +119,10 @@ func (s *Table) NextErrand() func(table.Store) *wire.Command {
 			c.from, c.readTo, w.turn = earlier(done.from, c.rewound), earlier(done.readTo, c.rewound), done.queue+1
 		}
 	}
-	w.searches = nil
+	if w.read != nil {
+		s.shelf.set.Keep(w.read)
+	}
+	w.searches, w.read = nil, nil
 	if s.shelf.total.Asleep+s.shelf.total.Unfit == 0 {
 		return nil
 	}
@@ -135,8 +139,11 @@ func (s *Table) NextErrand() func(table.Store) *wire.Command {
 		return nil
 	}
 	searches, allowance, snapshot, readBlob := w.searches, w.allowance(s.log.ClockUs), s.shelf.sorted.Snapshot(), s.blobs.Reader()
+	read := s.shelf.set.ReadAhead()
+	w.read = read
 	return func(store table.Store) *wire.Command {
-		e := errand{sorted: snapshot(store), readInput: func(row *Row) { readBlob(store, blobKey(row, nil)) }, allowance: allowance}
+		read.Store = store
+		e := errand{sorted: snapshot(read), readInput: func(row *Row) { readBlob(read, blobKey(row, nil)) }, allowance: allowance}
 		return e.run(searches)
 	}
 }

@@ -40,7 +40,7 @@ type Row[T any] interface {
 
 // Set is the tables that are checkpointed together.
 type Set struct {
-	store      Store
+	store      aheadStore
 	put        func(key, value []byte)
 	generation uint64 // how many checkpoints have started
 	changed    []saver
@@ -63,7 +63,7 @@ type saver interface {
 
 // NewSet returns an empty set of tables over store.
 func NewSet(store Store) *Set {
-	return &Set{store: store, generation: 1, keep: math.MaxInt, value: []byte{}}
+	return &Set{store: aheadStore{Store: store, rows: map[string][]byte{}}, generation: 1, keep: math.MaxInt, value: []byte{}}
 }
 
 // KeepAtMost has every spilling table spill beyond this many rows, so that a test can
@@ -127,6 +127,7 @@ func (s *Set) EndEntry() {
 
 // CheckpointSaved says that the store now shows the image.
 func (s *Set) CheckpointSaved() {
+	s.store.checkpointSaved()
 	s.saved, s.spare, s.saving, s.put = s.spare, nil, nil, nil
 	for _, sorted := range s.sorted {
 		sorted.saving = nil
