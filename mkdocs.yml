@@ -42,6 +42,7 @@ nav:
       - Make tools of your functions: functions.md
       - Use an agent framework: frameworks.md
       - Outlive a worker: durable.md
+      - Last for days: stages.md
       - Schedules and fair turns: scheduling.md
       - Test your workflows: testing.md
       - Connect a service: services.md

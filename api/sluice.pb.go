@@ -27,6 +27,60 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// After is what a stage waits for.
+type After int32
+
+const (
+	After_NOTHING After = 0
+	After_SIGNAL  After = 1
+	// These are only for CommitRequest.submissions. The stage's id must be new, and so must its children's.
+	After_EFFECTS  After = 2 // the end of each of the run's held calls. A run has at most one such stage
+	After_CHILDREN After = 3 // the end of each of SubmitRequest.children
+)
+
+// Enum value maps for After.
+var (
+	After_name = map[int32]string{
+		0: "NOTHING",
+		1: "SIGNAL",
+		2: "EFFECTS",
+		3: "CHILDREN",
+	}
+	After_value = map[string]int32{
+		"NOTHING":  0,
+		"SIGNAL":   1,
+		"EFFECTS":  2,
+		"CHILDREN": 3,
+	}
+)
+
+func (x After) Enum() *After {
+	p := new(After)
+	*p = x
+	return p
+}
+
+func (x After) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (After) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_sluice_proto_enumTypes[0].Descriptor()
+}
+
+func (After) Type() protoreflect.EnumType {
+	return &file_api_sluice_proto_enumTypes[0]
+}
+
+func (x After) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use After.Descriptor instead.
+func (After) EnumDescriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{0}
+}
+
 // While submissions of all three wait for workers, they are started in the ratio 16:4:1.
 type Priority int32
 
@@ -64,11 +118,11 @@ func (x Priority) String() string {
 }
 
 func (Priority) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[0].Descriptor()
+	return file_api_sluice_proto_enumTypes[1].Descriptor()
 }
 
 func (Priority) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[0]
+	return &file_api_sluice_proto_enumTypes[1]
 }
 
 func (x Priority) Number() protoreflect.EnumNumber {
@@ -77,7 +131,7 @@ func (x Priority) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Priority.Descriptor instead.
 func (Priority) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{1}
 }
 
 type Return_Kind int32
@@ -116,11 +170,11 @@ func (x Return_Kind) String() string {
 }
 
 func (Return_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[1].Descriptor()
+	return file_api_sluice_proto_enumTypes[2].Descriptor()
 }
 
 func (Return_Kind) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[1]
+	return &file_api_sluice_proto_enumTypes[2]
 }
 
 func (x Return_Kind) Number() protoreflect.EnumNumber {
@@ -177,11 +231,11 @@ func (x Answer_Kind) String() string {
 }
 
 func (Answer_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[2].Descriptor()
+	return file_api_sluice_proto_enumTypes[3].Descriptor()
 }
 
 func (Answer_Kind) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[2]
+	return &file_api_sluice_proto_enumTypes[3]
 }
 
 func (x Answer_Kind) Number() protoreflect.EnumNumber {
@@ -227,11 +281,11 @@ func (x Answer_ToolKind) String() string {
 }
 
 func (Answer_ToolKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[3].Descriptor()
+	return file_api_sluice_proto_enumTypes[4].Descriptor()
 }
 
 func (Answer_ToolKind) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[3]
+	return &file_api_sluice_proto_enumTypes[4]
 }
 
 func (x Answer_ToolKind) Number() protoreflect.EnumNumber {
@@ -281,11 +335,11 @@ func (x Outcome_State) String() string {
 }
 
 func (Outcome_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[4].Descriptor()
+	return file_api_sluice_proto_enumTypes[5].Descriptor()
 }
 
 func (Outcome_State) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[4]
+	return &file_api_sluice_proto_enumTypes[5]
 }
 
 func (x Outcome_State) Number() protoreflect.EnumNumber {
@@ -295,6 +349,107 @@ func (x Outcome_State) Number() protoreflect.EnumNumber {
 // Deprecated: Use Outcome_State.Descriptor instead.
 func (Outcome_State) EnumDescriptor() ([]byte, []int) {
 	return file_api_sluice_proto_rawDescGZIP(), []int{31, 0}
+}
+
+type SignalResponse_Result int32
+
+const (
+	SignalResponse_RESULT_UNSPECIFIED SignalResponse_Result = 0
+	SignalResponse_ACCEPTED           SignalResponse_Result = 1 // if the stage runs, it sees this value
+	SignalResponse_LATE               SignalResponse_Result = 2 // it never will: it has another value, has timed out, has ended, or does not wait for a signal
+)
+
+// Enum value maps for SignalResponse_Result.
+var (
+	SignalResponse_Result_name = map[int32]string{
+		0: "RESULT_UNSPECIFIED",
+		1: "ACCEPTED",
+		2: "LATE",
+	}
+	SignalResponse_Result_value = map[string]int32{
+		"RESULT_UNSPECIFIED": 0,
+		"ACCEPTED":           1,
+		"LATE":               2,
+	}
+)
+
+func (x SignalResponse_Result) Enum() *SignalResponse_Result {
+	p := new(SignalResponse_Result)
+	*p = x
+	return p
+}
+
+func (x SignalResponse_Result) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SignalResponse_Result) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_sluice_proto_enumTypes[6].Descriptor()
+}
+
+func (SignalResponse_Result) Type() protoreflect.EnumType {
+	return &file_api_sluice_proto_enumTypes[6]
+}
+
+func (x SignalResponse_Result) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SignalResponse_Result.Descriptor instead.
+func (SignalResponse_Result) EnumDescriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{34, 0}
+}
+
+type Ending_State int32
+
+const (
+	Ending_PENDING Ending_State = 0 // it had not ended, and may still take effect
+	Ending_DONE    Ending_State = 1
+	Ending_FAILED  Ending_State = 2 // it never takes effect: a call was refused or given up, or a workflow has failed
+	Ending_DROPPED Ending_State = 3 // a call is never sent, since one that it had to follow has FAILED
+)
+
+// Enum value maps for Ending_State.
+var (
+	Ending_State_name = map[int32]string{
+		0: "PENDING",
+		1: "DONE",
+		2: "FAILED",
+		3: "DROPPED",
+	}
+	Ending_State_value = map[string]int32{
+		"PENDING": 0,
+		"DONE":    1,
+		"FAILED":  2,
+		"DROPPED": 3,
+	}
+)
+
+func (x Ending_State) Enum() *Ending_State {
+	p := new(Ending_State)
+	*p = x
+	return p
+}
+
+func (x Ending_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Ending_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_sluice_proto_enumTypes[7].Descriptor()
+}
+
+func (Ending_State) Type() protoreflect.EnumType {
+	return &file_api_sluice_proto_enumTypes[7]
+}
+
+func (x Ending_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Ending_State.Descriptor instead.
+func (Ending_State) EnumDescriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{36, 0}
 }
 
 type Submission_State int32
@@ -350,11 +505,11 @@ func (x Submission_State) String() string {
 }
 
 func (Submission_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[5].Descriptor()
+	return file_api_sluice_proto_enumTypes[8].Descriptor()
 }
 
 func (Submission_State) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[5]
+	return &file_api_sluice_proto_enumTypes[8]
 }
 
 func (x Submission_State) Number() protoreflect.EnumNumber {
@@ -363,7 +518,7 @@ func (x Submission_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Submission_State.Descriptor instead.
 func (Submission_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{34, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{38, 0}
 }
 
 type SteerRequest_Action int32
@@ -402,11 +557,11 @@ func (x SteerRequest_Action) String() string {
 }
 
 func (SteerRequest_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[6].Descriptor()
+	return file_api_sluice_proto_enumTypes[9].Descriptor()
 }
 
 func (SteerRequest_Action) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[6]
+	return &file_api_sluice_proto_enumTypes[9]
 }
 
 func (x SteerRequest_Action) Number() protoreflect.EnumNumber {
@@ -415,7 +570,7 @@ func (x SteerRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SteerRequest_Action.Descriptor instead.
 func (SteerRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{36, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{40, 0}
 }
 
 type Release_Kind int32
@@ -471,11 +626,11 @@ func (x Release_Kind) String() string {
 }
 
 func (Release_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[7].Descriptor()
+	return file_api_sluice_proto_enumTypes[10].Descriptor()
 }
 
 func (Release_Kind) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[7]
+	return &file_api_sluice_proto_enumTypes[10]
 }
 
 func (x Release_Kind) Number() protoreflect.EnumNumber {
@@ -484,7 +639,7 @@ func (x Release_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Release_Kind.Descriptor instead.
 func (Release_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{43, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{47, 0}
 }
 
 type Error_Code int32
@@ -575,11 +730,11 @@ func (x Error_Code) String() string {
 }
 
 func (Error_Code) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[8].Descriptor()
+	return file_api_sluice_proto_enumTypes[11].Descriptor()
 }
 
 func (Error_Code) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[8]
+	return &file_api_sluice_proto_enumTypes[11]
 }
 
 func (x Error_Code) Number() protoreflect.EnumNumber {
@@ -588,7 +743,7 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{50, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{54, 0}
 }
 
 type Replica_State int32
@@ -630,11 +785,11 @@ func (x Replica_State) String() string {
 }
 
 func (Replica_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[9].Descriptor()
+	return file_api_sluice_proto_enumTypes[12].Descriptor()
 }
 
 func (Replica_State) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[9]
+	return &file_api_sluice_proto_enumTypes[12]
 }
 
 func (x Replica_State) Number() protoreflect.EnumNumber {
@@ -643,7 +798,7 @@ func (x Replica_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Replica_State.Descriptor instead.
 func (Replica_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{60, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{64, 0}
 }
 
 type Event_Kind int32
@@ -697,11 +852,11 @@ func (x Event_Kind) String() string {
 }
 
 func (Event_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[10].Descriptor()
+	return file_api_sluice_proto_enumTypes[13].Descriptor()
 }
 
 func (Event_Kind) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[10]
+	return &file_api_sluice_proto_enumTypes[13]
 }
 
 func (x Event_Kind) Number() protoreflect.EnumNumber {
@@ -710,7 +865,7 @@ func (x Event_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Kind.Descriptor instead.
 func (Event_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{71, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{75, 0}
 }
 
 type Owed_State int32
@@ -752,11 +907,11 @@ func (x Owed_State) String() string {
 }
 
 func (Owed_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[11].Descriptor()
+	return file_api_sluice_proto_enumTypes[14].Descriptor()
 }
 
 func (Owed_State) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[11]
+	return &file_api_sluice_proto_enumTypes[14]
 }
 
 func (x Owed_State) Number() protoreflect.EnumNumber {
@@ -765,7 +920,7 @@ func (x Owed_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Owed_State.Descriptor instead.
 func (Owed_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{80, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{84, 0}
 }
 
 type ResolveRequest_Action int32
@@ -821,11 +976,11 @@ func (x ResolveRequest_Action) String() string {
 }
 
 func (ResolveRequest_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[12].Descriptor()
+	return file_api_sluice_proto_enumTypes[15].Descriptor()
 }
 
 func (ResolveRequest_Action) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[12]
+	return &file_api_sluice_proto_enumTypes[15]
 }
 
 func (x ResolveRequest_Action) Number() protoreflect.EnumNumber {
@@ -834,7 +989,7 @@ func (x ResolveRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ResolveRequest_Action.Descriptor instead.
 func (ResolveRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{84, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{88, 0}
 }
 
 type ApprovalDecision_Kind int32
@@ -870,11 +1025,11 @@ func (x ApprovalDecision_Kind) String() string {
 }
 
 func (ApprovalDecision_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[13].Descriptor()
+	return file_api_sluice_proto_enumTypes[16].Descriptor()
 }
 
 func (ApprovalDecision_Kind) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[13]
+	return &file_api_sluice_proto_enumTypes[16]
 }
 
 func (x ApprovalDecision_Kind) Number() protoreflect.EnumNumber {
@@ -883,7 +1038,7 @@ func (x ApprovalDecision_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ApprovalDecision_Kind.Descriptor instead.
 func (ApprovalDecision_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{99, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{103, 0}
 }
 
 type ListHistoryRequest_State int32
@@ -925,11 +1080,11 @@ func (x ListHistoryRequest_State) String() string {
 }
 
 func (ListHistoryRequest_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[14].Descriptor()
+	return file_api_sluice_proto_enumTypes[17].Descriptor()
 }
 
 func (ListHistoryRequest_State) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[14]
+	return &file_api_sluice_proto_enumTypes[17]
 }
 
 func (x ListHistoryRequest_State) Number() protoreflect.EnumNumber {
@@ -938,7 +1093,7 @@ func (x ListHistoryRequest_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ListHistoryRequest_State.Descriptor instead.
 func (ListHistoryRequest_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{101, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{105, 0}
 }
 
 type HistoryDelivery_Result int32
@@ -980,11 +1135,11 @@ func (x HistoryDelivery_Result) String() string {
 }
 
 func (HistoryDelivery_Result) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[15].Descriptor()
+	return file_api_sluice_proto_enumTypes[18].Descriptor()
 }
 
 func (HistoryDelivery_Result) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[15]
+	return &file_api_sluice_proto_enumTypes[18]
 }
 
 func (x HistoryDelivery_Result) Number() protoreflect.EnumNumber {
@@ -993,7 +1148,7 @@ func (x HistoryDelivery_Result) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HistoryDelivery_Result.Descriptor instead.
 func (HistoryDelivery_Result) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{109, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{113, 0}
 }
 
 // Welcome tells a worker what it may call.
@@ -1386,6 +1541,7 @@ type Request struct {
 	//	*Request_Take
 	//	*Request_RecordSteps
 	//	*Request_Release
+	//	*Request_Signal
 	//	*Request_Outcome
 	//	*Request_Note
 	//	*Request_Register
@@ -1538,6 +1694,15 @@ func (x *Request) GetRelease() *Release {
 	return nil
 }
 
+func (x *Request) GetSignal() *SignalRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Signal); ok {
+			return x.Signal
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetOutcome() *GetOutcomeRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Outcome); ok {
@@ -1622,6 +1787,10 @@ type Request_Release struct {
 	Release *Release `protobuf:"bytes,405,opt,name=release,proto3,oneof"`
 }
 
+type Request_Signal struct {
+	Signal *SignalRequest `protobuf:"bytes,1370,opt,name=signal,proto3,oneof"`
+}
+
 type Request_Outcome struct {
 	Outcome *GetOutcomeRequest `protobuf:"bytes,7,opt,name=outcome,proto3,oneof"`
 }
@@ -1660,6 +1829,8 @@ func (*Request_RecordSteps) isRequest_Body() {}
 
 func (*Request_Release) isRequest_Body() {}
 
+func (*Request_Signal) isRequest_Body() {}
+
 func (*Request_Outcome) isRequest_Body() {}
 
 func (*Request_Note) isRequest_Body() {}
@@ -1681,6 +1852,7 @@ type Response struct {
 	//	*Response_Submission
 	//	*Response_Assignments
 	//	*Response_Acknowledgement
+	//	*Response_Signal
 	//	*Response_Error
 	//	*Response_Outcome
 	//	*Response_Registered
@@ -1807,6 +1979,15 @@ func (x *Response) GetAcknowledgement() *Acknowledgement {
 	return nil
 }
 
+func (x *Response) GetSignal() *SignalResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Signal); ok {
+			return x.Signal
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetError() *Error {
 	if x != nil {
 		if x, ok := x.Body.(*Response_Error); ok {
@@ -1888,6 +2069,10 @@ type Response_Acknowledgement struct {
 	Acknowledgement *Acknowledgement `protobuf:"bytes,402,opt,name=acknowledgement,proto3,oneof"` // to a record_steps or a release
 }
 
+type Response_Signal struct {
+	Signal *SignalResponse `protobuf:"bytes,1370,opt,name=signal,proto3,oneof"`
+}
+
 type Response_Error struct {
 	Error *Error `protobuf:"bytes,7,opt,name=error,proto3,oneof"`
 }
@@ -1923,6 +2108,8 @@ func (*Response_Submission) isResponse_Body() {}
 func (*Response_Assignments) isResponse_Body() {}
 
 func (*Response_Acknowledgement) isResponse_Body() {}
+
+func (*Response_Signal) isResponse_Body() {}
 
 func (*Response_Error) isResponse_Body() {}
 
@@ -4123,6 +4310,7 @@ type Outcome struct {
 	// committed with other input: treat that as ID_REUSED, and not as a success.
 	InputDigest   *uint64  `protobuf:"fixed64,70,opt,name=input_digest,json=inputDigest,proto3,oneof" json:"input_digest,omitempty"`
 	AnswerDigests []uint64 `protobuf:"fixed64,410,rep,packed,name=answer_digests,json=answerDigests,proto3" json:"answer_digests,omitempty"` // of the last answers that a submitted workflow was given, by which a repeat of one is known
+	SignalDigest  *uint64  `protobuf:"fixed64,1370,opt,name=signal_digest,json=signalDigest,proto3,oneof" json:"signal_digest,omitempty"`    // likewise, of a stage's signal
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4227,6 +4415,13 @@ func (x *Outcome) GetAnswerDigests() []uint64 {
 	return nil
 }
 
+func (x *Outcome) GetSignalDigest() uint64 {
+	if x != nil && x.SignalDigest != nil {
+		return *x.SignalDigest
+	}
+	return 0
+}
+
 // SubmitRequest may be repeated: an id that is known is not submitted again. With another name or input it is ID_REUSED.
 type SubmitRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -4242,7 +4437,10 @@ type SubmitRequest struct {
 	// A child that has no key or no priority gets its parent's. To submit an id again changes neither.
 	Key           string   `protobuf:"bytes,1400,opt,name=key,proto3" json:"key,omitempty"`
 	Priority      Priority `protobuf:"varint,1401,opt,name=priority,proto3,enum=sluice.v1.Priority" json:"priority,omitempty"`
-	UnsetJson     string   `protobuf:"bytes,1040,opt,name=unset_json,json=unsetJson,proto3" json:"unset_json,omitempty"` // of input_json: see "Unset fields"
+	UnsetJson     string   `protobuf:"bytes,1040,opt,name=unset_json,json=unsetJson,proto3" json:"unset_json,omitempty"`  // of input_json: see "Unset fields"
+	After         After    `protobuf:"varint,1370,opt,name=after,proto3,enum=sluice.v1.After" json:"after,omitempty"`     // not with at_ms or delay_ms
+	Children      []string `protobuf:"bytes,1371,rep,name=children,proto3" json:"children,omitempty"`                     // with CHILDREN: up to 256 ids that come before it in CommitRequest.submissions
+	TimeoutMs     int64    `protobuf:"varint,1372,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"` // with after: unless 0, it waits this long at least, and then runs without what has not come
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4340,6 +4538,286 @@ func (x *SubmitRequest) GetUnsetJson() string {
 	return ""
 }
 
+func (x *SubmitRequest) GetAfter() After {
+	if x != nil {
+		return x.After
+	}
+	return After_NOTHING
+}
+
+func (x *SubmitRequest) GetChildren() []string {
+	if x != nil {
+		return x.Children
+	}
+	return nil
+}
+
+func (x *SubmitRequest) GetTimeoutMs() int64 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
+// SignalRequest may be repeated, and then has the same answer. The first value that is logged for an id is the one that counts.
+type SignalRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Workflow      string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`                    // the stage's id. If it is not known yet, the value is kept for it for 30 days
+	ValueJson     string                 `protobuf:"bytes,2,opt,name=value_json,json=valueJson,proto3" json:"value_json,omitempty"` // at most 16 KiB. Spacing and the order of members make no other value
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignalRequest) Reset() {
+	*x = SignalRequest{}
+	mi := &file_api_sluice_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignalRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignalRequest) ProtoMessage() {}
+
+func (x *SignalRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_sluice_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignalRequest.ProtoReflect.Descriptor instead.
+func (*SignalRequest) Descriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *SignalRequest) GetWorkflow() string {
+	if x != nil {
+		return x.Workflow
+	}
+	return ""
+}
+
+func (x *SignalRequest) GetValueJson() string {
+	if x != nil {
+		return x.ValueJson
+	}
+	return ""
+}
+
+type SignalResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Result        SignalResponse_Result  `protobuf:"varint,1,opt,name=result,proto3,enum=sluice.v1.SignalResponse_Result" json:"result,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignalResponse) Reset() {
+	*x = SignalResponse{}
+	mi := &file_api_sluice_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignalResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignalResponse) ProtoMessage() {}
+
+func (x *SignalResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_sluice_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignalResponse.ProtoReflect.Descriptor instead.
+func (*SignalResponse) Descriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *SignalResponse) GetResult() SignalResponse_Result {
+	if x != nil {
+		return x.Result
+	}
+	return SignalResponse_RESULT_UNSPECIFIED
+}
+
+// Woke is why a stage, or the handler of a failure, is run.
+type Woke struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TimedOut      bool                   `protobuf:"varint,1,opt,name=timed_out,json=timedOut,proto3" json:"timed_out,omitempty"`      // something that it waited for has not come
+	SignalJson    string                 `protobuf:"bytes,2,opt,name=signal_json,json=signalJson,proto3" json:"signal_json,omitempty"` // empty if it has no signal
+	Effects       []*Ending              `protobuf:"bytes,3,rep,name=effects,proto3" json:"effects,omitempty"`                         // in the order of their calls
+	Children      []*Ending              `protobuf:"bytes,4,rep,name=children,proto3" json:"children,omitempty"`                       // in the order of SubmitRequest.children
+	Failure       *Ending                `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`                         // see Offer.on_failure
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Woke) Reset() {
+	*x = Woke{}
+	mi := &file_api_sluice_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Woke) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Woke) ProtoMessage() {}
+
+func (x *Woke) ProtoReflect() protoreflect.Message {
+	mi := &file_api_sluice_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Woke.ProtoReflect.Descriptor instead.
+func (*Woke) Descriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *Woke) GetTimedOut() bool {
+	if x != nil {
+		return x.TimedOut
+	}
+	return false
+}
+
+func (x *Woke) GetSignalJson() string {
+	if x != nil {
+		return x.SignalJson
+	}
+	return ""
+}
+
+func (x *Woke) GetEffects() []*Ending {
+	if x != nil {
+		return x.Effects
+	}
+	return nil
+}
+
+func (x *Woke) GetChildren() []*Ending {
+	if x != nil {
+		return x.Children
+	}
+	return nil
+}
+
+func (x *Woke) GetFailure() *Ending {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
+}
+
+// Ending is what has become of a held call or a submitted workflow.
+type Ending struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	State         Ending_State           `protobuf:"varint,1,opt,name=state,proto3,enum=sluice.v1.Ending_State" json:"state,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`                               // of the tool or the workflow
+	Workflow      string                 `protobuf:"bytes,3,opt,name=workflow,proto3" json:"workflow,omitempty"`                       // a workflow's id
+	ResultJson    string                 `protobuf:"bytes,4,opt,name=result_json,json=resultJson,proto3" json:"result_json,omitempty"` // if it is DONE, unless
+	TooLarge      bool                   `protobuf:"varint,5,opt,name=too_large,json=tooLarge,proto3" json:"too_large,omitempty"`      // that has over 16 KiB, or the stage has 4 MiB already
+	Reason        string                 `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`                           // why it has FAILED
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ending) Reset() {
+	*x = Ending{}
+	mi := &file_api_sluice_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ending) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ending) ProtoMessage() {}
+
+func (x *Ending) ProtoReflect() protoreflect.Message {
+	mi := &file_api_sluice_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ending.ProtoReflect.Descriptor instead.
+func (*Ending) Descriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *Ending) GetState() Ending_State {
+	if x != nil {
+		return x.State
+	}
+	return Ending_PENDING
+}
+
+func (x *Ending) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Ending) GetWorkflow() string {
+	if x != nil {
+		return x.Workflow
+	}
+	return ""
+}
+
+func (x *Ending) GetResultJson() string {
+	if x != nil {
+		return x.ResultJson
+	}
+	return ""
+}
+
+func (x *Ending) GetTooLarge() bool {
+	if x != nil {
+		return x.TooLarge
+	}
+	return false
+}
+
+func (x *Ending) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 // GetSubmissionRequest is NOT_FOUND unless the id is submitted, or has a final outcome that is still remembered.
 type GetSubmissionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4351,7 +4829,7 @@ type GetSubmissionRequest struct {
 
 func (x *GetSubmissionRequest) Reset() {
 	*x = GetSubmissionRequest{}
-	mi := &file_api_sluice_proto_msgTypes[33]
+	mi := &file_api_sluice_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4363,7 +4841,7 @@ func (x *GetSubmissionRequest) String() string {
 func (*GetSubmissionRequest) ProtoMessage() {}
 
 func (x *GetSubmissionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[33]
+	mi := &file_api_sluice_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4376,7 +4854,7 @@ func (x *GetSubmissionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSubmissionRequest.ProtoReflect.Descriptor instead.
 func (*GetSubmissionRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{33}
+	return file_api_sluice_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetSubmissionRequest) GetWorkflow() string {
@@ -4411,15 +4889,17 @@ type Submission struct {
 	Priority Priority               `protobuf:"varint,1401,opt,name=priority,proto3,enum=sluice.v1.Priority" json:"priority,omitempty"`
 	Raised   uint32                 `protobuf:"varint,1040,opt,name=raised,proto3" json:"raised,omitempty"` // how many of its tries it has used: see Offer.tries
 	// It is PARKED because no live worker can parse its input. It also goes on by itself, once one offers another schema.
-	Unfit         bool `protobuf:"varint,1041,opt,name=unfit,proto3" json:"unfit,omitempty"`
-	Asleep        bool `protobuf:"varint,1350,opt,name=asleep,proto3" json:"asleep,omitempty"` // it is WAITING on disk, and not yet for a worker. It may wake late, and never wakes early
+	Unfit         bool   `protobuf:"varint,1041,opt,name=unfit,proto3" json:"unfit,omitempty"`
+	Asleep        bool   `protobuf:"varint,1350,opt,name=asleep,proto3" json:"asleep,omitempty"`                    // it is WAITING on disk, and not yet for a worker. It may wake late, and never wakes early
+	After         After  `protobuf:"varint,1370,opt,name=after,proto3,enum=sluice.v1.After" json:"after,omitempty"` // if it is a stage, with
+	Awaited       uint32 `protobuf:"varint,1371,opt,name=awaited,proto3" json:"awaited,omitempty"`                  // how many signals, calls or children it has not heard from
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_api_sluice_proto_msgTypes[34]
+	mi := &file_api_sluice_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4431,7 +4911,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[34]
+	mi := &file_api_sluice_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4444,7 +4924,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{34}
+	return file_api_sluice_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Submission) GetWorkflow() string {
@@ -4566,6 +5046,20 @@ func (x *Submission) GetAsleep() bool {
 	return false
 }
 
+func (x *Submission) GetAfter() After {
+	if x != nil {
+		return x.After
+	}
+	return After_NOTHING
+}
+
+func (x *Submission) GetAwaited() uint32 {
+	if x != nil {
+		return x.Awaited
+	}
+	return 0
+}
+
 // Question is what a paused workflow asks. The answer is recorded as the step with this key.
 type Question struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4577,7 +5071,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_api_sluice_proto_msgTypes[35]
+	mi := &file_api_sluice_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4589,7 +5083,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[35]
+	mi := &file_api_sluice_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4602,7 +5096,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{35}
+	return file_api_sluice_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Question) GetKey() []byte {
@@ -4632,7 +5126,7 @@ type SteerRequest struct {
 
 func (x *SteerRequest) Reset() {
 	*x = SteerRequest{}
-	mi := &file_api_sluice_proto_msgTypes[36]
+	mi := &file_api_sluice_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4644,7 +5138,7 @@ func (x *SteerRequest) String() string {
 func (*SteerRequest) ProtoMessage() {}
 
 func (x *SteerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[36]
+	mi := &file_api_sluice_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4657,7 +5151,7 @@ func (x *SteerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerRequest.ProtoReflect.Descriptor instead.
 func (*SteerRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{36}
+	return file_api_sluice_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SteerRequest) GetWorkflow() string {
@@ -4711,7 +5205,7 @@ type Take struct {
 
 func (x *Take) Reset() {
 	*x = Take{}
-	mi := &file_api_sluice_proto_msgTypes[37]
+	mi := &file_api_sluice_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4723,7 +5217,7 @@ func (x *Take) String() string {
 func (*Take) ProtoMessage() {}
 
 func (x *Take) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[37]
+	mi := &file_api_sluice_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4736,7 +5230,7 @@ func (x *Take) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Take.ProtoReflect.Descriptor instead.
 func (*Take) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{37}
+	return file_api_sluice_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Take) GetLease() uint64 {
@@ -4786,16 +5280,19 @@ type Offer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Stands for the inputs that it can parse, and is only compared. It must be the same in every process of one build, and
 	// should change with the input's type: use 8 bytes of the SHA-256 of its JSON Schema, or 0 if any JSON will do.
-	Schema        uint64 `protobuf:"fixed64,1,opt,name=schema,proto3" json:"schema,omitempty"`
-	Tries         uint32 `protobuf:"varint,2,opt,name=tries,proto3" json:"tries,omitempty"`       // the workflow is parked when it has been released as RAISED this often. 0 means 4
-	Branches      uint32 `protobuf:"varint,3,opt,name=branches,proto3" json:"branches,omitempty"` // 0 means 1, and the most is 128
+	Schema   uint64 `protobuf:"fixed64,1,opt,name=schema,proto3" json:"schema,omitempty"`
+	Tries    uint32 `protobuf:"varint,2,opt,name=tries,proto3" json:"tries,omitempty"`       // the workflow is parked when it has been released as RAISED this often. 0 means 4
+	Branches uint32 `protobuf:"varint,3,opt,name=branches,proto3" json:"branches,omitempty"` // 0 means 1, and the most is 128
+	// Another of Take.names, which has no on_failure itself. If the workflow fails, other than by a cancellation, that one is submitted
+	// with the same input, as "on-failure@" and the failure's epoch. What the cluster gives up on then fails too, and is not parked.
+	OnFailure     string `protobuf:"bytes,1370,opt,name=on_failure,json=onFailure,proto3" json:"on_failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_api_sluice_proto_msgTypes[38]
+	mi := &file_api_sluice_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4807,7 +5304,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[38]
+	mi := &file_api_sluice_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4820,7 +5317,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{38}
+	return file_api_sluice_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Offer) GetSchema() uint64 {
@@ -4844,6 +5341,13 @@ func (x *Offer) GetBranches() uint32 {
 	return 0
 }
 
+func (x *Offer) GetOnFailure() string {
+	if x != nil {
+		return x.OnFailure
+	}
+	return ""
+}
+
 type Assignments struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Assignments   []*Assignment          `protobuf:"bytes,1,rep,name=assignments,proto3" json:"assignments,omitempty"` // by rising grant; may be empty
@@ -4853,7 +5357,7 @@ type Assignments struct {
 
 func (x *Assignments) Reset() {
 	*x = Assignments{}
-	mi := &file_api_sluice_proto_msgTypes[39]
+	mi := &file_api_sluice_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4865,7 +5369,7 @@ func (x *Assignments) String() string {
 func (*Assignments) ProtoMessage() {}
 
 func (x *Assignments) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[39]
+	mi := &file_api_sluice_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4878,7 +5382,7 @@ func (x *Assignments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignments.ProtoReflect.Descriptor instead.
 func (*Assignments) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{39}
+	return file_api_sluice_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Assignments) GetAssignments() []*Assignment {
@@ -4900,13 +5404,14 @@ type Assignment struct {
 	UnsetJson     string                 `protobuf:"bytes,1040,opt,name=unset_json,json=unsetJson,proto3" json:"unset_json,omitempty"`         // of input_json: see "Unset fields". BeginRequest takes input_json without it
 	InputDigest   uint64                 `protobuf:"fixed64,1041,opt,name=input_digest,json=inputDigest,proto3" json:"input_digest,omitempty"` // as in BeginResponse
 	Winner        *uint32                `protobuf:"varint,1046,opt,name=winner,proto3,oneof" json:"winner,omitempty"`                         // the attempt that has won its race by asking a person: see "Branches"
+	Woke          *Woke                  `protobuf:"bytes,1370,opt,name=woke,proto3" json:"woke,omitempty"`                                    // for a stage, or the handler of a failure
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_api_sluice_proto_msgTypes[40]
+	mi := &file_api_sluice_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4918,7 +5423,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[40]
+	mi := &file_api_sluice_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4931,7 +5436,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{40}
+	return file_api_sluice_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Assignment) GetWorkflow() string {
@@ -5004,6 +5509,13 @@ func (x *Assignment) GetWinner() uint32 {
 	return 0
 }
 
+func (x *Assignment) GetWoke() *Woke {
+	if x != nil {
+		return x.Woke
+	}
+	return nil
+}
+
 type RecordedStep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"` // 16 bytes of a digest of its name, its input and its occurrence in the run
@@ -5014,7 +5526,7 @@ type RecordedStep struct {
 
 func (x *RecordedStep) Reset() {
 	*x = RecordedStep{}
-	mi := &file_api_sluice_proto_msgTypes[41]
+	mi := &file_api_sluice_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5026,7 +5538,7 @@ func (x *RecordedStep) String() string {
 func (*RecordedStep) ProtoMessage() {}
 
 func (x *RecordedStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[41]
+	mi := &file_api_sluice_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5039,7 +5551,7 @@ func (x *RecordedStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedStep.ProtoReflect.Descriptor instead.
 func (*RecordedStep) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{41}
+	return file_api_sluice_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RecordedStep) GetKey() []byte {
@@ -5070,7 +5582,7 @@ type RecordSteps struct {
 
 func (x *RecordSteps) Reset() {
 	*x = RecordSteps{}
-	mi := &file_api_sluice_proto_msgTypes[42]
+	mi := &file_api_sluice_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5082,7 +5594,7 @@ func (x *RecordSteps) String() string {
 func (*RecordSteps) ProtoMessage() {}
 
 func (x *RecordSteps) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[42]
+	mi := &file_api_sluice_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5095,7 +5607,7 @@ func (x *RecordSteps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSteps.ProtoReflect.Descriptor instead.
 func (*RecordSteps) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{42}
+	return file_api_sluice_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RecordSteps) GetWorkflow() string {
@@ -5140,7 +5652,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_api_sluice_proto_msgTypes[43]
+	mi := &file_api_sluice_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5152,7 +5664,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[43]
+	mi := &file_api_sluice_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5165,7 +5677,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{43}
+	return file_api_sluice_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Release) GetWorkflow() string {
@@ -5232,7 +5744,7 @@ type Acknowledgement struct {
 
 func (x *Acknowledgement) Reset() {
 	*x = Acknowledgement{}
-	mi := &file_api_sluice_proto_msgTypes[44]
+	mi := &file_api_sluice_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5244,7 +5756,7 @@ func (x *Acknowledgement) String() string {
 func (*Acknowledgement) ProtoMessage() {}
 
 func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[44]
+	mi := &file_api_sluice_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5257,7 +5769,7 @@ func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
 func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{44}
+	return file_api_sluice_proto_rawDescGZIP(), []int{48}
 }
 
 type ListSubmissionsRequest struct {
@@ -5272,7 +5784,7 @@ type ListSubmissionsRequest struct {
 
 func (x *ListSubmissionsRequest) Reset() {
 	*x = ListSubmissionsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[45]
+	mi := &file_api_sluice_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5284,7 +5796,7 @@ func (x *ListSubmissionsRequest) String() string {
 func (*ListSubmissionsRequest) ProtoMessage() {}
 
 func (x *ListSubmissionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[45]
+	mi := &file_api_sluice_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5297,7 +5809,7 @@ func (x *ListSubmissionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubmissionsRequest.ProtoReflect.Descriptor instead.
 func (*ListSubmissionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{45}
+	return file_api_sluice_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListSubmissionsRequest) GetAfter() uint64 {
@@ -5336,7 +5848,7 @@ type ListSchedulesRequest struct {
 
 func (x *ListSchedulesRequest) Reset() {
 	*x = ListSchedulesRequest{}
-	mi := &file_api_sluice_proto_msgTypes[46]
+	mi := &file_api_sluice_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5348,7 +5860,7 @@ func (x *ListSchedulesRequest) String() string {
 func (*ListSchedulesRequest) ProtoMessage() {}
 
 func (x *ListSchedulesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[46]
+	mi := &file_api_sluice_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5361,7 +5873,7 @@ func (x *ListSchedulesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulesRequest.ProtoReflect.Descriptor instead.
 func (*ListSchedulesRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{46}
+	return file_api_sluice_proto_rawDescGZIP(), []int{50}
 }
 
 type ListSchedulesResponse struct {
@@ -5373,7 +5885,7 @@ type ListSchedulesResponse struct {
 
 func (x *ListSchedulesResponse) Reset() {
 	*x = ListSchedulesResponse{}
-	mi := &file_api_sluice_proto_msgTypes[47]
+	mi := &file_api_sluice_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5385,7 +5897,7 @@ func (x *ListSchedulesResponse) String() string {
 func (*ListSchedulesResponse) ProtoMessage() {}
 
 func (x *ListSchedulesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[47]
+	mi := &file_api_sluice_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5398,7 +5910,7 @@ func (x *ListSchedulesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulesResponse.ProtoReflect.Descriptor instead.
 func (*ListSchedulesResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{47}
+	return file_api_sluice_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListSchedulesResponse) GetSchedules() []*Schedule {
@@ -5426,7 +5938,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_api_sluice_proto_msgTypes[48]
+	mi := &file_api_sluice_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5438,7 +5950,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[48]
+	mi := &file_api_sluice_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5451,7 +5963,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{48}
+	return file_api_sluice_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Schedule) GetName() string {
@@ -5526,7 +6038,7 @@ type ListSubmissionsResponse struct {
 
 func (x *ListSubmissionsResponse) Reset() {
 	*x = ListSubmissionsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[49]
+	mi := &file_api_sluice_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5538,7 +6050,7 @@ func (x *ListSubmissionsResponse) String() string {
 func (*ListSubmissionsResponse) ProtoMessage() {}
 
 func (x *ListSubmissionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[49]
+	mi := &file_api_sluice_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5551,7 +6063,7 @@ func (x *ListSubmissionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubmissionsResponse.ProtoReflect.Descriptor instead.
 func (*ListSubmissionsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{49}
+	return file_api_sluice_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListSubmissionsResponse) GetSubmissions() []*Submission {
@@ -5577,7 +6089,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_sluice_proto_msgTypes[50]
+	mi := &file_api_sluice_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5589,7 +6101,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[50]
+	mi := &file_api_sluice_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5602,7 +6114,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{50}
+	return file_api_sluice_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -5648,7 +6160,7 @@ type ListToolsRequest struct {
 
 func (x *ListToolsRequest) Reset() {
 	*x = ListToolsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[51]
+	mi := &file_api_sluice_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5660,7 +6172,7 @@ func (x *ListToolsRequest) String() string {
 func (*ListToolsRequest) ProtoMessage() {}
 
 func (x *ListToolsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[51]
+	mi := &file_api_sluice_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5673,7 +6185,7 @@ func (x *ListToolsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListToolsRequest.ProtoReflect.Descriptor instead.
 func (*ListToolsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{51}
+	return file_api_sluice_proto_rawDescGZIP(), []int{55}
 }
 
 type ListToolsResponse struct {
@@ -5685,7 +6197,7 @@ type ListToolsResponse struct {
 
 func (x *ListToolsResponse) Reset() {
 	*x = ListToolsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[52]
+	mi := &file_api_sluice_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5697,7 +6209,7 @@ func (x *ListToolsResponse) String() string {
 func (*ListToolsResponse) ProtoMessage() {}
 
 func (x *ListToolsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[52]
+	mi := &file_api_sluice_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5710,7 +6222,7 @@ func (x *ListToolsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListToolsResponse.ProtoReflect.Descriptor instead.
 func (*ListToolsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{52}
+	return file_api_sluice_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ListToolsResponse) GetTools() []*Tool {
@@ -5742,7 +6254,7 @@ type Tool struct {
 
 func (x *Tool) Reset() {
 	*x = Tool{}
-	mi := &file_api_sluice_proto_msgTypes[53]
+	mi := &file_api_sluice_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5754,7 +6266,7 @@ func (x *Tool) String() string {
 func (*Tool) ProtoMessage() {}
 
 func (x *Tool) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[53]
+	mi := &file_api_sluice_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5767,7 +6279,7 @@ func (x *Tool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tool.ProtoReflect.Descriptor instead.
 func (*Tool) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{53}
+	return file_api_sluice_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Tool) GetName() string {
@@ -5852,7 +6364,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_sluice_proto_msgTypes[54]
+	mi := &file_api_sluice_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5864,7 +6376,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[54]
+	mi := &file_api_sluice_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5877,7 +6389,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{54}
+	return file_api_sluice_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GetStatusRequest) GetMembers() bool {
@@ -5917,7 +6429,9 @@ type Status struct {
 	ParkedSubmissions uint64                 `protobuf:"varint,401,opt,name=parked_submissions,json=parkedSubmissions,proto3" json:"parked_submissions,omitempty"` // those of them that are PARKED, and
 	UnfitSubmissions  uint64                 `protobuf:"varint,1040,opt,name=unfit_submissions,json=unfitSubmissions,proto3" json:"unfit_submissions,omitempty"`   // those of the parked whose input no live worker can parse
 	AsleepSubmissions uint64                 `protobuf:"varint,1350,opt,name=asleep_submissions,json=asleepSubmissions,proto3" json:"asleep_submissions,omitempty"`
-	ShelfBytes        uint64                 `protobuf:"varint,1351,opt,name=shelf_bytes,json=shelfBytes,proto3" json:"shelf_bytes,omitempty"` // what the work that waits on disk counts towards its bound
+	ShelfBytes        uint64                 `protobuf:"varint,1351,opt,name=shelf_bytes,json=shelfBytes,proto3" json:"shelf_bytes,omitempty"`             // what the work that waits on disk counts towards its bound
+	EarlySignals      uint64                 `protobuf:"varint,1370,opt,name=early_signals,json=earlySignals,proto3" json:"early_signals,omitempty"`       // signals that are kept for ids which have not been submitted, and
+	DroppedSignals    uint64                 `protobuf:"varint,1371,opt,name=dropped_signals,json=droppedSignals,proto3" json:"dropped_signals,omitempty"` // how many such have ever been dropped, since no stage came for them
 	// The accounts, or whole collections, whose service has contradicted sole_writer. It is no longer believed for them.
 	SoleWriterContradicted []string `protobuf:"bytes,230,rep,name=sole_writer_contradicted,json=soleWriterContradicted,proto3" json:"sole_writer_contradicted,omitempty"`
 	// Likewise, those whose service has refused an undo that the declared min and max allow. Their debits and credits now take turns.
@@ -5933,7 +6447,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_api_sluice_proto_msgTypes[55]
+	mi := &file_api_sluice_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5945,7 +6459,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[55]
+	mi := &file_api_sluice_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5958,7 +6472,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{55}
+	return file_api_sluice_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Status) GetLeader() uint64 {
@@ -6115,6 +6629,20 @@ func (x *Status) GetShelfBytes() uint64 {
 	return 0
 }
 
+func (x *Status) GetEarlySignals() uint64 {
+	if x != nil {
+		return x.EarlySignals
+	}
+	return 0
+}
+
+func (x *Status) GetDroppedSignals() uint64 {
+	if x != nil {
+		return x.DroppedSignals
+	}
+	return 0
+}
+
 func (x *Status) GetSoleWriterContradicted() []string {
 	if x != nil {
 		return x.SoleWriterContradicted
@@ -6178,7 +6706,7 @@ type PreparedTransaction struct {
 
 func (x *PreparedTransaction) Reset() {
 	*x = PreparedTransaction{}
-	mi := &file_api_sluice_proto_msgTypes[56]
+	mi := &file_api_sluice_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6190,7 +6718,7 @@ func (x *PreparedTransaction) String() string {
 func (*PreparedTransaction) ProtoMessage() {}
 
 func (x *PreparedTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[56]
+	mi := &file_api_sluice_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6203,7 +6731,7 @@ func (x *PreparedTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedTransaction.ProtoReflect.Descriptor instead.
 func (*PreparedTransaction) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{56}
+	return file_api_sluice_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *PreparedTransaction) GetService() string {
@@ -6259,7 +6787,7 @@ type Home struct {
 
 func (x *Home) Reset() {
 	*x = Home{}
-	mi := &file_api_sluice_proto_msgTypes[57]
+	mi := &file_api_sluice_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6271,7 +6799,7 @@ func (x *Home) String() string {
 func (*Home) ProtoMessage() {}
 
 func (x *Home) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[57]
+	mi := &file_api_sluice_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6284,7 +6812,7 @@ func (x *Home) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Home.ProtoReflect.Descriptor instead.
 func (*Home) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{57}
+	return file_api_sluice_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Home) GetNumber() uint32 {
@@ -6360,7 +6888,7 @@ type AddHomeRequest struct {
 
 func (x *AddHomeRequest) Reset() {
 	*x = AddHomeRequest{}
-	mi := &file_api_sluice_proto_msgTypes[58]
+	mi := &file_api_sluice_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6372,7 +6900,7 @@ func (x *AddHomeRequest) String() string {
 func (*AddHomeRequest) ProtoMessage() {}
 
 func (x *AddHomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[58]
+	mi := &file_api_sluice_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6385,7 +6913,7 @@ func (x *AddHomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHomeRequest.ProtoReflect.Descriptor instead.
 func (*AddHomeRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{58}
+	return file_api_sluice_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *AddHomeRequest) GetNumber() uint32 {
@@ -6410,7 +6938,7 @@ type AddHomeResponse struct {
 
 func (x *AddHomeResponse) Reset() {
 	*x = AddHomeResponse{}
-	mi := &file_api_sluice_proto_msgTypes[59]
+	mi := &file_api_sluice_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6422,7 +6950,7 @@ func (x *AddHomeResponse) String() string {
 func (*AddHomeResponse) ProtoMessage() {}
 
 func (x *AddHomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[59]
+	mi := &file_api_sluice_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6435,7 +6963,7 @@ func (x *AddHomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHomeResponse.ProtoReflect.Descriptor instead.
 func (*AddHomeResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{59}
+	return file_api_sluice_proto_rawDescGZIP(), []int{63}
 }
 
 // Replica is what a replica says of itself to the gateway that was asked.
@@ -6455,7 +6983,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_api_sluice_proto_msgTypes[60]
+	mi := &file_api_sluice_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6467,7 +6995,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[60]
+	mi := &file_api_sluice_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6480,7 +7008,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{60}
+	return file_api_sluice_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Replica) GetId() uint64 {
@@ -6555,7 +7083,7 @@ type ReplicaHealth struct {
 
 func (x *ReplicaHealth) Reset() {
 	*x = ReplicaHealth{}
-	mi := &file_api_sluice_proto_msgTypes[61]
+	mi := &file_api_sluice_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6567,7 +7095,7 @@ func (x *ReplicaHealth) String() string {
 func (*ReplicaHealth) ProtoMessage() {}
 
 func (x *ReplicaHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[61]
+	mi := &file_api_sluice_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6580,7 +7108,7 @@ func (x *ReplicaHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaHealth.ProtoReflect.Descriptor instead.
 func (*ReplicaHealth) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{61}
+	return file_api_sluice_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ReplicaHealth) GetSick() bool {
@@ -6640,7 +7168,7 @@ type UpgradeRequest struct {
 
 func (x *UpgradeRequest) Reset() {
 	*x = UpgradeRequest{}
-	mi := &file_api_sluice_proto_msgTypes[62]
+	mi := &file_api_sluice_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6652,7 +7180,7 @@ func (x *UpgradeRequest) String() string {
 func (*UpgradeRequest) ProtoMessage() {}
 
 func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[62]
+	mi := &file_api_sluice_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6665,7 +7193,7 @@ func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeRequest.ProtoReflect.Descriptor instead.
 func (*UpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{62}
+	return file_api_sluice_proto_rawDescGZIP(), []int{66}
 }
 
 type UpgradeResponse struct {
@@ -6677,7 +7205,7 @@ type UpgradeResponse struct {
 
 func (x *UpgradeResponse) Reset() {
 	*x = UpgradeResponse{}
-	mi := &file_api_sluice_proto_msgTypes[63]
+	mi := &file_api_sluice_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6689,7 +7217,7 @@ func (x *UpgradeResponse) String() string {
 func (*UpgradeResponse) ProtoMessage() {}
 
 func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[63]
+	mi := &file_api_sluice_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6702,7 +7230,7 @@ func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeResponse.ProtoReflect.Descriptor instead.
 func (*UpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{63}
+	return file_api_sluice_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *UpgradeResponse) GetLevel() uint32 {
@@ -6725,7 +7253,7 @@ type Gateway struct {
 
 func (x *Gateway) Reset() {
 	*x = Gateway{}
-	mi := &file_api_sluice_proto_msgTypes[64]
+	mi := &file_api_sluice_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6737,7 +7265,7 @@ func (x *Gateway) String() string {
 func (*Gateway) ProtoMessage() {}
 
 func (x *Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[64]
+	mi := &file_api_sluice_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6750,7 +7278,7 @@ func (x *Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
 func (*Gateway) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{64}
+	return file_api_sluice_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Gateway) GetName() string {
@@ -6805,7 +7333,7 @@ type ServiceStatus struct {
 
 func (x *ServiceStatus) Reset() {
 	*x = ServiceStatus{}
-	mi := &file_api_sluice_proto_msgTypes[65]
+	mi := &file_api_sluice_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6817,7 +7345,7 @@ func (x *ServiceStatus) String() string {
 func (*ServiceStatus) ProtoMessage() {}
 
 func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[65]
+	mi := &file_api_sluice_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6830,7 +7358,7 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{65}
+	return file_api_sluice_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ServiceStatus) GetName() string {
@@ -6906,7 +7434,7 @@ type GetActivityRequest struct {
 
 func (x *GetActivityRequest) Reset() {
 	*x = GetActivityRequest{}
-	mi := &file_api_sluice_proto_msgTypes[66]
+	mi := &file_api_sluice_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6918,7 +7446,7 @@ func (x *GetActivityRequest) String() string {
 func (*GetActivityRequest) ProtoMessage() {}
 
 func (x *GetActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[66]
+	mi := &file_api_sluice_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6931,7 +7459,7 @@ func (x *GetActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetActivityRequest.ProtoReflect.Descriptor instead.
 func (*GetActivityRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{66}
+	return file_api_sluice_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *GetActivityRequest) GetWindowMs() uint32 {
@@ -6964,7 +7492,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_api_sluice_proto_msgTypes[67]
+	mi := &file_api_sluice_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6976,7 +7504,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[67]
+	mi := &file_api_sluice_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6989,7 +7517,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{67}
+	return file_api_sluice_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Activity) GetWindowMs() int64 {
@@ -7047,7 +7575,7 @@ type HotResource struct {
 
 func (x *HotResource) Reset() {
 	*x = HotResource{}
-	mi := &file_api_sluice_proto_msgTypes[68]
+	mi := &file_api_sluice_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7059,7 +7587,7 @@ func (x *HotResource) String() string {
 func (*HotResource) ProtoMessage() {}
 
 func (x *HotResource) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[68]
+	mi := &file_api_sluice_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7072,7 +7600,7 @@ func (x *HotResource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotResource.ProtoReflect.Descriptor instead.
 func (*HotResource) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{68}
+	return file_api_sluice_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *HotResource) GetResource() string {
@@ -7119,7 +7647,7 @@ type GetTimelineRequest struct {
 
 func (x *GetTimelineRequest) Reset() {
 	*x = GetTimelineRequest{}
-	mi := &file_api_sluice_proto_msgTypes[69]
+	mi := &file_api_sluice_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7131,7 +7659,7 @@ func (x *GetTimelineRequest) String() string {
 func (*GetTimelineRequest) ProtoMessage() {}
 
 func (x *GetTimelineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[69]
+	mi := &file_api_sluice_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7144,7 +7672,7 @@ func (x *GetTimelineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimelineRequest.ProtoReflect.Descriptor instead.
 func (*GetTimelineRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{69}
+	return file_api_sluice_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *GetTimelineRequest) GetWorkflow() string {
@@ -7165,7 +7693,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_api_sluice_proto_msgTypes[70]
+	mi := &file_api_sluice_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7177,7 +7705,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[70]
+	mi := &file_api_sluice_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7190,7 +7718,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{70}
+	return file_api_sluice_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Timeline) GetEvents() []*Event {
@@ -7225,7 +7753,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_sluice_proto_msgTypes[71]
+	mi := &file_api_sluice_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7237,7 +7765,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[71]
+	mi := &file_api_sluice_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7250,7 +7778,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{71}
+	return file_api_sluice_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Event) GetKind() Event_Kind {
@@ -7324,7 +7852,7 @@ type ListLeasesRequest struct {
 
 func (x *ListLeasesRequest) Reset() {
 	*x = ListLeasesRequest{}
-	mi := &file_api_sluice_proto_msgTypes[72]
+	mi := &file_api_sluice_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7336,7 +7864,7 @@ func (x *ListLeasesRequest) String() string {
 func (*ListLeasesRequest) ProtoMessage() {}
 
 func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[72]
+	mi := &file_api_sluice_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7349,7 +7877,7 @@ func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesRequest.ProtoReflect.Descriptor instead.
 func (*ListLeasesRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{72}
+	return file_api_sluice_proto_rawDescGZIP(), []int{76}
 }
 
 type ListLeasesResponse struct {
@@ -7361,7 +7889,7 @@ type ListLeasesResponse struct {
 
 func (x *ListLeasesResponse) Reset() {
 	*x = ListLeasesResponse{}
-	mi := &file_api_sluice_proto_msgTypes[73]
+	mi := &file_api_sluice_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7373,7 +7901,7 @@ func (x *ListLeasesResponse) String() string {
 func (*ListLeasesResponse) ProtoMessage() {}
 
 func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[73]
+	mi := &file_api_sluice_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7386,7 +7914,7 @@ func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesResponse.ProtoReflect.Descriptor instead.
 func (*ListLeasesResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{73}
+	return file_api_sluice_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ListLeasesResponse) GetLeases() []*Lease {
@@ -7407,7 +7935,7 @@ type ListWorkflowsRequest struct {
 
 func (x *ListWorkflowsRequest) Reset() {
 	*x = ListWorkflowsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[74]
+	mi := &file_api_sluice_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7419,7 +7947,7 @@ func (x *ListWorkflowsRequest) String() string {
 func (*ListWorkflowsRequest) ProtoMessage() {}
 
 func (x *ListWorkflowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[74]
+	mi := &file_api_sluice_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7432,7 +7960,7 @@ func (x *ListWorkflowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkflowsRequest.ProtoReflect.Descriptor instead.
 func (*ListWorkflowsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{74}
+	return file_api_sluice_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ListWorkflowsRequest) GetWorkflow() string {
@@ -7465,7 +7993,7 @@ type ListWorkflowsResponse struct {
 
 func (x *ListWorkflowsResponse) Reset() {
 	*x = ListWorkflowsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[75]
+	mi := &file_api_sluice_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7477,7 +8005,7 @@ func (x *ListWorkflowsResponse) String() string {
 func (*ListWorkflowsResponse) ProtoMessage() {}
 
 func (x *ListWorkflowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[75]
+	mi := &file_api_sluice_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7490,7 +8018,7 @@ func (x *ListWorkflowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkflowsResponse.ProtoReflect.Descriptor instead.
 func (*ListWorkflowsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{75}
+	return file_api_sluice_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ListWorkflowsResponse) GetWorkflows() []*Workflow {
@@ -7520,7 +8048,7 @@ type Workflow struct {
 
 func (x *Workflow) Reset() {
 	*x = Workflow{}
-	mi := &file_api_sluice_proto_msgTypes[76]
+	mi := &file_api_sluice_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7532,7 +8060,7 @@ func (x *Workflow) String() string {
 func (*Workflow) ProtoMessage() {}
 
 func (x *Workflow) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[76]
+	mi := &file_api_sluice_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7545,7 +8073,7 @@ func (x *Workflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Workflow.ProtoReflect.Descriptor instead.
 func (*Workflow) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{76}
+	return file_api_sluice_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Workflow) GetWorkflow() string {
@@ -7637,7 +8165,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_api_sluice_proto_msgTypes[77]
+	mi := &file_api_sluice_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7649,7 +8177,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[77]
+	mi := &file_api_sluice_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7662,7 +8190,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{77}
+	return file_api_sluice_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Wait) GetResource() string {
@@ -7702,7 +8230,7 @@ type ListOwedRequest struct {
 
 func (x *ListOwedRequest) Reset() {
 	*x = ListOwedRequest{}
-	mi := &file_api_sluice_proto_msgTypes[78]
+	mi := &file_api_sluice_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7714,7 +8242,7 @@ func (x *ListOwedRequest) String() string {
 func (*ListOwedRequest) ProtoMessage() {}
 
 func (x *ListOwedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[78]
+	mi := &file_api_sluice_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7727,7 +8255,7 @@ func (x *ListOwedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwedRequest.ProtoReflect.Descriptor instead.
 func (*ListOwedRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{78}
+	return file_api_sluice_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ListOwedRequest) GetWorkflow() string {
@@ -7750,7 +8278,7 @@ type ListOwedResponse struct {
 
 func (x *ListOwedResponse) Reset() {
 	*x = ListOwedResponse{}
-	mi := &file_api_sluice_proto_msgTypes[79]
+	mi := &file_api_sluice_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7762,7 +8290,7 @@ func (x *ListOwedResponse) String() string {
 func (*ListOwedResponse) ProtoMessage() {}
 
 func (x *ListOwedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[79]
+	mi := &file_api_sluice_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7775,7 +8303,7 @@ func (x *ListOwedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwedResponse.ProtoReflect.Descriptor instead.
 func (*ListOwedResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{79}
+	return file_api_sluice_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ListOwedResponse) GetOwed() []*Owed {
@@ -7815,7 +8343,7 @@ type Owed struct {
 
 func (x *Owed) Reset() {
 	*x = Owed{}
-	mi := &file_api_sluice_proto_msgTypes[80]
+	mi := &file_api_sluice_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7827,7 +8355,7 @@ func (x *Owed) String() string {
 func (*Owed) ProtoMessage() {}
 
 func (x *Owed) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[80]
+	mi := &file_api_sluice_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7840,7 +8368,7 @@ func (x *Owed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owed.ProtoReflect.Descriptor instead.
 func (*Owed) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{80}
+	return file_api_sluice_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Owed) GetEffect() uint64 {
@@ -7913,7 +8441,7 @@ type ListParkedRequest struct {
 
 func (x *ListParkedRequest) Reset() {
 	*x = ListParkedRequest{}
-	mi := &file_api_sluice_proto_msgTypes[81]
+	mi := &file_api_sluice_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7925,7 +8453,7 @@ func (x *ListParkedRequest) String() string {
 func (*ListParkedRequest) ProtoMessage() {}
 
 func (x *ListParkedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[81]
+	mi := &file_api_sluice_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7938,7 +8466,7 @@ func (x *ListParkedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListParkedRequest.ProtoReflect.Descriptor instead.
 func (*ListParkedRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{81}
+	return file_api_sluice_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ListParkedRequest) GetAfter() uint64 {
@@ -7978,7 +8506,7 @@ type ListParkedResponse struct {
 
 func (x *ListParkedResponse) Reset() {
 	*x = ListParkedResponse{}
-	mi := &file_api_sluice_proto_msgTypes[82]
+	mi := &file_api_sluice_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7990,7 +8518,7 @@ func (x *ListParkedResponse) String() string {
 func (*ListParkedResponse) ProtoMessage() {}
 
 func (x *ListParkedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[82]
+	mi := &file_api_sluice_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8003,7 +8531,7 @@ func (x *ListParkedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListParkedResponse.ProtoReflect.Descriptor instead.
 func (*ListParkedResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{82}
+	return file_api_sluice_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ListParkedResponse) GetParked() []*Parked {
@@ -8035,7 +8563,7 @@ type Parked struct {
 
 func (x *Parked) Reset() {
 	*x = Parked{}
-	mi := &file_api_sluice_proto_msgTypes[83]
+	mi := &file_api_sluice_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8047,7 +8575,7 @@ func (x *Parked) String() string {
 func (*Parked) ProtoMessage() {}
 
 func (x *Parked) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[83]
+	mi := &file_api_sluice_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8060,7 +8588,7 @@ func (x *Parked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parked.ProtoReflect.Descriptor instead.
 func (*Parked) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{83}
+	return file_api_sluice_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Parked) GetEffect() uint64 {
@@ -8177,7 +8705,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_api_sluice_proto_msgTypes[84]
+	mi := &file_api_sluice_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8189,7 +8717,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[84]
+	mi := &file_api_sluice_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8202,7 +8730,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{84}
+	return file_api_sluice_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ResolveRequest) GetService() string {
@@ -8260,7 +8788,7 @@ type ResolveResponse struct {
 
 func (x *ResolveResponse) Reset() {
 	*x = ResolveResponse{}
-	mi := &file_api_sluice_proto_msgTypes[85]
+	mi := &file_api_sluice_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8272,7 +8800,7 @@ func (x *ResolveResponse) String() string {
 func (*ResolveResponse) ProtoMessage() {}
 
 func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[85]
+	mi := &file_api_sluice_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8285,7 +8813,7 @@ func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveResponse.ProtoReflect.Descriptor instead.
 func (*ResolveResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{85}
+	return file_api_sluice_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ResolveResponse) GetReplayed() uint32 {
@@ -8324,7 +8852,7 @@ type GetConfigurationRequest struct {
 
 func (x *GetConfigurationRequest) Reset() {
 	*x = GetConfigurationRequest{}
-	mi := &file_api_sluice_proto_msgTypes[86]
+	mi := &file_api_sluice_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8336,7 +8864,7 @@ func (x *GetConfigurationRequest) String() string {
 func (*GetConfigurationRequest) ProtoMessage() {}
 
 func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[86]
+	mi := &file_api_sluice_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8349,7 +8877,7 @@ func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConfigurationRequest.ProtoReflect.Descriptor instead.
 func (*GetConfigurationRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{86}
+	return file_api_sluice_proto_rawDescGZIP(), []int{90}
 }
 
 // Configuration is the sluice.toml that every gateway of the cluster uses.
@@ -8365,7 +8893,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_api_sluice_proto_msgTypes[87]
+	mi := &file_api_sluice_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8377,7 +8905,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[87]
+	mi := &file_api_sluice_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8390,7 +8918,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{87}
+	return file_api_sluice_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Configuration) GetVersion() uint64 {
@@ -8431,7 +8959,7 @@ type ForgetRequest struct {
 
 func (x *ForgetRequest) Reset() {
 	*x = ForgetRequest{}
-	mi := &file_api_sluice_proto_msgTypes[88]
+	mi := &file_api_sluice_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8443,7 +8971,7 @@ func (x *ForgetRequest) String() string {
 func (*ForgetRequest) ProtoMessage() {}
 
 func (x *ForgetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[88]
+	mi := &file_api_sluice_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8456,7 +8984,7 @@ func (x *ForgetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetRequest.ProtoReflect.Descriptor instead.
 func (*ForgetRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{88}
+	return file_api_sluice_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *ForgetRequest) GetTool() string {
@@ -8485,7 +9013,7 @@ type Revision struct {
 
 func (x *Revision) Reset() {
 	*x = Revision{}
-	mi := &file_api_sluice_proto_msgTypes[89]
+	mi := &file_api_sluice_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8497,7 +9025,7 @@ func (x *Revision) String() string {
 func (*Revision) ProtoMessage() {}
 
 func (x *Revision) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[89]
+	mi := &file_api_sluice_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8510,7 +9038,7 @@ func (x *Revision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revision.ProtoReflect.Descriptor instead.
 func (*Revision) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{89}
+	return file_api_sluice_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *Revision) GetVersion() uint64 {
@@ -8556,7 +9084,7 @@ type ConfigureRequest struct {
 
 func (x *ConfigureRequest) Reset() {
 	*x = ConfigureRequest{}
-	mi := &file_api_sluice_proto_msgTypes[90]
+	mi := &file_api_sluice_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8568,7 +9096,7 @@ func (x *ConfigureRequest) String() string {
 func (*ConfigureRequest) ProtoMessage() {}
 
 func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[90]
+	mi := &file_api_sluice_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8581,7 +9109,7 @@ func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{90}
+	return file_api_sluice_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *ConfigureRequest) GetText() string {
@@ -8628,7 +9156,7 @@ type ListResolutionsRequest struct {
 
 func (x *ListResolutionsRequest) Reset() {
 	*x = ListResolutionsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[91]
+	mi := &file_api_sluice_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8640,7 +9168,7 @@ func (x *ListResolutionsRequest) String() string {
 func (*ListResolutionsRequest) ProtoMessage() {}
 
 func (x *ListResolutionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[91]
+	mi := &file_api_sluice_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8653,7 +9181,7 @@ func (x *ListResolutionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResolutionsRequest.ProtoReflect.Descriptor instead.
 func (*ListResolutionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{91}
+	return file_api_sluice_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *ListResolutionsRequest) GetLimit() uint32 {
@@ -8672,7 +9200,7 @@ type ListResolutionsResponse struct {
 
 func (x *ListResolutionsResponse) Reset() {
 	*x = ListResolutionsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[92]
+	mi := &file_api_sluice_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8684,7 +9212,7 @@ func (x *ListResolutionsResponse) String() string {
 func (*ListResolutionsResponse) ProtoMessage() {}
 
 func (x *ListResolutionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[92]
+	mi := &file_api_sluice_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8697,7 +9225,7 @@ func (x *ListResolutionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResolutionsResponse.ProtoReflect.Descriptor instead.
 func (*ListResolutionsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{92}
+	return file_api_sluice_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *ListResolutionsResponse) GetResolutions() []*Resolution {
@@ -8722,7 +9250,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_api_sluice_proto_msgTypes[93]
+	mi := &file_api_sluice_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8734,7 +9262,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[93]
+	mi := &file_api_sluice_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8747,7 +9275,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{93}
+	return file_api_sluice_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *Resolution) GetEffect() uint64 {
@@ -8802,7 +9330,7 @@ type ListApprovalsRequest struct {
 
 func (x *ListApprovalsRequest) Reset() {
 	*x = ListApprovalsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[94]
+	mi := &file_api_sluice_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8814,7 +9342,7 @@ func (x *ListApprovalsRequest) String() string {
 func (*ListApprovalsRequest) ProtoMessage() {}
 
 func (x *ListApprovalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[94]
+	mi := &file_api_sluice_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8827,7 +9355,7 @@ func (x *ListApprovalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApprovalsRequest.ProtoReflect.Descriptor instead.
 func (*ListApprovalsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{94}
+	return file_api_sluice_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *ListApprovalsRequest) GetAfter() uint64 {
@@ -8854,7 +9382,7 @@ type ListApprovalsResponse struct {
 
 func (x *ListApprovalsResponse) Reset() {
 	*x = ListApprovalsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[95]
+	mi := &file_api_sluice_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8866,7 +9394,7 @@ func (x *ListApprovalsResponse) String() string {
 func (*ListApprovalsResponse) ProtoMessage() {}
 
 func (x *ListApprovalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[95]
+	mi := &file_api_sluice_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8879,7 +9407,7 @@ func (x *ListApprovalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApprovalsResponse.ProtoReflect.Descriptor instead.
 func (*ListApprovalsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{95}
+	return file_api_sluice_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *ListApprovalsResponse) GetPending() []*Approval {
@@ -8912,7 +9440,7 @@ type Approval struct {
 
 func (x *Approval) Reset() {
 	*x = Approval{}
-	mi := &file_api_sluice_proto_msgTypes[96]
+	mi := &file_api_sluice_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8924,7 +9452,7 @@ func (x *Approval) String() string {
 func (*Approval) ProtoMessage() {}
 
 func (x *Approval) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[96]
+	mi := &file_api_sluice_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8937,7 +9465,7 @@ func (x *Approval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Approval.ProtoReflect.Descriptor instead.
 func (*Approval) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{96}
+	return file_api_sluice_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *Approval) GetWorkflow() string {
@@ -8999,7 +9527,7 @@ type Preview struct {
 
 func (x *Preview) Reset() {
 	*x = Preview{}
-	mi := &file_api_sluice_proto_msgTypes[97]
+	mi := &file_api_sluice_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9011,7 +9539,7 @@ func (x *Preview) String() string {
 func (*Preview) ProtoMessage() {}
 
 func (x *Preview) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[97]
+	mi := &file_api_sluice_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9024,7 +9552,7 @@ func (x *Preview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preview.ProtoReflect.Descriptor instead.
 func (*Preview) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{97}
+	return file_api_sluice_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *Preview) GetEffects() []*Effect {
@@ -9048,7 +9576,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_api_sluice_proto_msgTypes[98]
+	mi := &file_api_sluice_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9060,7 +9588,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[98]
+	mi := &file_api_sluice_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9073,7 +9601,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{98}
+	return file_api_sluice_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *Effect) GetTool() string {
@@ -9134,7 +9662,7 @@ type ApprovalDecision struct {
 
 func (x *ApprovalDecision) Reset() {
 	*x = ApprovalDecision{}
-	mi := &file_api_sluice_proto_msgTypes[99]
+	mi := &file_api_sluice_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9146,7 +9674,7 @@ func (x *ApprovalDecision) String() string {
 func (*ApprovalDecision) ProtoMessage() {}
 
 func (x *ApprovalDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[99]
+	mi := &file_api_sluice_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9159,7 +9687,7 @@ func (x *ApprovalDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalDecision.ProtoReflect.Descriptor instead.
 func (*ApprovalDecision) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{99}
+	return file_api_sluice_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *ApprovalDecision) GetWorkflow() string {
@@ -9213,7 +9741,7 @@ type JudgeResponse struct {
 
 func (x *JudgeResponse) Reset() {
 	*x = JudgeResponse{}
-	mi := &file_api_sluice_proto_msgTypes[100]
+	mi := &file_api_sluice_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9225,7 +9753,7 @@ func (x *JudgeResponse) String() string {
 func (*JudgeResponse) ProtoMessage() {}
 
 func (x *JudgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[100]
+	mi := &file_api_sluice_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9238,7 +9766,7 @@ func (x *JudgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeResponse.ProtoReflect.Descriptor instead.
 func (*JudgeResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{100}
+	return file_api_sluice_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *JudgeResponse) GetLate() bool {
@@ -9263,7 +9791,7 @@ type ListHistoryRequest struct {
 
 func (x *ListHistoryRequest) Reset() {
 	*x = ListHistoryRequest{}
-	mi := &file_api_sluice_proto_msgTypes[101]
+	mi := &file_api_sluice_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9275,7 +9803,7 @@ func (x *ListHistoryRequest) String() string {
 func (*ListHistoryRequest) ProtoMessage() {}
 
 func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[101]
+	mi := &file_api_sluice_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9288,7 +9816,7 @@ func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ListHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{101}
+	return file_api_sluice_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *ListHistoryRequest) GetPrefix() string {
@@ -9353,7 +9881,7 @@ type ListHistoryResponse struct {
 
 func (x *ListHistoryResponse) Reset() {
 	*x = ListHistoryResponse{}
-	mi := &file_api_sluice_proto_msgTypes[102]
+	mi := &file_api_sluice_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9365,7 +9893,7 @@ func (x *ListHistoryResponse) String() string {
 func (*ListHistoryResponse) ProtoMessage() {}
 
 func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[102]
+	mi := &file_api_sluice_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9378,7 +9906,7 @@ func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryResponse.ProtoReflect.Descriptor instead.
 func (*ListHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{102}
+	return file_api_sluice_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *ListHistoryResponse) GetFinished() []*Finished {
@@ -9425,7 +9953,7 @@ type Finished struct {
 
 func (x *Finished) Reset() {
 	*x = Finished{}
-	mi := &file_api_sluice_proto_msgTypes[103]
+	mi := &file_api_sluice_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9437,7 +9965,7 @@ func (x *Finished) String() string {
 func (*Finished) ProtoMessage() {}
 
 func (x *Finished) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[103]
+	mi := &file_api_sluice_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9450,7 +9978,7 @@ func (x *Finished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finished.ProtoReflect.Descriptor instead.
 func (*Finished) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{103}
+	return file_api_sluice_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *Finished) GetWorkflow() string {
@@ -9497,7 +10025,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_api_sluice_proto_msgTypes[104]
+	mi := &file_api_sluice_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9509,7 +10037,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[104]
+	mi := &file_api_sluice_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9522,7 +10050,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{104}
+	return file_api_sluice_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *GetHistoryRequest) GetWorkflow() string {
@@ -9550,7 +10078,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_api_sluice_proto_msgTypes[105]
+	mi := &file_api_sluice_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9562,7 +10090,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[105]
+	mi := &file_api_sluice_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9575,7 +10103,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{105}
+	return file_api_sluice_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *History) GetOutcome() *Outcome {
@@ -9646,7 +10174,7 @@ type HistoryRun struct {
 
 func (x *HistoryRun) Reset() {
 	*x = HistoryRun{}
-	mi := &file_api_sluice_proto_msgTypes[106]
+	mi := &file_api_sluice_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9658,7 +10186,7 @@ func (x *HistoryRun) String() string {
 func (*HistoryRun) ProtoMessage() {}
 
 func (x *HistoryRun) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[106]
+	mi := &file_api_sluice_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9671,7 +10199,7 @@ func (x *HistoryRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRun.ProtoReflect.Descriptor instead.
 func (*HistoryRun) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{106}
+	return file_api_sluice_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *HistoryRun) GetAttempt() uint32 {
@@ -9759,7 +10287,7 @@ type HistoryCall struct {
 
 func (x *HistoryCall) Reset() {
 	*x = HistoryCall{}
-	mi := &file_api_sluice_proto_msgTypes[107]
+	mi := &file_api_sluice_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9771,7 +10299,7 @@ func (x *HistoryCall) String() string {
 func (*HistoryCall) ProtoMessage() {}
 
 func (x *HistoryCall) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[107]
+	mi := &file_api_sluice_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9784,7 +10312,7 @@ func (x *HistoryCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryCall.ProtoReflect.Descriptor instead.
 func (*HistoryCall) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{107}
+	return file_api_sluice_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *HistoryCall) GetIndex() uint32 {
@@ -9850,7 +10378,7 @@ type HistoryStep struct {
 
 func (x *HistoryStep) Reset() {
 	*x = HistoryStep{}
-	mi := &file_api_sluice_proto_msgTypes[108]
+	mi := &file_api_sluice_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9862,7 +10390,7 @@ func (x *HistoryStep) String() string {
 func (*HistoryStep) ProtoMessage() {}
 
 func (x *HistoryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[108]
+	mi := &file_api_sluice_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9875,7 +10403,7 @@ func (x *HistoryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryStep.ProtoReflect.Descriptor instead.
 func (*HistoryStep) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{108}
+	return file_api_sluice_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *HistoryStep) GetName() string {
@@ -9942,7 +10470,7 @@ type HistoryDelivery struct {
 
 func (x *HistoryDelivery) Reset() {
 	*x = HistoryDelivery{}
-	mi := &file_api_sluice_proto_msgTypes[109]
+	mi := &file_api_sluice_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9954,7 +10482,7 @@ func (x *HistoryDelivery) String() string {
 func (*HistoryDelivery) ProtoMessage() {}
 
 func (x *HistoryDelivery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[109]
+	mi := &file_api_sluice_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9967,7 +10495,7 @@ func (x *HistoryDelivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryDelivery.ProtoReflect.Descriptor instead.
 func (*HistoryDelivery) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{109}
+	return file_api_sluice_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *HistoryDelivery) GetEffect() uint64 {
@@ -10099,7 +10627,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\vWorkRequest\x12.\n" +
 	"\brequests\x18\x01 \x03(\v2\x12.sluice.v1.RequestR\brequests\"A\n" +
 	"\fWorkResponse\x121\n" +
-	"\tresponses\x18\x01 \x03(\v2\x13.sluice.v1.ResponseR\tresponses\"\xa0\x06\n" +
+	"\tresponses\x18\x01 \x03(\v2\x13.sluice.v1.ResponseR\tresponses\"\xd5\x06\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x14.sluice.v1.HeartbeatH\x00R\theartbeat\x12/\n" +
@@ -10114,12 +10642,14 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x05steer\x18\x92\x03 \x01(\v2\x17.sluice.v1.SteerRequestH\x00R\x05steer\x12&\n" +
 	"\x04take\x18\x93\x03 \x01(\v2\x0f.sluice.v1.TakeH\x00R\x04take\x12<\n" +
 	"\frecord_steps\x18\x94\x03 \x01(\v2\x16.sluice.v1.RecordStepsH\x00R\vrecordSteps\x12/\n" +
-	"\arelease\x18\x95\x03 \x01(\v2\x12.sluice.v1.ReleaseH\x00R\arelease\x128\n" +
+	"\arelease\x18\x95\x03 \x01(\v2\x12.sluice.v1.ReleaseH\x00R\arelease\x123\n" +
+	"\x06signal\x18\xda\n" +
+	" \x01(\v2\x18.sluice.v1.SignalRequestH\x00R\x06signal\x128\n" +
 	"\aoutcome\x18\a \x01(\v2\x1c.sluice.v1.GetOutcomeRequestH\x00R\aoutcome\x12%\n" +
 	"\x04note\x18\b \x01(\v2\x0f.sluice.v1.NoteH\x00R\x04note\x122\n" +
 	"\bregister\x18\x84\x02 \x01(\v2\x13.sluice.v1.RegisterH\x00R\bregister\x12,\n" +
 	"\x06return\x18\x85\x02 \x01(\v2\x11.sluice.v1.ReturnH\x00R\x06returnB\x06\n" +
-	"\x04body\"\xc5\x05\n" +
+	"\x04body\"\xfb\x05\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x05lease\x18\x02 \x01(\v2\x10.sluice.v1.LeaseH\x00R\x05lease\x120\n" +
@@ -10131,7 +10661,9 @@ const file_api_sluice_proto_rawDesc = "" +
 	"submission\x18\x90\x03 \x01(\v2\x15.sluice.v1.SubmissionH\x00R\n" +
 	"submission\x12;\n" +
 	"\vassignments\x18\x91\x03 \x01(\v2\x16.sluice.v1.AssignmentsH\x00R\vassignments\x12G\n" +
-	"\x0facknowledgement\x18\x92\x03 \x01(\v2\x1a.sluice.v1.AcknowledgementH\x00R\x0facknowledgement\x12(\n" +
+	"\x0facknowledgement\x18\x92\x03 \x01(\v2\x1a.sluice.v1.AcknowledgementH\x00R\x0facknowledgement\x124\n" +
+	"\x06signal\x18\xda\n" +
+	" \x01(\v2\x19.sluice.v1.SignalResponseH\x00R\x06signal\x12(\n" +
 	"\x05error\x18\a \x01(\v2\x10.sluice.v1.ErrorH\x00R\x05error\x12.\n" +
 	"\aoutcome\x18\b \x01(\v2\x12.sluice.v1.OutcomeH\x00R\aoutcome\x125\n" +
 	"\n" +
@@ -10360,7 +10892,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x05grant\x18\x90\x03 \x01(\x04R\x05grant\x12\x1b\n" +
 	"\bstepless\x18\xbc\x05 \x01(\bR\bstepless\"/\n" +
 	"\x11GetOutcomeRequest\x12\x1a\n" +
-	"\bworkflow\x18\x01 \x01(\tR\bworkflow\"\xab\x03\n" +
+	"\bworkflow\x18\x01 \x01(\tR\bworkflow\"\xe8\x03\n" +
 	"\aOutcome\x12.\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x18.sluice.v1.Outcome.StateR\x05state\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
@@ -10373,13 +10905,16 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\vapproved_by\x18\x06 \x01(\tR\n" +
 	"approvedBy\x12&\n" +
 	"\finput_digest\x18F \x01(\x06H\x00R\vinputDigest\x88\x01\x01\x12&\n" +
-	"\x0eanswer_digests\x18\x9a\x03 \x03(\x06R\ranswerDigests\":\n" +
+	"\x0eanswer_digests\x18\x9a\x03 \x03(\x06R\ranswerDigests\x12)\n" +
+	"\rsignal_digest\x18\xda\n" +
+	" \x01(\x06H\x01R\fsignalDigest\x88\x01\x01\":\n" +
 	"\x05State\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\b\n" +
 	"\x04OPEN\x10\x01\x12\r\n" +
 	"\tCOMMITTED\x10\x02\x12\v\n" +
 	"\aABORTED\x10\x03B\x0f\n" +
-	"\r_input_digest\"\x99\x02\n" +
+	"\r_input_digestB\x10\n" +
+	"\x0e_signal_digest\"\xff\x02\n" +
 	"\rSubmitRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -10393,10 +10928,48 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\bpriority\x18\xf9\n" +
 	" \x01(\x0e2\x13.sluice.v1.PriorityR\bpriority\x12\x1e\n" +
 	"\n" +
-	"unset_json\x18\x90\b \x01(\tR\tunsetJson\"K\n" +
+	"unset_json\x18\x90\b \x01(\tR\tunsetJson\x12'\n" +
+	"\x05after\x18\xda\n" +
+	" \x01(\x0e2\x10.sluice.v1.AfterR\x05after\x12\x1b\n" +
+	"\bchildren\x18\xdb\n" +
+	" \x03(\tR\bchildren\x12\x1e\n" +
+	"\n" +
+	"timeout_ms\x18\xdc\n" +
+	" \x01(\x03R\ttimeoutMs\"J\n" +
+	"\rSignalRequest\x12\x1a\n" +
+	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x1d\n" +
+	"\n" +
+	"value_json\x18\x02 \x01(\tR\tvalueJson\"\x84\x01\n" +
+	"\x0eSignalResponse\x128\n" +
+	"\x06result\x18\x01 \x01(\x0e2 .sluice.v1.SignalResponse.ResultR\x06result\"8\n" +
+	"\x06Result\x12\x16\n" +
+	"\x12RESULT_UNSPECIFIED\x10\x00\x12\f\n" +
+	"\bACCEPTED\x10\x01\x12\b\n" +
+	"\x04LATE\x10\x02\"\xcd\x01\n" +
+	"\x04Woke\x12\x1b\n" +
+	"\ttimed_out\x18\x01 \x01(\bR\btimedOut\x12\x1f\n" +
+	"\vsignal_json\x18\x02 \x01(\tR\n" +
+	"signalJson\x12+\n" +
+	"\aeffects\x18\x03 \x03(\v2\x11.sluice.v1.EndingR\aeffects\x12-\n" +
+	"\bchildren\x18\x04 \x03(\v2\x11.sluice.v1.EndingR\bchildren\x12+\n" +
+	"\afailure\x18\x05 \x01(\v2\x11.sluice.v1.EndingR\afailure\"\xf6\x01\n" +
+	"\x06Ending\x12-\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x17.sluice.v1.Ending.StateR\x05state\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
+	"\bworkflow\x18\x03 \x01(\tR\bworkflow\x12\x1f\n" +
+	"\vresult_json\x18\x04 \x01(\tR\n" +
+	"resultJson\x12\x1b\n" +
+	"\ttoo_large\x18\x05 \x01(\bR\btooLarge\x12\x16\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\"7\n" +
+	"\x05State\x12\v\n" +
+	"\aPENDING\x10\x00\x12\b\n" +
+	"\x04DONE\x10\x01\x12\n" +
+	"\n" +
+	"\x06FAILED\x10\x02\x12\v\n" +
+	"\aDROPPED\x10\x03\"K\n" +
 	"\x14GetSubmissionRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\x94\x05\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\xd8\x05\n" +
 	"\n" +
 	"Submission\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x121\n" +
@@ -10419,7 +10992,11 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x06raised\x18\x90\b \x01(\rR\x06raised\x12\x15\n" +
 	"\x05unfit\x18\x91\b \x01(\bR\x05unfit\x12\x17\n" +
 	"\x06asleep\x18\xc6\n" +
-	" \x01(\bR\x06asleep\"\x90\x01\n" +
+	" \x01(\bR\x06asleep\x12'\n" +
+	"\x05after\x18\xda\n" +
+	" \x01(\x0e2\x10.sluice.v1.AfterR\x05after\x12\x19\n" +
+	"\aawaited\x18\xdb\n" +
+	" \x01(\rR\aawaited\"\x90\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aWAITING\x10\x01\x12\v\n" +
@@ -10458,13 +11035,16 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x05after\x18\x04 \x01(\x04R\x05after\x12\x1f\n" +
 	"\vreads_unset\x18\x05 \x01(\bR\n" +
 	"readsUnset\x12)\n" +
-	"\x06offers\x18\x90\b \x03(\v2\x10.sluice.v1.OfferR\x06offers\"Q\n" +
+	"\x06offers\x18\x90\b \x03(\v2\x10.sluice.v1.OfferR\x06offers\"q\n" +
 	"\x05Offer\x12\x16\n" +
 	"\x06schema\x18\x01 \x01(\x06R\x06schema\x12\x14\n" +
 	"\x05tries\x18\x02 \x01(\rR\x05tries\x12\x1a\n" +
-	"\bbranches\x18\x03 \x01(\rR\bbranches\"F\n" +
+	"\bbranches\x18\x03 \x01(\rR\bbranches\x12\x1e\n" +
+	"\n" +
+	"on_failure\x18\xda\n" +
+	" \x01(\tR\tonFailure\"F\n" +
 	"\vAssignments\x127\n" +
-	"\vassignments\x18\x01 \x03(\v2\x15.sluice.v1.AssignmentR\vassignments\"\xbd\x02\n" +
+	"\vassignments\x18\x01 \x03(\v2\x15.sluice.v1.AssignmentR\vassignments\"\xe3\x02\n" +
 	"\n" +
 	"Assignment\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x12\n" +
@@ -10478,7 +11058,9 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\n" +
 	"unset_json\x18\x90\b \x01(\tR\tunsetJson\x12\"\n" +
 	"\finput_digest\x18\x91\b \x01(\x06R\vinputDigest\x12\x1c\n" +
-	"\x06winner\x18\x96\b \x01(\rH\x00R\x06winner\x88\x01\x01B\t\n" +
+	"\x06winner\x18\x96\b \x01(\rH\x00R\x06winner\x88\x01\x01\x12$\n" +
+	"\x04woke\x18\xda\n" +
+	" \x01(\v2\x0f.sluice.v1.WokeR\x04wokeB\t\n" +
 	"\a_winner\"A\n" +
 	"\fRecordedStep\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1f\n" +
@@ -10583,7 +11165,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x06hosted\x18\x9a! \x01(\bR\x06hosted\"M\n" +
 	"\x10GetStatusRequest\x12\x18\n" +
 	"\amembers\x18\x01 \x01(\bR\amembers\x12\x1f\n" +
-	"\vmay_be_owed\x18\x8e\a \x01(\bR\tmayBeOwed\"\xaa\b\n" +
+	"\vmay_be_owed\x18\x8e\a \x01(\bR\tmayBeOwed\"\xfa\b\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\x04R\x06leader\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x19\n" +
@@ -10610,7 +11192,11 @@ const file_api_sluice_proto_rawDesc = "" +
 	" \x01(\x04R\x11asleepSubmissions\x12 \n" +
 	"\vshelf_bytes\x18\xc7\n" +
 	" \x01(\x04R\n" +
-	"shelfBytes\x129\n" +
+	"shelfBytes\x12$\n" +
+	"\rearly_signals\x18\xda\n" +
+	" \x01(\x04R\fearlySignals\x12(\n" +
+	"\x0fdropped_signals\x18\xdb\n" +
+	" \x01(\x04R\x0edroppedSignals\x129\n" +
 	"\x18sole_writer_contradicted\x18\xe6\x01 \x03(\tR\x16soleWriterContradicted\x120\n" +
 	"\x13bounds_contradicted\x18\xe7\x01 \x03(\tR\x12boundsContradicted\x12&\n" +
 	"\x05homes\x18\xac\x02 \x03(\v2\x0f.sluice.v1.HomeR\x05homes\x12\x15\n" +
@@ -10984,13 +11570,19 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x04DONE\x10\x01\x12\v\n" +
 	"\aREFUSED\x10\x02\x12\f\n" +
 	"\bIN_DOUBT\x10\x03\x12\x12\n" +
-	"\x0eEXTERNAL_WRITE\x10\x04*C\n" +
+	"\x0eEXTERNAL_WRITE\x10\x04*;\n" +
+	"\x05After\x12\v\n" +
+	"\aNOTHING\x10\x00\x12\n" +
+	"\n" +
+	"\x06SIGNAL\x10\x01\x12\v\n" +
+	"\aEFFECTS\x10\x02\x12\f\n" +
+	"\bCHILDREN\x10\x03*C\n" +
 	"\bPriority\x12\x18\n" +
 	"\x14PRIORITY_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04HIGH\x10\x01\x12\n" +
 	"\n" +
 	"\x06NORMAL\x10\x02\x12\a\n" +
-	"\x03LOW\x10\x032\xb7\x04\n" +
+	"\x03LOW\x10\x032\xf6\x04\n" +
 	"\x06Sluice\x12:\n" +
 	"\x05Begin\x12\x17.sluice.v1.BeginRequest\x1a\x18.sluice.v1.BeginResponse\x127\n" +
 	"\x04Call\x12\x16.sluice.v1.CallRequest\x1a\x17.sluice.v1.CallResponse\x12=\n" +
@@ -10998,7 +11590,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x05Abort\x12\x17.sluice.v1.AbortRequest\x1a\x12.sluice.v1.Outcome\x129\n" +
 	"\x06Submit\x12\x18.sluice.v1.SubmitRequest\x1a\x15.sluice.v1.Submission\x12G\n" +
 	"\rGetSubmission\x12\x1f.sluice.v1.GetSubmissionRequest\x1a\x15.sluice.v1.Submission\x127\n" +
-	"\x05Steer\x12\x17.sluice.v1.SteerRequest\x1a\x15.sluice.v1.Submission\x12>\n" +
+	"\x05Steer\x12\x17.sluice.v1.SteerRequest\x1a\x15.sluice.v1.Submission\x12=\n" +
+	"\x06Signal\x12\x18.sluice.v1.SignalRequest\x1a\x19.sluice.v1.SignalResponse\x12>\n" +
 	"\n" +
 	"GetOutcome\x12\x1c.sluice.v1.GetOutcomeRequest\x1a\x12.sluice.v1.Outcome\x12F\n" +
 	"\tListTools\x12\x1b.sluice.v1.ListToolsRequest\x1a\x1c.sluice.v1.ListToolsResponse2\xbd\v\n" +
@@ -11040,323 +11633,342 @@ func file_api_sluice_proto_rawDescGZIP() []byte {
 	return file_api_sluice_proto_rawDescData
 }
 
-var file_api_sluice_proto_enumTypes = make([]protoimpl.EnumInfo, 16)
-var file_api_sluice_proto_msgTypes = make([]protoimpl.MessageInfo, 111)
+var file_api_sluice_proto_enumTypes = make([]protoimpl.EnumInfo, 19)
+var file_api_sluice_proto_msgTypes = make([]protoimpl.MessageInfo, 115)
 var file_api_sluice_proto_goTypes = []any{
-	(Priority)(0),                   // 0: sluice.v1.Priority
-	(Return_Kind)(0),                // 1: sluice.v1.Return.Kind
-	(Answer_Kind)(0),                // 2: sluice.v1.Answer.Kind
-	(Answer_ToolKind)(0),            // 3: sluice.v1.Answer.ToolKind
-	(Outcome_State)(0),              // 4: sluice.v1.Outcome.State
-	(Submission_State)(0),           // 5: sluice.v1.Submission.State
-	(SteerRequest_Action)(0),        // 6: sluice.v1.SteerRequest.Action
-	(Release_Kind)(0),               // 7: sluice.v1.Release.Kind
-	(Error_Code)(0),                 // 8: sluice.v1.Error.Code
-	(Replica_State)(0),              // 9: sluice.v1.Replica.State
-	(Event_Kind)(0),                 // 10: sluice.v1.Event.Kind
-	(Owed_State)(0),                 // 11: sluice.v1.Owed.State
-	(ResolveRequest_Action)(0),      // 12: sluice.v1.ResolveRequest.Action
-	(ApprovalDecision_Kind)(0),      // 13: sluice.v1.ApprovalDecision.Kind
-	(ListHistoryRequest_State)(0),   // 14: sluice.v1.ListHistoryRequest.State
-	(HistoryDelivery_Result)(0),     // 15: sluice.v1.HistoryDelivery.Result
-	(*Welcome)(nil),                 // 16: sluice.v1.Welcome
-	(*Shortcut)(nil),                // 17: sluice.v1.Shortcut
-	(*ArgumentRule)(nil),            // 18: sluice.v1.ArgumentRule
-	(*WorkRequest)(nil),             // 19: sluice.v1.WorkRequest
-	(*WorkResponse)(nil),            // 20: sluice.v1.WorkResponse
-	(*Request)(nil),                 // 21: sluice.v1.Request
-	(*Response)(nil),                // 22: sluice.v1.Response
-	(*Heartbeat)(nil),               // 23: sluice.v1.Heartbeat
-	(*Lease)(nil),                   // 24: sluice.v1.Lease
-	(*Register)(nil),                // 25: sluice.v1.Register
-	(*Declaration)(nil),             // 26: sluice.v1.Declaration
-	(*CollectionDeclaration)(nil),   // 27: sluice.v1.CollectionDeclaration
-	(*ToolDeclaration)(nil),         // 28: sluice.v1.ToolDeclaration
-	(*Invocation)(nil),              // 29: sluice.v1.Invocation
-	(*Return)(nil),                  // 30: sluice.v1.Return
-	(*Returned)(nil),                // 31: sluice.v1.Returned
-	(*BeginRequest)(nil),            // 32: sluice.v1.BeginRequest
-	(*BeginResponse)(nil),           // 33: sluice.v1.BeginResponse
-	(*CallRequest)(nil),             // 34: sluice.v1.CallRequest
-	(*Note)(nil),                    // 35: sluice.v1.Note
-	(*MadeCall)(nil),                // 36: sluice.v1.MadeCall
-	(*CallResponse)(nil),            // 37: sluice.v1.CallResponse
-	(*Answer)(nil),                  // 38: sluice.v1.Answer
-	(*Headroom)(nil),                // 39: sluice.v1.Headroom
-	(*ServiceWait)(nil),             // 40: sluice.v1.ServiceWait
-	(*CommitRequest)(nil),           // 41: sluice.v1.CommitRequest
-	(*CommitResponse)(nil),          // 42: sluice.v1.CommitResponse
-	(*Repair)(nil),                  // 43: sluice.v1.Repair
-	(*Change)(nil),                  // 44: sluice.v1.Change
-	(*AbortRequest)(nil),            // 45: sluice.v1.AbortRequest
-	(*GetOutcomeRequest)(nil),       // 46: sluice.v1.GetOutcomeRequest
-	(*Outcome)(nil),                 // 47: sluice.v1.Outcome
-	(*SubmitRequest)(nil),           // 48: sluice.v1.SubmitRequest
-	(*GetSubmissionRequest)(nil),    // 49: sluice.v1.GetSubmissionRequest
-	(*Submission)(nil),              // 50: sluice.v1.Submission
-	(*Question)(nil),                // 51: sluice.v1.Question
-	(*SteerRequest)(nil),            // 52: sluice.v1.SteerRequest
-	(*Take)(nil),                    // 53: sluice.v1.Take
-	(*Offer)(nil),                   // 54: sluice.v1.Offer
-	(*Assignments)(nil),             // 55: sluice.v1.Assignments
-	(*Assignment)(nil),              // 56: sluice.v1.Assignment
-	(*RecordedStep)(nil),            // 57: sluice.v1.RecordedStep
-	(*RecordSteps)(nil),             // 58: sluice.v1.RecordSteps
-	(*Release)(nil),                 // 59: sluice.v1.Release
-	(*Acknowledgement)(nil),         // 60: sluice.v1.Acknowledgement
-	(*ListSubmissionsRequest)(nil),  // 61: sluice.v1.ListSubmissionsRequest
-	(*ListSchedulesRequest)(nil),    // 62: sluice.v1.ListSchedulesRequest
-	(*ListSchedulesResponse)(nil),   // 63: sluice.v1.ListSchedulesResponse
-	(*Schedule)(nil),                // 64: sluice.v1.Schedule
-	(*ListSubmissionsResponse)(nil), // 65: sluice.v1.ListSubmissionsResponse
-	(*Error)(nil),                   // 66: sluice.v1.Error
-	(*ListToolsRequest)(nil),        // 67: sluice.v1.ListToolsRequest
-	(*ListToolsResponse)(nil),       // 68: sluice.v1.ListToolsResponse
-	(*Tool)(nil),                    // 69: sluice.v1.Tool
-	(*GetStatusRequest)(nil),        // 70: sluice.v1.GetStatusRequest
-	(*Status)(nil),                  // 71: sluice.v1.Status
-	(*PreparedTransaction)(nil),     // 72: sluice.v1.PreparedTransaction
-	(*Home)(nil),                    // 73: sluice.v1.Home
-	(*AddHomeRequest)(nil),          // 74: sluice.v1.AddHomeRequest
-	(*AddHomeResponse)(nil),         // 75: sluice.v1.AddHomeResponse
-	(*Replica)(nil),                 // 76: sluice.v1.Replica
-	(*ReplicaHealth)(nil),           // 77: sluice.v1.ReplicaHealth
-	(*UpgradeRequest)(nil),          // 78: sluice.v1.UpgradeRequest
-	(*UpgradeResponse)(nil),         // 79: sluice.v1.UpgradeResponse
-	(*Gateway)(nil),                 // 80: sluice.v1.Gateway
-	(*ServiceStatus)(nil),           // 81: sluice.v1.ServiceStatus
-	(*GetActivityRequest)(nil),      // 82: sluice.v1.GetActivityRequest
-	(*Activity)(nil),                // 83: sluice.v1.Activity
-	(*HotResource)(nil),             // 84: sluice.v1.HotResource
-	(*GetTimelineRequest)(nil),      // 85: sluice.v1.GetTimelineRequest
-	(*Timeline)(nil),                // 86: sluice.v1.Timeline
-	(*Event)(nil),                   // 87: sluice.v1.Event
-	(*ListLeasesRequest)(nil),       // 88: sluice.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),      // 89: sluice.v1.ListLeasesResponse
-	(*ListWorkflowsRequest)(nil),    // 90: sluice.v1.ListWorkflowsRequest
-	(*ListWorkflowsResponse)(nil),   // 91: sluice.v1.ListWorkflowsResponse
-	(*Workflow)(nil),                // 92: sluice.v1.Workflow
-	(*Wait)(nil),                    // 93: sluice.v1.Wait
-	(*ListOwedRequest)(nil),         // 94: sluice.v1.ListOwedRequest
-	(*ListOwedResponse)(nil),        // 95: sluice.v1.ListOwedResponse
-	(*Owed)(nil),                    // 96: sluice.v1.Owed
-	(*ListParkedRequest)(nil),       // 97: sluice.v1.ListParkedRequest
-	(*ListParkedResponse)(nil),      // 98: sluice.v1.ListParkedResponse
-	(*Parked)(nil),                  // 99: sluice.v1.Parked
-	(*ResolveRequest)(nil),          // 100: sluice.v1.ResolveRequest
-	(*ResolveResponse)(nil),         // 101: sluice.v1.ResolveResponse
-	(*GetConfigurationRequest)(nil), // 102: sluice.v1.GetConfigurationRequest
-	(*Configuration)(nil),           // 103: sluice.v1.Configuration
-	(*ForgetRequest)(nil),           // 104: sluice.v1.ForgetRequest
-	(*Revision)(nil),                // 105: sluice.v1.Revision
-	(*ConfigureRequest)(nil),        // 106: sluice.v1.ConfigureRequest
-	(*ListResolutionsRequest)(nil),  // 107: sluice.v1.ListResolutionsRequest
-	(*ListResolutionsResponse)(nil), // 108: sluice.v1.ListResolutionsResponse
-	(*Resolution)(nil),              // 109: sluice.v1.Resolution
-	(*ListApprovalsRequest)(nil),    // 110: sluice.v1.ListApprovalsRequest
-	(*ListApprovalsResponse)(nil),   // 111: sluice.v1.ListApprovalsResponse
-	(*Approval)(nil),                // 112: sluice.v1.Approval
-	(*Preview)(nil),                 // 113: sluice.v1.Preview
-	(*Effect)(nil),                  // 114: sluice.v1.Effect
-	(*ApprovalDecision)(nil),        // 115: sluice.v1.ApprovalDecision
-	(*JudgeResponse)(nil),           // 116: sluice.v1.JudgeResponse
-	(*ListHistoryRequest)(nil),      // 117: sluice.v1.ListHistoryRequest
-	(*ListHistoryResponse)(nil),     // 118: sluice.v1.ListHistoryResponse
-	(*Finished)(nil),                // 119: sluice.v1.Finished
-	(*GetHistoryRequest)(nil),       // 120: sluice.v1.GetHistoryRequest
-	(*History)(nil),                 // 121: sluice.v1.History
-	(*HistoryRun)(nil),              // 122: sluice.v1.HistoryRun
-	(*HistoryCall)(nil),             // 123: sluice.v1.HistoryCall
-	(*HistoryStep)(nil),             // 124: sluice.v1.HistoryStep
-	(*HistoryDelivery)(nil),         // 125: sluice.v1.HistoryDelivery
-	nil,                             // 126: sluice.v1.Welcome.ShortcutsEntry
+	(After)(0),                      // 0: sluice.v1.After
+	(Priority)(0),                   // 1: sluice.v1.Priority
+	(Return_Kind)(0),                // 2: sluice.v1.Return.Kind
+	(Answer_Kind)(0),                // 3: sluice.v1.Answer.Kind
+	(Answer_ToolKind)(0),            // 4: sluice.v1.Answer.ToolKind
+	(Outcome_State)(0),              // 5: sluice.v1.Outcome.State
+	(SignalResponse_Result)(0),      // 6: sluice.v1.SignalResponse.Result
+	(Ending_State)(0),               // 7: sluice.v1.Ending.State
+	(Submission_State)(0),           // 8: sluice.v1.Submission.State
+	(SteerRequest_Action)(0),        // 9: sluice.v1.SteerRequest.Action
+	(Release_Kind)(0),               // 10: sluice.v1.Release.Kind
+	(Error_Code)(0),                 // 11: sluice.v1.Error.Code
+	(Replica_State)(0),              // 12: sluice.v1.Replica.State
+	(Event_Kind)(0),                 // 13: sluice.v1.Event.Kind
+	(Owed_State)(0),                 // 14: sluice.v1.Owed.State
+	(ResolveRequest_Action)(0),      // 15: sluice.v1.ResolveRequest.Action
+	(ApprovalDecision_Kind)(0),      // 16: sluice.v1.ApprovalDecision.Kind
+	(ListHistoryRequest_State)(0),   // 17: sluice.v1.ListHistoryRequest.State
+	(HistoryDelivery_Result)(0),     // 18: sluice.v1.HistoryDelivery.Result
+	(*Welcome)(nil),                 // 19: sluice.v1.Welcome
+	(*Shortcut)(nil),                // 20: sluice.v1.Shortcut
+	(*ArgumentRule)(nil),            // 21: sluice.v1.ArgumentRule
+	(*WorkRequest)(nil),             // 22: sluice.v1.WorkRequest
+	(*WorkResponse)(nil),            // 23: sluice.v1.WorkResponse
+	(*Request)(nil),                 // 24: sluice.v1.Request
+	(*Response)(nil),                // 25: sluice.v1.Response
+	(*Heartbeat)(nil),               // 26: sluice.v1.Heartbeat
+	(*Lease)(nil),                   // 27: sluice.v1.Lease
+	(*Register)(nil),                // 28: sluice.v1.Register
+	(*Declaration)(nil),             // 29: sluice.v1.Declaration
+	(*CollectionDeclaration)(nil),   // 30: sluice.v1.CollectionDeclaration
+	(*ToolDeclaration)(nil),         // 31: sluice.v1.ToolDeclaration
+	(*Invocation)(nil),              // 32: sluice.v1.Invocation
+	(*Return)(nil),                  // 33: sluice.v1.Return
+	(*Returned)(nil),                // 34: sluice.v1.Returned
+	(*BeginRequest)(nil),            // 35: sluice.v1.BeginRequest
+	(*BeginResponse)(nil),           // 36: sluice.v1.BeginResponse
+	(*CallRequest)(nil),             // 37: sluice.v1.CallRequest
+	(*Note)(nil),                    // 38: sluice.v1.Note
+	(*MadeCall)(nil),                // 39: sluice.v1.MadeCall
+	(*CallResponse)(nil),            // 40: sluice.v1.CallResponse
+	(*Answer)(nil),                  // 41: sluice.v1.Answer
+	(*Headroom)(nil),                // 42: sluice.v1.Headroom
+	(*ServiceWait)(nil),             // 43: sluice.v1.ServiceWait
+	(*CommitRequest)(nil),           // 44: sluice.v1.CommitRequest
+	(*CommitResponse)(nil),          // 45: sluice.v1.CommitResponse
+	(*Repair)(nil),                  // 46: sluice.v1.Repair
+	(*Change)(nil),                  // 47: sluice.v1.Change
+	(*AbortRequest)(nil),            // 48: sluice.v1.AbortRequest
+	(*GetOutcomeRequest)(nil),       // 49: sluice.v1.GetOutcomeRequest
+	(*Outcome)(nil),                 // 50: sluice.v1.Outcome
+	(*SubmitRequest)(nil),           // 51: sluice.v1.SubmitRequest
+	(*SignalRequest)(nil),           // 52: sluice.v1.SignalRequest
+	(*SignalResponse)(nil),          // 53: sluice.v1.SignalResponse
+	(*Woke)(nil),                    // 54: sluice.v1.Woke
+	(*Ending)(nil),                  // 55: sluice.v1.Ending
+	(*GetSubmissionRequest)(nil),    // 56: sluice.v1.GetSubmissionRequest
+	(*Submission)(nil),              // 57: sluice.v1.Submission
+	(*Question)(nil),                // 58: sluice.v1.Question
+	(*SteerRequest)(nil),            // 59: sluice.v1.SteerRequest
+	(*Take)(nil),                    // 60: sluice.v1.Take
+	(*Offer)(nil),                   // 61: sluice.v1.Offer
+	(*Assignments)(nil),             // 62: sluice.v1.Assignments
+	(*Assignment)(nil),              // 63: sluice.v1.Assignment
+	(*RecordedStep)(nil),            // 64: sluice.v1.RecordedStep
+	(*RecordSteps)(nil),             // 65: sluice.v1.RecordSteps
+	(*Release)(nil),                 // 66: sluice.v1.Release
+	(*Acknowledgement)(nil),         // 67: sluice.v1.Acknowledgement
+	(*ListSubmissionsRequest)(nil),  // 68: sluice.v1.ListSubmissionsRequest
+	(*ListSchedulesRequest)(nil),    // 69: sluice.v1.ListSchedulesRequest
+	(*ListSchedulesResponse)(nil),   // 70: sluice.v1.ListSchedulesResponse
+	(*Schedule)(nil),                // 71: sluice.v1.Schedule
+	(*ListSubmissionsResponse)(nil), // 72: sluice.v1.ListSubmissionsResponse
+	(*Error)(nil),                   // 73: sluice.v1.Error
+	(*ListToolsRequest)(nil),        // 74: sluice.v1.ListToolsRequest
+	(*ListToolsResponse)(nil),       // 75: sluice.v1.ListToolsResponse
+	(*Tool)(nil),                    // 76: sluice.v1.Tool
+	(*GetStatusRequest)(nil),        // 77: sluice.v1.GetStatusRequest
+	(*Status)(nil),                  // 78: sluice.v1.Status
+	(*PreparedTransaction)(nil),     // 79: sluice.v1.PreparedTransaction
+	(*Home)(nil),                    // 80: sluice.v1.Home
+	(*AddHomeRequest)(nil),          // 81: sluice.v1.AddHomeRequest
+	(*AddHomeResponse)(nil),         // 82: sluice.v1.AddHomeResponse
+	(*Replica)(nil),                 // 83: sluice.v1.Replica
+	(*ReplicaHealth)(nil),           // 84: sluice.v1.ReplicaHealth
+	(*UpgradeRequest)(nil),          // 85: sluice.v1.UpgradeRequest
+	(*UpgradeResponse)(nil),         // 86: sluice.v1.UpgradeResponse
+	(*Gateway)(nil),                 // 87: sluice.v1.Gateway
+	(*ServiceStatus)(nil),           // 88: sluice.v1.ServiceStatus
+	(*GetActivityRequest)(nil),      // 89: sluice.v1.GetActivityRequest
+	(*Activity)(nil),                // 90: sluice.v1.Activity
+	(*HotResource)(nil),             // 91: sluice.v1.HotResource
+	(*GetTimelineRequest)(nil),      // 92: sluice.v1.GetTimelineRequest
+	(*Timeline)(nil),                // 93: sluice.v1.Timeline
+	(*Event)(nil),                   // 94: sluice.v1.Event
+	(*ListLeasesRequest)(nil),       // 95: sluice.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),      // 96: sluice.v1.ListLeasesResponse
+	(*ListWorkflowsRequest)(nil),    // 97: sluice.v1.ListWorkflowsRequest
+	(*ListWorkflowsResponse)(nil),   // 98: sluice.v1.ListWorkflowsResponse
+	(*Workflow)(nil),                // 99: sluice.v1.Workflow
+	(*Wait)(nil),                    // 100: sluice.v1.Wait
+	(*ListOwedRequest)(nil),         // 101: sluice.v1.ListOwedRequest
+	(*ListOwedResponse)(nil),        // 102: sluice.v1.ListOwedResponse
+	(*Owed)(nil),                    // 103: sluice.v1.Owed
+	(*ListParkedRequest)(nil),       // 104: sluice.v1.ListParkedRequest
+	(*ListParkedResponse)(nil),      // 105: sluice.v1.ListParkedResponse
+	(*Parked)(nil),                  // 106: sluice.v1.Parked
+	(*ResolveRequest)(nil),          // 107: sluice.v1.ResolveRequest
+	(*ResolveResponse)(nil),         // 108: sluice.v1.ResolveResponse
+	(*GetConfigurationRequest)(nil), // 109: sluice.v1.GetConfigurationRequest
+	(*Configuration)(nil),           // 110: sluice.v1.Configuration
+	(*ForgetRequest)(nil),           // 111: sluice.v1.ForgetRequest
+	(*Revision)(nil),                // 112: sluice.v1.Revision
+	(*ConfigureRequest)(nil),        // 113: sluice.v1.ConfigureRequest
+	(*ListResolutionsRequest)(nil),  // 114: sluice.v1.ListResolutionsRequest
+	(*ListResolutionsResponse)(nil), // 115: sluice.v1.ListResolutionsResponse
+	(*Resolution)(nil),              // 116: sluice.v1.Resolution
+	(*ListApprovalsRequest)(nil),    // 117: sluice.v1.ListApprovalsRequest
+	(*ListApprovalsResponse)(nil),   // 118: sluice.v1.ListApprovalsResponse
+	(*Approval)(nil),                // 119: sluice.v1.Approval
+	(*Preview)(nil),                 // 120: sluice.v1.Preview
+	(*Effect)(nil),                  // 121: sluice.v1.Effect
+	(*ApprovalDecision)(nil),        // 122: sluice.v1.ApprovalDecision
+	(*JudgeResponse)(nil),           // 123: sluice.v1.JudgeResponse
+	(*ListHistoryRequest)(nil),      // 124: sluice.v1.ListHistoryRequest
+	(*ListHistoryResponse)(nil),     // 125: sluice.v1.ListHistoryResponse
+	(*Finished)(nil),                // 126: sluice.v1.Finished
+	(*GetHistoryRequest)(nil),       // 127: sluice.v1.GetHistoryRequest
+	(*History)(nil),                 // 128: sluice.v1.History
+	(*HistoryRun)(nil),              // 129: sluice.v1.HistoryRun
+	(*HistoryCall)(nil),             // 130: sluice.v1.HistoryCall
+	(*HistoryStep)(nil),             // 131: sluice.v1.HistoryStep
+	(*HistoryDelivery)(nil),         // 132: sluice.v1.HistoryDelivery
+	nil,                             // 133: sluice.v1.Welcome.ShortcutsEntry
 }
 var file_api_sluice_proto_depIdxs = []int32{
-	69,  // 0: sluice.v1.Welcome.tools:type_name -> sluice.v1.Tool
-	126, // 1: sluice.v1.Welcome.shortcuts:type_name -> sluice.v1.Welcome.ShortcutsEntry
-	18,  // 2: sluice.v1.Shortcut.arguments:type_name -> sluice.v1.ArgumentRule
-	21,  // 3: sluice.v1.WorkRequest.requests:type_name -> sluice.v1.Request
-	22,  // 4: sluice.v1.WorkResponse.responses:type_name -> sluice.v1.Response
-	23,  // 5: sluice.v1.Request.heartbeat:type_name -> sluice.v1.Heartbeat
-	32,  // 6: sluice.v1.Request.begin:type_name -> sluice.v1.BeginRequest
-	34,  // 7: sluice.v1.Request.call:type_name -> sluice.v1.CallRequest
-	41,  // 8: sluice.v1.Request.commit:type_name -> sluice.v1.CommitRequest
-	45,  // 9: sluice.v1.Request.abort:type_name -> sluice.v1.AbortRequest
-	48,  // 10: sluice.v1.Request.submit:type_name -> sluice.v1.SubmitRequest
-	49,  // 11: sluice.v1.Request.submission:type_name -> sluice.v1.GetSubmissionRequest
-	52,  // 12: sluice.v1.Request.steer:type_name -> sluice.v1.SteerRequest
-	53,  // 13: sluice.v1.Request.take:type_name -> sluice.v1.Take
-	58,  // 14: sluice.v1.Request.record_steps:type_name -> sluice.v1.RecordSteps
-	59,  // 15: sluice.v1.Request.release:type_name -> sluice.v1.Release
-	46,  // 16: sluice.v1.Request.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	35,  // 17: sluice.v1.Request.note:type_name -> sluice.v1.Note
-	25,  // 18: sluice.v1.Request.register:type_name -> sluice.v1.Register
-	30,  // 19: sluice.v1.Request.return:type_name -> sluice.v1.Return
-	24,  // 20: sluice.v1.Response.lease:type_name -> sluice.v1.Lease
-	33,  // 21: sluice.v1.Response.begin:type_name -> sluice.v1.BeginResponse
-	37,  // 22: sluice.v1.Response.call:type_name -> sluice.v1.CallResponse
-	42,  // 23: sluice.v1.Response.commit:type_name -> sluice.v1.CommitResponse
-	47,  // 24: sluice.v1.Response.abort:type_name -> sluice.v1.Outcome
-	50,  // 25: sluice.v1.Response.submission:type_name -> sluice.v1.Submission
-	55,  // 26: sluice.v1.Response.assignments:type_name -> sluice.v1.Assignments
-	60,  // 27: sluice.v1.Response.acknowledgement:type_name -> sluice.v1.Acknowledgement
-	66,  // 28: sluice.v1.Response.error:type_name -> sluice.v1.Error
-	47,  // 29: sluice.v1.Response.outcome:type_name -> sluice.v1.Outcome
-	16,  // 30: sluice.v1.Response.registered:type_name -> sluice.v1.Welcome
-	31,  // 31: sluice.v1.Response.returned:type_name -> sluice.v1.Returned
-	29,  // 32: sluice.v1.Response.invoke:type_name -> sluice.v1.Invocation
-	26,  // 33: sluice.v1.Register.declarations:type_name -> sluice.v1.Declaration
-	28,  // 34: sluice.v1.Declaration.tool:type_name -> sluice.v1.ToolDeclaration
-	27,  // 35: sluice.v1.Declaration.collection:type_name -> sluice.v1.CollectionDeclaration
-	1,   // 36: sluice.v1.Return.kind:type_name -> sluice.v1.Return.Kind
-	47,  // 37: sluice.v1.BeginResponse.outcome:type_name -> sluice.v1.Outcome
-	36,  // 38: sluice.v1.CallRequest.made:type_name -> sluice.v1.MadeCall
-	36,  // 39: sluice.v1.Note.made:type_name -> sluice.v1.MadeCall
-	38,  // 40: sluice.v1.CallResponse.answer:type_name -> sluice.v1.Answer
-	47,  // 41: sluice.v1.CallResponse.outcome:type_name -> sluice.v1.Outcome
-	2,   // 42: sluice.v1.Answer.kind:type_name -> sluice.v1.Answer.Kind
-	66,  // 43: sluice.v1.Answer.error:type_name -> sluice.v1.Error
-	40,  // 44: sluice.v1.Answer.waits:type_name -> sluice.v1.ServiceWait
-	3,   // 45: sluice.v1.Answer.tool_kind:type_name -> sluice.v1.Answer.ToolKind
-	39,  // 46: sluice.v1.Answer.headroom:type_name -> sluice.v1.Headroom
-	36,  // 47: sluice.v1.CommitRequest.made:type_name -> sluice.v1.MadeCall
-	48,  // 48: sluice.v1.CommitRequest.submissions:type_name -> sluice.v1.SubmitRequest
-	124, // 49: sluice.v1.CommitRequest.steps:type_name -> sluice.v1.HistoryStep
-	69,  // 50: sluice.v1.CommitRequest.relied_on:type_name -> sluice.v1.Tool
-	47,  // 51: sluice.v1.CommitResponse.outcome:type_name -> sluice.v1.Outcome
-	43,  // 52: sluice.v1.CommitResponse.repair:type_name -> sluice.v1.Repair
-	38,  // 53: sluice.v1.Repair.answers:type_name -> sluice.v1.Answer
-	44,  // 54: sluice.v1.Repair.changes:type_name -> sluice.v1.Change
-	69,  // 55: sluice.v1.Repair.tools:type_name -> sluice.v1.Tool
-	4,   // 56: sluice.v1.Outcome.state:type_name -> sluice.v1.Outcome.State
-	66,  // 57: sluice.v1.Outcome.error:type_name -> sluice.v1.Error
-	0,   // 58: sluice.v1.SubmitRequest.priority:type_name -> sluice.v1.Priority
-	5,   // 59: sluice.v1.Submission.state:type_name -> sluice.v1.Submission.State
-	47,  // 60: sluice.v1.Submission.outcome:type_name -> sluice.v1.Outcome
-	51,  // 61: sluice.v1.Submission.question:type_name -> sluice.v1.Question
-	0,   // 62: sluice.v1.Submission.priority:type_name -> sluice.v1.Priority
-	6,   // 63: sluice.v1.SteerRequest.action:type_name -> sluice.v1.SteerRequest.Action
-	54,  // 64: sluice.v1.Take.offers:type_name -> sluice.v1.Offer
-	56,  // 65: sluice.v1.Assignments.assignments:type_name -> sluice.v1.Assignment
-	57,  // 66: sluice.v1.Assignment.steps:type_name -> sluice.v1.RecordedStep
-	57,  // 67: sluice.v1.RecordSteps.steps:type_name -> sluice.v1.RecordedStep
-	7,   // 68: sluice.v1.Release.kind:type_name -> sluice.v1.Release.Kind
-	51,  // 69: sluice.v1.Release.question:type_name -> sluice.v1.Question
-	5,   // 70: sluice.v1.ListSubmissionsRequest.state:type_name -> sluice.v1.Submission.State
-	64,  // 71: sluice.v1.ListSchedulesResponse.schedules:type_name -> sluice.v1.Schedule
-	50,  // 72: sluice.v1.ListSubmissionsResponse.submissions:type_name -> sluice.v1.Submission
-	8,   // 73: sluice.v1.Error.code:type_name -> sluice.v1.Error.Code
-	69,  // 74: sluice.v1.ListToolsResponse.tools:type_name -> sluice.v1.Tool
-	81,  // 75: sluice.v1.Status.services:type_name -> sluice.v1.ServiceStatus
-	76,  // 76: sluice.v1.Status.replicas:type_name -> sluice.v1.Replica
-	80,  // 77: sluice.v1.Status.connected:type_name -> sluice.v1.Gateway
-	73,  // 78: sluice.v1.Status.homes:type_name -> sluice.v1.Home
-	72,  // 79: sluice.v1.Status.prepared:type_name -> sluice.v1.PreparedTransaction
-	76,  // 80: sluice.v1.Home.replicas:type_name -> sluice.v1.Replica
-	81,  // 81: sluice.v1.Home.services:type_name -> sluice.v1.ServiceStatus
-	9,   // 82: sluice.v1.Replica.state:type_name -> sluice.v1.Replica.State
-	77,  // 83: sluice.v1.Replica.health:type_name -> sluice.v1.ReplicaHealth
-	84,  // 84: sluice.v1.Activity.resources:type_name -> sluice.v1.HotResource
-	87,  // 85: sluice.v1.Timeline.events:type_name -> sluice.v1.Event
-	10,  // 86: sluice.v1.Event.kind:type_name -> sluice.v1.Event.Kind
-	24,  // 87: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
-	92,  // 88: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
-	93,  // 89: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
-	112, // 90: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
-	96,  // 91: sluice.v1.ListOwedResponse.owed:type_name -> sluice.v1.Owed
-	81,  // 92: sluice.v1.ListOwedResponse.services:type_name -> sluice.v1.ServiceStatus
-	11,  // 93: sluice.v1.Owed.state:type_name -> sluice.v1.Owed.State
-	99,  // 94: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
-	12,  // 95: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
-	105, // 96: sluice.v1.Configuration.history:type_name -> sluice.v1.Revision
-	26,  // 97: sluice.v1.Configuration.declarations:type_name -> sluice.v1.Declaration
-	109, // 98: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
-	12,  // 99: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
-	112, // 100: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
-	115, // 101: sluice.v1.ListApprovalsResponse.decisions:type_name -> sluice.v1.ApprovalDecision
-	113, // 102: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
-	114, // 103: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
-	13,  // 104: sluice.v1.ApprovalDecision.kind:type_name -> sluice.v1.ApprovalDecision.Kind
-	14,  // 105: sluice.v1.ListHistoryRequest.state:type_name -> sluice.v1.ListHistoryRequest.State
-	119, // 106: sluice.v1.ListHistoryResponse.finished:type_name -> sluice.v1.Finished
-	47,  // 107: sluice.v1.Finished.outcome:type_name -> sluice.v1.Outcome
-	47,  // 108: sluice.v1.History.outcome:type_name -> sluice.v1.Outcome
-	122, // 109: sluice.v1.History.runs:type_name -> sluice.v1.HistoryRun
-	125, // 110: sluice.v1.History.deliveries:type_name -> sluice.v1.HistoryDelivery
-	99,  // 111: sluice.v1.History.parked:type_name -> sluice.v1.Parked
-	109, // 112: sluice.v1.History.resolutions:type_name -> sluice.v1.Resolution
-	95,  // 113: sluice.v1.History.late:type_name -> sluice.v1.ListOwedResponse
-	123, // 114: sluice.v1.HistoryRun.calls:type_name -> sluice.v1.HistoryCall
-	124, // 115: sluice.v1.HistoryRun.steps:type_name -> sluice.v1.HistoryStep
-	123, // 116: sluice.v1.HistoryRun.changes:type_name -> sluice.v1.HistoryCall
-	47,  // 117: sluice.v1.HistoryRun.outcome:type_name -> sluice.v1.Outcome
-	2,   // 118: sluice.v1.HistoryCall.kind:type_name -> sluice.v1.Answer.Kind
-	66,  // 119: sluice.v1.HistoryCall.error:type_name -> sluice.v1.Error
-	15,  // 120: sluice.v1.HistoryDelivery.result:type_name -> sluice.v1.HistoryDelivery.Result
-	17,  // 121: sluice.v1.Welcome.ShortcutsEntry.value:type_name -> sluice.v1.Shortcut
-	32,  // 122: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
-	34,  // 123: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
-	41,  // 124: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
-	45,  // 125: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
-	48,  // 126: sluice.v1.Sluice.Submit:input_type -> sluice.v1.SubmitRequest
-	49,  // 127: sluice.v1.Sluice.GetSubmission:input_type -> sluice.v1.GetSubmissionRequest
-	52,  // 128: sluice.v1.Sluice.Steer:input_type -> sluice.v1.SteerRequest
-	46,  // 129: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
-	67,  // 130: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
-	70,  // 131: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
-	82,  // 132: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
-	85,  // 133: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
-	88,  // 134: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
-	90,  // 135: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
-	117, // 136: sluice.v1.Admin.ListHistory:input_type -> sluice.v1.ListHistoryRequest
-	120, // 137: sluice.v1.Admin.GetHistory:input_type -> sluice.v1.GetHistoryRequest
-	61,  // 138: sluice.v1.Admin.ListSubmissions:input_type -> sluice.v1.ListSubmissionsRequest
-	62,  // 139: sluice.v1.Admin.ListSchedules:input_type -> sluice.v1.ListSchedulesRequest
-	97,  // 140: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
-	94,  // 141: sluice.v1.Admin.ListOwed:input_type -> sluice.v1.ListOwedRequest
-	100, // 142: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
-	107, // 143: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
-	110, // 144: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
-	115, // 145: sluice.v1.Admin.Judge:input_type -> sluice.v1.ApprovalDecision
-	102, // 146: sluice.v1.Admin.GetConfiguration:input_type -> sluice.v1.GetConfigurationRequest
-	106, // 147: sluice.v1.Admin.Configure:input_type -> sluice.v1.ConfigureRequest
-	104, // 148: sluice.v1.Admin.Forget:input_type -> sluice.v1.ForgetRequest
-	74,  // 149: sluice.v1.Admin.AddHome:input_type -> sluice.v1.AddHomeRequest
-	78,  // 150: sluice.v1.Admin.Upgrade:input_type -> sluice.v1.UpgradeRequest
-	33,  // 151: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
-	37,  // 152: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
-	42,  // 153: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
-	47,  // 154: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
-	50,  // 155: sluice.v1.Sluice.Submit:output_type -> sluice.v1.Submission
-	50,  // 156: sluice.v1.Sluice.GetSubmission:output_type -> sluice.v1.Submission
-	50,  // 157: sluice.v1.Sluice.Steer:output_type -> sluice.v1.Submission
-	47,  // 158: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
-	68,  // 159: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
-	71,  // 160: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
-	83,  // 161: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
-	86,  // 162: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
-	89,  // 163: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
-	91,  // 164: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
-	118, // 165: sluice.v1.Admin.ListHistory:output_type -> sluice.v1.ListHistoryResponse
-	121, // 166: sluice.v1.Admin.GetHistory:output_type -> sluice.v1.History
-	65,  // 167: sluice.v1.Admin.ListSubmissions:output_type -> sluice.v1.ListSubmissionsResponse
-	63,  // 168: sluice.v1.Admin.ListSchedules:output_type -> sluice.v1.ListSchedulesResponse
-	98,  // 169: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
-	95,  // 170: sluice.v1.Admin.ListOwed:output_type -> sluice.v1.ListOwedResponse
-	101, // 171: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
-	108, // 172: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
-	111, // 173: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
-	116, // 174: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
-	103, // 175: sluice.v1.Admin.GetConfiguration:output_type -> sluice.v1.Configuration
-	103, // 176: sluice.v1.Admin.Configure:output_type -> sluice.v1.Configuration
-	103, // 177: sluice.v1.Admin.Forget:output_type -> sluice.v1.Configuration
-	75,  // 178: sluice.v1.Admin.AddHome:output_type -> sluice.v1.AddHomeResponse
-	79,  // 179: sluice.v1.Admin.Upgrade:output_type -> sluice.v1.UpgradeResponse
-	151, // [151:180] is the sub-list for method output_type
-	122, // [122:151] is the sub-list for method input_type
-	122, // [122:122] is the sub-list for extension type_name
-	122, // [122:122] is the sub-list for extension extendee
-	0,   // [0:122] is the sub-list for field type_name
+	76,  // 0: sluice.v1.Welcome.tools:type_name -> sluice.v1.Tool
+	133, // 1: sluice.v1.Welcome.shortcuts:type_name -> sluice.v1.Welcome.ShortcutsEntry
+	21,  // 2: sluice.v1.Shortcut.arguments:type_name -> sluice.v1.ArgumentRule
+	24,  // 3: sluice.v1.WorkRequest.requests:type_name -> sluice.v1.Request
+	25,  // 4: sluice.v1.WorkResponse.responses:type_name -> sluice.v1.Response
+	26,  // 5: sluice.v1.Request.heartbeat:type_name -> sluice.v1.Heartbeat
+	35,  // 6: sluice.v1.Request.begin:type_name -> sluice.v1.BeginRequest
+	37,  // 7: sluice.v1.Request.call:type_name -> sluice.v1.CallRequest
+	44,  // 8: sluice.v1.Request.commit:type_name -> sluice.v1.CommitRequest
+	48,  // 9: sluice.v1.Request.abort:type_name -> sluice.v1.AbortRequest
+	51,  // 10: sluice.v1.Request.submit:type_name -> sluice.v1.SubmitRequest
+	56,  // 11: sluice.v1.Request.submission:type_name -> sluice.v1.GetSubmissionRequest
+	59,  // 12: sluice.v1.Request.steer:type_name -> sluice.v1.SteerRequest
+	60,  // 13: sluice.v1.Request.take:type_name -> sluice.v1.Take
+	65,  // 14: sluice.v1.Request.record_steps:type_name -> sluice.v1.RecordSteps
+	66,  // 15: sluice.v1.Request.release:type_name -> sluice.v1.Release
+	52,  // 16: sluice.v1.Request.signal:type_name -> sluice.v1.SignalRequest
+	49,  // 17: sluice.v1.Request.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	38,  // 18: sluice.v1.Request.note:type_name -> sluice.v1.Note
+	28,  // 19: sluice.v1.Request.register:type_name -> sluice.v1.Register
+	33,  // 20: sluice.v1.Request.return:type_name -> sluice.v1.Return
+	27,  // 21: sluice.v1.Response.lease:type_name -> sluice.v1.Lease
+	36,  // 22: sluice.v1.Response.begin:type_name -> sluice.v1.BeginResponse
+	40,  // 23: sluice.v1.Response.call:type_name -> sluice.v1.CallResponse
+	45,  // 24: sluice.v1.Response.commit:type_name -> sluice.v1.CommitResponse
+	50,  // 25: sluice.v1.Response.abort:type_name -> sluice.v1.Outcome
+	57,  // 26: sluice.v1.Response.submission:type_name -> sluice.v1.Submission
+	62,  // 27: sluice.v1.Response.assignments:type_name -> sluice.v1.Assignments
+	67,  // 28: sluice.v1.Response.acknowledgement:type_name -> sluice.v1.Acknowledgement
+	53,  // 29: sluice.v1.Response.signal:type_name -> sluice.v1.SignalResponse
+	73,  // 30: sluice.v1.Response.error:type_name -> sluice.v1.Error
+	50,  // 31: sluice.v1.Response.outcome:type_name -> sluice.v1.Outcome
+	19,  // 32: sluice.v1.Response.registered:type_name -> sluice.v1.Welcome
+	34,  // 33: sluice.v1.Response.returned:type_name -> sluice.v1.Returned
+	32,  // 34: sluice.v1.Response.invoke:type_name -> sluice.v1.Invocation
+	29,  // 35: sluice.v1.Register.declarations:type_name -> sluice.v1.Declaration
+	31,  // 36: sluice.v1.Declaration.tool:type_name -> sluice.v1.ToolDeclaration
+	30,  // 37: sluice.v1.Declaration.collection:type_name -> sluice.v1.CollectionDeclaration
+	2,   // 38: sluice.v1.Return.kind:type_name -> sluice.v1.Return.Kind
+	50,  // 39: sluice.v1.BeginResponse.outcome:type_name -> sluice.v1.Outcome
+	39,  // 40: sluice.v1.CallRequest.made:type_name -> sluice.v1.MadeCall
+	39,  // 41: sluice.v1.Note.made:type_name -> sluice.v1.MadeCall
+	41,  // 42: sluice.v1.CallResponse.answer:type_name -> sluice.v1.Answer
+	50,  // 43: sluice.v1.CallResponse.outcome:type_name -> sluice.v1.Outcome
+	3,   // 44: sluice.v1.Answer.kind:type_name -> sluice.v1.Answer.Kind
+	73,  // 45: sluice.v1.Answer.error:type_name -> sluice.v1.Error
+	43,  // 46: sluice.v1.Answer.waits:type_name -> sluice.v1.ServiceWait
+	4,   // 47: sluice.v1.Answer.tool_kind:type_name -> sluice.v1.Answer.ToolKind
+	42,  // 48: sluice.v1.Answer.headroom:type_name -> sluice.v1.Headroom
+	39,  // 49: sluice.v1.CommitRequest.made:type_name -> sluice.v1.MadeCall
+	51,  // 50: sluice.v1.CommitRequest.submissions:type_name -> sluice.v1.SubmitRequest
+	131, // 51: sluice.v1.CommitRequest.steps:type_name -> sluice.v1.HistoryStep
+	76,  // 52: sluice.v1.CommitRequest.relied_on:type_name -> sluice.v1.Tool
+	50,  // 53: sluice.v1.CommitResponse.outcome:type_name -> sluice.v1.Outcome
+	46,  // 54: sluice.v1.CommitResponse.repair:type_name -> sluice.v1.Repair
+	41,  // 55: sluice.v1.Repair.answers:type_name -> sluice.v1.Answer
+	47,  // 56: sluice.v1.Repair.changes:type_name -> sluice.v1.Change
+	76,  // 57: sluice.v1.Repair.tools:type_name -> sluice.v1.Tool
+	5,   // 58: sluice.v1.Outcome.state:type_name -> sluice.v1.Outcome.State
+	73,  // 59: sluice.v1.Outcome.error:type_name -> sluice.v1.Error
+	1,   // 60: sluice.v1.SubmitRequest.priority:type_name -> sluice.v1.Priority
+	0,   // 61: sluice.v1.SubmitRequest.after:type_name -> sluice.v1.After
+	6,   // 62: sluice.v1.SignalResponse.result:type_name -> sluice.v1.SignalResponse.Result
+	55,  // 63: sluice.v1.Woke.effects:type_name -> sluice.v1.Ending
+	55,  // 64: sluice.v1.Woke.children:type_name -> sluice.v1.Ending
+	55,  // 65: sluice.v1.Woke.failure:type_name -> sluice.v1.Ending
+	7,   // 66: sluice.v1.Ending.state:type_name -> sluice.v1.Ending.State
+	8,   // 67: sluice.v1.Submission.state:type_name -> sluice.v1.Submission.State
+	50,  // 68: sluice.v1.Submission.outcome:type_name -> sluice.v1.Outcome
+	58,  // 69: sluice.v1.Submission.question:type_name -> sluice.v1.Question
+	1,   // 70: sluice.v1.Submission.priority:type_name -> sluice.v1.Priority
+	0,   // 71: sluice.v1.Submission.after:type_name -> sluice.v1.After
+	9,   // 72: sluice.v1.SteerRequest.action:type_name -> sluice.v1.SteerRequest.Action
+	61,  // 73: sluice.v1.Take.offers:type_name -> sluice.v1.Offer
+	63,  // 74: sluice.v1.Assignments.assignments:type_name -> sluice.v1.Assignment
+	64,  // 75: sluice.v1.Assignment.steps:type_name -> sluice.v1.RecordedStep
+	54,  // 76: sluice.v1.Assignment.woke:type_name -> sluice.v1.Woke
+	64,  // 77: sluice.v1.RecordSteps.steps:type_name -> sluice.v1.RecordedStep
+	10,  // 78: sluice.v1.Release.kind:type_name -> sluice.v1.Release.Kind
+	58,  // 79: sluice.v1.Release.question:type_name -> sluice.v1.Question
+	8,   // 80: sluice.v1.ListSubmissionsRequest.state:type_name -> sluice.v1.Submission.State
+	71,  // 81: sluice.v1.ListSchedulesResponse.schedules:type_name -> sluice.v1.Schedule
+	57,  // 82: sluice.v1.ListSubmissionsResponse.submissions:type_name -> sluice.v1.Submission
+	11,  // 83: sluice.v1.Error.code:type_name -> sluice.v1.Error.Code
+	76,  // 84: sluice.v1.ListToolsResponse.tools:type_name -> sluice.v1.Tool
+	88,  // 85: sluice.v1.Status.services:type_name -> sluice.v1.ServiceStatus
+	83,  // 86: sluice.v1.Status.replicas:type_name -> sluice.v1.Replica
+	87,  // 87: sluice.v1.Status.connected:type_name -> sluice.v1.Gateway
+	80,  // 88: sluice.v1.Status.homes:type_name -> sluice.v1.Home
+	79,  // 89: sluice.v1.Status.prepared:type_name -> sluice.v1.PreparedTransaction
+	83,  // 90: sluice.v1.Home.replicas:type_name -> sluice.v1.Replica
+	88,  // 91: sluice.v1.Home.services:type_name -> sluice.v1.ServiceStatus
+	12,  // 92: sluice.v1.Replica.state:type_name -> sluice.v1.Replica.State
+	84,  // 93: sluice.v1.Replica.health:type_name -> sluice.v1.ReplicaHealth
+	91,  // 94: sluice.v1.Activity.resources:type_name -> sluice.v1.HotResource
+	94,  // 95: sluice.v1.Timeline.events:type_name -> sluice.v1.Event
+	13,  // 96: sluice.v1.Event.kind:type_name -> sluice.v1.Event.Kind
+	27,  // 97: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
+	99,  // 98: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
+	100, // 99: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
+	119, // 100: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
+	103, // 101: sluice.v1.ListOwedResponse.owed:type_name -> sluice.v1.Owed
+	88,  // 102: sluice.v1.ListOwedResponse.services:type_name -> sluice.v1.ServiceStatus
+	14,  // 103: sluice.v1.Owed.state:type_name -> sluice.v1.Owed.State
+	106, // 104: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
+	15,  // 105: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
+	112, // 106: sluice.v1.Configuration.history:type_name -> sluice.v1.Revision
+	29,  // 107: sluice.v1.Configuration.declarations:type_name -> sluice.v1.Declaration
+	116, // 108: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
+	15,  // 109: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
+	119, // 110: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
+	122, // 111: sluice.v1.ListApprovalsResponse.decisions:type_name -> sluice.v1.ApprovalDecision
+	120, // 112: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
+	121, // 113: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
+	16,  // 114: sluice.v1.ApprovalDecision.kind:type_name -> sluice.v1.ApprovalDecision.Kind
+	17,  // 115: sluice.v1.ListHistoryRequest.state:type_name -> sluice.v1.ListHistoryRequest.State
+	126, // 116: sluice.v1.ListHistoryResponse.finished:type_name -> sluice.v1.Finished
+	50,  // 117: sluice.v1.Finished.outcome:type_name -> sluice.v1.Outcome
+	50,  // 118: sluice.v1.History.outcome:type_name -> sluice.v1.Outcome
+	129, // 119: sluice.v1.History.runs:type_name -> sluice.v1.HistoryRun
+	132, // 120: sluice.v1.History.deliveries:type_name -> sluice.v1.HistoryDelivery
+	106, // 121: sluice.v1.History.parked:type_name -> sluice.v1.Parked
+	116, // 122: sluice.v1.History.resolutions:type_name -> sluice.v1.Resolution
+	102, // 123: sluice.v1.History.late:type_name -> sluice.v1.ListOwedResponse
+	130, // 124: sluice.v1.HistoryRun.calls:type_name -> sluice.v1.HistoryCall
+	131, // 125: sluice.v1.HistoryRun.steps:type_name -> sluice.v1.HistoryStep
+	130, // 126: sluice.v1.HistoryRun.changes:type_name -> sluice.v1.HistoryCall
+	50,  // 127: sluice.v1.HistoryRun.outcome:type_name -> sluice.v1.Outcome
+	3,   // 128: sluice.v1.HistoryCall.kind:type_name -> sluice.v1.Answer.Kind
+	73,  // 129: sluice.v1.HistoryCall.error:type_name -> sluice.v1.Error
+	18,  // 130: sluice.v1.HistoryDelivery.result:type_name -> sluice.v1.HistoryDelivery.Result
+	20,  // 131: sluice.v1.Welcome.ShortcutsEntry.value:type_name -> sluice.v1.Shortcut
+	35,  // 132: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
+	37,  // 133: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
+	44,  // 134: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
+	48,  // 135: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
+	51,  // 136: sluice.v1.Sluice.Submit:input_type -> sluice.v1.SubmitRequest
+	56,  // 137: sluice.v1.Sluice.GetSubmission:input_type -> sluice.v1.GetSubmissionRequest
+	59,  // 138: sluice.v1.Sluice.Steer:input_type -> sluice.v1.SteerRequest
+	52,  // 139: sluice.v1.Sluice.Signal:input_type -> sluice.v1.SignalRequest
+	49,  // 140: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
+	74,  // 141: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
+	77,  // 142: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
+	89,  // 143: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
+	92,  // 144: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
+	95,  // 145: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
+	97,  // 146: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
+	124, // 147: sluice.v1.Admin.ListHistory:input_type -> sluice.v1.ListHistoryRequest
+	127, // 148: sluice.v1.Admin.GetHistory:input_type -> sluice.v1.GetHistoryRequest
+	68,  // 149: sluice.v1.Admin.ListSubmissions:input_type -> sluice.v1.ListSubmissionsRequest
+	69,  // 150: sluice.v1.Admin.ListSchedules:input_type -> sluice.v1.ListSchedulesRequest
+	104, // 151: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
+	101, // 152: sluice.v1.Admin.ListOwed:input_type -> sluice.v1.ListOwedRequest
+	107, // 153: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
+	114, // 154: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
+	117, // 155: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
+	122, // 156: sluice.v1.Admin.Judge:input_type -> sluice.v1.ApprovalDecision
+	109, // 157: sluice.v1.Admin.GetConfiguration:input_type -> sluice.v1.GetConfigurationRequest
+	113, // 158: sluice.v1.Admin.Configure:input_type -> sluice.v1.ConfigureRequest
+	111, // 159: sluice.v1.Admin.Forget:input_type -> sluice.v1.ForgetRequest
+	81,  // 160: sluice.v1.Admin.AddHome:input_type -> sluice.v1.AddHomeRequest
+	85,  // 161: sluice.v1.Admin.Upgrade:input_type -> sluice.v1.UpgradeRequest
+	36,  // 162: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
+	40,  // 163: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
+	45,  // 164: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
+	50,  // 165: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
+	57,  // 166: sluice.v1.Sluice.Submit:output_type -> sluice.v1.Submission
+	57,  // 167: sluice.v1.Sluice.GetSubmission:output_type -> sluice.v1.Submission
+	57,  // 168: sluice.v1.Sluice.Steer:output_type -> sluice.v1.Submission
+	53,  // 169: sluice.v1.Sluice.Signal:output_type -> sluice.v1.SignalResponse
+	50,  // 170: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
+	75,  // 171: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
+	78,  // 172: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
+	90,  // 173: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
+	93,  // 174: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
+	96,  // 175: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
+	98,  // 176: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
+	125, // 177: sluice.v1.Admin.ListHistory:output_type -> sluice.v1.ListHistoryResponse
+	128, // 178: sluice.v1.Admin.GetHistory:output_type -> sluice.v1.History
+	72,  // 179: sluice.v1.Admin.ListSubmissions:output_type -> sluice.v1.ListSubmissionsResponse
+	70,  // 180: sluice.v1.Admin.ListSchedules:output_type -> sluice.v1.ListSchedulesResponse
+	105, // 181: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
+	102, // 182: sluice.v1.Admin.ListOwed:output_type -> sluice.v1.ListOwedResponse
+	108, // 183: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
+	115, // 184: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
+	118, // 185: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
+	123, // 186: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
+	110, // 187: sluice.v1.Admin.GetConfiguration:output_type -> sluice.v1.Configuration
+	110, // 188: sluice.v1.Admin.Configure:output_type -> sluice.v1.Configuration
+	110, // 189: sluice.v1.Admin.Forget:output_type -> sluice.v1.Configuration
+	82,  // 190: sluice.v1.Admin.AddHome:output_type -> sluice.v1.AddHomeResponse
+	86,  // 191: sluice.v1.Admin.Upgrade:output_type -> sluice.v1.UpgradeResponse
+	162, // [162:192] is the sub-list for method output_type
+	132, // [132:162] is the sub-list for method input_type
+	132, // [132:132] is the sub-list for extension type_name
+	132, // [132:132] is the sub-list for extension extendee
+	0,   // [0:132] is the sub-list for field type_name
 }
 
 func init() { file_api_sluice_proto_init() }
@@ -11376,6 +11988,7 @@ func file_api_sluice_proto_init() {
 		(*Request_Take)(nil),
 		(*Request_RecordSteps)(nil),
 		(*Request_Release)(nil),
+		(*Request_Signal)(nil),
 		(*Request_Outcome)(nil),
 		(*Request_Note)(nil),
 		(*Request_Register)(nil),
@@ -11390,6 +12003,7 @@ func file_api_sluice_proto_init() {
 		(*Response_Submission)(nil),
 		(*Response_Assignments)(nil),
 		(*Response_Acknowledgement)(nil),
+		(*Response_Signal)(nil),
 		(*Response_Error)(nil),
 		(*Response_Outcome)(nil),
 		(*Response_Registered)(nil),
@@ -11405,16 +12019,16 @@ func file_api_sluice_proto_init() {
 	file_api_sluice_proto_msgTypes[22].OneofWrappers = []any{}
 	file_api_sluice_proto_msgTypes[25].OneofWrappers = []any{}
 	file_api_sluice_proto_msgTypes[31].OneofWrappers = []any{}
-	file_api_sluice_proto_msgTypes[40].OneofWrappers = []any{}
-	file_api_sluice_proto_msgTypes[45].OneofWrappers = []any{}
-	file_api_sluice_proto_msgTypes[50].OneofWrappers = []any{}
+	file_api_sluice_proto_msgTypes[44].OneofWrappers = []any{}
+	file_api_sluice_proto_msgTypes[49].OneofWrappers = []any{}
+	file_api_sluice_proto_msgTypes[54].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_sluice_proto_rawDesc), len(file_api_sluice_proto_rawDesc)),
-			NumEnums:      16,
-			NumMessages:   111,
+			NumEnums:      19,
+			NumMessages:   115,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

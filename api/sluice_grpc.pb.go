@@ -32,6 +32,7 @@ const (
 	Sluice_Submit_FullMethodName        = "/sluice.v1.Sluice/Submit"
 	Sluice_GetSubmission_FullMethodName = "/sluice.v1.Sluice/GetSubmission"
 	Sluice_Steer_FullMethodName         = "/sluice.v1.Sluice/Steer"
+	Sluice_Signal_FullMethodName        = "/sluice.v1.Sluice/Signal"
 	Sluice_GetOutcome_FullMethodName    = "/sluice.v1.Sluice/GetOutcome"
 	Sluice_ListTools_FullMethodName     = "/sluice.v1.Sluice/ListTools"
 )
@@ -61,6 +62,8 @@ type SluiceClient interface {
 	// GetSubmission says how a submitted workflow stands, and can wait for its end. The answer is never stale.
 	GetSubmission(ctx context.Context, in *GetSubmissionRequest, opts ...grpc.CallOption) (*Submission, error)
 	Steer(ctx context.Context, in *SteerRequest, opts ...grpc.CallOption) (*Submission, error)
+	// Signal gives a value to a stage that waits for one, or will: see "Stages" below. It is answered once that is on a majority.
+	Signal(ctx context.Context, in *SignalRequest, opts ...grpc.CallOption) (*SignalResponse, error)
 	// GetOutcome says what became of a workflow id. The answer is never stale.
 	GetOutcome(ctx context.Context, in *GetOutcomeRequest, opts ...grpc.CallOption) (*Outcome, error)
 	ListTools(ctx context.Context, in *ListToolsRequest, opts ...grpc.CallOption) (*ListToolsResponse, error)
@@ -144,6 +147,16 @@ func (c *sluiceClient) Steer(ctx context.Context, in *SteerRequest, opts ...grpc
 	return out, nil
 }
 
+func (c *sluiceClient) Signal(ctx context.Context, in *SignalRequest, opts ...grpc.CallOption) (*SignalResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SignalResponse)
+	err := c.cc.Invoke(ctx, Sluice_Signal_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *sluiceClient) GetOutcome(ctx context.Context, in *GetOutcomeRequest, opts ...grpc.CallOption) (*Outcome, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Outcome)
@@ -189,6 +202,8 @@ type SluiceServer interface {
 	// GetSubmission says how a submitted workflow stands, and can wait for its end. The answer is never stale.
 	GetSubmission(context.Context, *GetSubmissionRequest) (*Submission, error)
 	Steer(context.Context, *SteerRequest) (*Submission, error)
+	// Signal gives a value to a stage that waits for one, or will: see "Stages" below. It is answered once that is on a majority.
+	Signal(context.Context, *SignalRequest) (*SignalResponse, error)
 	// GetOutcome says what became of a workflow id. The answer is never stale.
 	GetOutcome(context.Context, *GetOutcomeRequest) (*Outcome, error)
 	ListTools(context.Context, *ListToolsRequest) (*ListToolsResponse, error)
@@ -222,6 +237,9 @@ func (UnimplementedSluiceServer) GetSubmission(context.Context, *GetSubmissionRe
 }
 func (UnimplementedSluiceServer) Steer(context.Context, *SteerRequest) (*Submission, error) {
 	return nil, status.Error(codes.Unimplemented, "method Steer not implemented")
+}
+func (UnimplementedSluiceServer) Signal(context.Context, *SignalRequest) (*SignalResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Signal not implemented")
 }
 func (UnimplementedSluiceServer) GetOutcome(context.Context, *GetOutcomeRequest) (*Outcome, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetOutcome not implemented")
@@ -376,6 +394,24 @@ func _Sluice_Steer_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Sluice_Signal_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SignalRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SluiceServer).Signal(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Sluice_Signal_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SluiceServer).Signal(ctx, req.(*SignalRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Sluice_GetOutcome_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetOutcomeRequest)
 	if err := dec(in); err != nil {
@@ -446,6 +482,10 @@ var Sluice_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Steer",
 			Handler:    _Sluice_Steer_Handler,
+		},
+		{
+			MethodName: "Signal",
+			Handler:    _Sluice_Signal_Handler,
 		},
 		{
 			MethodName: "GetOutcome",

@@ -37,6 +37,8 @@ type Handler struct {
 	Tries int
 	// Branches is how many copies of the function race, as in [Workflow]. The most is 128.
 	Branches int
+	// OnFailure names another of the server's workflows. That is submitted with the same input if this one fails, or would be parked.
+	OnFailure string
 
 	schema     uint64                   // as in api.Offer
 	checkInput func(input []byte) error // nil if any will do
@@ -185,7 +187,7 @@ func (s *Server) take(ctx context.Context, slots int) ([]*api.Assignment, error)
 			take := &api.Take{Lease: s.client.Lease(), Names: slices.Sorted(maps.Keys(s.handlers)), Slots: uint32(min(slots, math.MaxInt32)), After: s.heard}
 			for _, name := range take.Names {
 				h := s.handlers[name]
-				take.Offers = append(take.Offers, &api.Offer{Schema: h.schema, Tries: uint32(min(h.Tries, math.MaxInt32)), Branches: uint32(h.Branches)})
+				take.Offers = append(take.Offers, &api.Offer{Schema: h.schema, Tries: uint32(min(h.Tries, math.MaxInt32)), Branches: uint32(h.Branches), OnFailure: h.OnFailure})
 			}
 			return &api.Request{Body: &api.Request_Take{Take: take}}
 		})

@@ -25,7 +25,7 @@ type Submission struct {
 	Name string
 	// Input must marshal to JSON without loss.
 	Input any
-	// ID is the workflow's. An id that is known is not submitted again. The default is a random one.
+	// ID is the workflow's. An id that is known is not submitted again. By default it is random, or follows from its parent's.
 	ID string
 	// The workflow starts no sooner than At, nor than Delay from now.
 	At    time.Time
@@ -37,11 +37,19 @@ type Submission struct {
 	// A workflow that another submits has that one's by default.
 	Key      string
 	Priority api.Priority
+	// After makes the workflow a stage, which sleeps until that has come: see [Tx.Woke].
+	After After
+	// Timeout, unless 0, is how long a stage waits before it runs without what has not come.
+	Timeout time.Duration
 }
 
 func (s Submission) request() (*api.SubmitRequest, error) {
 	r := &api.SubmitRequest{Workflow: s.ID, Name: s.Name, DelayMs: s.Delay.Milliseconds(), AtMs: unixMs(s.At), FirstTriedMs: unixMs(s.FirstTried)}
 	r.Key, r.Priority = s.Key, s.Priority
+	r.After, r.Children = s.After.kind, s.After.children
+	if s.Timeout != 0 {
+		r.TimeoutMs = max(s.Timeout.Milliseconds(), 1)
+	}
 	if s.Input == nil {
 		return r, nil
 	}
@@ -74,11 +82,8 @@ func (c *Client) Submit(ctx context.Context, s Submission) (id string, err error
 	return s.ID, err
 }
 
-// Submit submits a workflow if, and only if, this run commits. It returns the id, which follows from the run's own.
+// Submit submits a workflow if, and only if, this run commits. It returns the id.
 func (tx *Tx) Submit(ctx context.Context, s Submission) (id string, err error) {
-	if s.ID != "" {
-		return "", api.Errorf(api.Error_INVALID, "the id of a workflow that another submits cannot be chosen")
-	}
 	r, err := s.request()
 	if err != nil {
 		return "", err
@@ -89,7 +94,7 @@ func (tx *Tx) Submit(ctx context.Context, s Submission) (id string, err error) {
 	defer tx.release()
 	tx.locked(func() {
 		place := tx.strand.path + strconv.Itoa(tx.strand.count([3]string{"submission"})-1)
-		r.Workflow = s.Name + "/" + hex.EncodeToString(digestOf(tx.run.attempt.workflow.ID, r.InputJson, place))
+		r.Workflow = cmp.Or(s.ID, s.Name+"/"+hex.EncodeToString(digestOf(tx.run.attempt.workflow.ID, r.InputJson, place)))
 		tx.layer.submissions = append(tx.layer.submissions, r)
 	})
 	return r.Workflow, nil

@@ -105,6 +105,7 @@ Entries keep the words of their time. [words](words.md) translates them.
 | [test-fixture](test-fixture.md) | a cluster for users' tests, which fakes tools and skips time |
 | [shelf](shelf.md) | millions of waiting workflows on disk, and the waker |
 | [gathered-steps](gathered-steps.md) | one command for the recorded steps of all a gateway's workers |
+| [stages](stages.md) | signals, effects, joins and handlers: when a stage stops hearing, and why a failure is told or parked |
 | [submitted-work](submitted-work.md), [delays-and-memory](delays-and-memory.md) | tries, parking, inputs that do not fit, and branches; delays by the log's clock, and a bound on workflows that grow |
 | [holds](holds.md) | why a hold that expires is not renewed, and its purchase waits before the commit |
 | [unset-and-old-workers](unset-and-old-workers.md) | a reserved member; a put that expects a value; workers that an upgrade must wait for |

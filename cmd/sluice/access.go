@@ -33,7 +33,7 @@ func certsCommand() *cobra.Command {
 func tokenCommand() *cobra.Command {
 	var caller auth.Caller
 	cmd := &cobra.Command{
-		Use:     "token FILE NAME worker|viewer|operator",
+		Use:     "token FILE NAME worker|signaller|viewer|operator",
 		Short:   "Print a new bearer token, and add its hash to the file for `serve --tokens`",
 		Example: "  sluice token tokens.toml billing worker --tools 'charge,email_*'",
 		Args:    cobra.ExactArgs(3),
@@ -50,6 +50,7 @@ func tokenCommand() *cobra.Command {
 	cmd.Flags().StringSliceVar(&caller.Offers, "offers", nil, "the functions that a worker may declare and run, likewise")
 	cmd.Flags().BoolVar(&caller.HighPriority, "high-priority", false, "let a worker submit workflows with the priority high")
 	cmd.Flags().StringSliceVar(&caller.Resources, "resources", nil, "the first segments of the resources that those functions may name; any by default")
+	cmd.Flags().StringSliceVar(&caller.Signals, "signals", nil, "the ids that a signaller may signal, among those of the workers with its NAME")
 	cmd.Flags().IntVar(&caller.MaxOpen, "max-open", 50_000, "how many workflows a worker may have open on each gateway")
 	cmd.Flags().IntVar(&caller.MaxStreams, "max-streams", 5000, "how many SDK clients may use a worker's token on each gateway")
 	return cmd

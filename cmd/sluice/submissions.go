@@ -44,6 +44,10 @@ func submissionsCommand() *cobra.Command {
 				}
 				return o.Steer(ctx, &api.SteerRequest{Workflow: args[0], Action: api.SteerRequest_ANSWER, Key: key, AnswerJson: args[2]})
 			}),
+		adminCommand("signal ID JSON", "Give a value to the stage that waits for a signal under that id, or will", 2,
+			func(ctx context.Context, o *admin.Operator, args []string) error {
+				return o.Signal(ctx, &api.SignalRequest{Workflow: args[0], ValueJson: args[1]})
+			}),
 		adminCommand("retry ID", "Run a workflow again under its own id, if it is parked or waits between tries", 1,
 			func(ctx context.Context, o *admin.Operator, args []string) error {
 				return o.Steer(ctx, &api.SteerRequest{Workflow: args[0], Action: api.SteerRequest_RETRY})
@@ -60,7 +64,8 @@ func schedulesCommand() *cobra.Command {
 
 func submitCommand() *cobra.Command {
 	var id, key, priority string
-	var delay time.Duration
+	var delay, wait time.Duration
+	var afterSignal bool
 	var cmd *cobra.Command
 	cmd = adminCommand("add NAME JSON", "Submit a workflow with its input", 2,
 		func(ctx context.Context, o *admin.Operator, args []string) error {
@@ -68,6 +73,10 @@ func submitCommand() *cobra.Command {
 			r.Key, r.Priority = key, api.Priority(api.Priority_value[strings.ToUpper(priority)])
 			if r.Priority == 0 {
 				return fmt.Errorf("--priority must be high, normal or low, and not %q", priority)
+			}
+			r.TimeoutMs = wait.Milliseconds()
+			if afterSignal {
+				r.After = api.After_SIGNAL
 			}
 			err := o.Submit(ctx, r)
 			if err != nil && id == "" { // a second run would draw another id
@@ -79,6 +88,8 @@ func submitCommand() *cobra.Command {
 	cmd.Flags().StringVar(&key, "key", "", "whose work it is, such as a customer's id; keys take turns")
 	cmd.Flags().StringVar(&priority, "priority", "normal", "high, normal or low")
 	cmd.Flags().DurationVar(&delay, "delay", 0, "how long from now it may start")
+	cmd.Flags().BoolVar(&afterSignal, "after-signal", false, "have it sleep until its id is signalled")
+	cmd.Flags().DurationVar(&wait, "signal-timeout", 0, "after how long it runs without that signal; never by default")
 	return cmd
 }
 

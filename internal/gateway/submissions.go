@@ -36,11 +36,21 @@ func (g *Gateway) Submit(ctx context.Context, r *api.SubmitRequest) (*api.Submis
 	if err != nil {
 		return nil, err
 	}
-	if n := g.LeaderClient.Backlog(); n > maxLeaderClientBacklog {
-		return nil, api.Errorf(api.Error_OVERLOADED, "%d commands are waiting for the leader", n)
+	if r.After == api.After_EFFECTS || r.After == api.After_CHILDREN {
+		return nil, api.Errorf(api.Error_INVALID, "only a workflow can submit a stage after its %v", r.After)
+	}
+	if err := g.checkLeaderBacklog(); err != nil {
+		return nil, err
 	}
 	id := &wire.Attempt{Workflow: r.Workflow, Digest: submit.Digest}
 	return g.logForSubmission(ctx, r.Workflow, &wire.Command{Attempt: id, Body: &wire.Command_Submit{Submit: submit}})
+}
+
+func (g *Gateway) checkLeaderBacklog() *api.Error {
+	if n := g.LeaderClient.Backlog(); n > maxLeaderClientBacklog {
+		return api.Errorf(api.Error_OVERLOADED, "%d commands are waiting for the leader", n)
+	}
+	return nil
 }
 
 func (g *Gateway) prepare(r *api.SubmitRequest) (*wire.Submit, *api.Error) {
@@ -59,7 +69,7 @@ func (g *Gateway) prepare(r *api.SubmitRequest) (*wire.Submit, *api.Error) {
 	if r.AtMs > maxAtMs {
 		return nil, api.Errorf(api.Error_INVALID, "at_ms is after the year 9999: give a Unix time in milliseconds")
 	}
-	if err := cmp.Or(g.checkJSON("unset", r.UnsetJson), checkUnset(r.InputJson, r.UnsetJson)); err != nil {
+	if err := cmp.Or(g.checkJSON("unset", r.UnsetJson), checkUnset(r.InputJson, r.UnsetJson), g.checkAfter(r)); err != nil {
 		return nil, err
 	}
 	stored := proto.CloneOf(r)
@@ -81,7 +91,7 @@ func (t *Attempt) takeSubmissions(requests []*api.SubmitRequest) *api.Error {
 	}
 	t.submissions = nil
 	ids := map[string]bool{t.id.Workflow: true}
-	for _, r := range requests {
+	for i, r := range requests {
 		submit, err := t.gateway.prepare(r)
 		switch {
 		case err != nil:
@@ -92,6 +102,9 @@ func (t *Attempt) takeSubmissions(requests []*api.SubmitRequest) *api.Error {
 			return api.Errorf(api.Error_INVALID, "the key of %s has a placeholder, which is filled in only for held calls", r.Name)
 		case strings.Contains(r.InputJson, placeholder.Marker):
 			return api.Errorf(api.Error_INVALID, "the input of %s has a placeholder, which is filled in only for held calls", r.Name)
+		}
+		if err := checkStageInRun(r, requests[:i]); err != nil {
+			return err
 		}
 		ids[r.Workflow] = true
 		t.submissions = append(t.submissions, submit)
@@ -121,12 +134,16 @@ func (t *Attempt) checkSubmissionIDs(ctx context.Context, r *api.CommitRequest) 
 		if reply.Error.GetCode() == api.Error_ID_REUSED {
 			return reply.Error
 		}
+		submit.Ended = outcome.Final(reply.Outcome) && t.gateway.requireStages() == nil
 	}
 	return nil
 }
 
 func previewOfSubmission(r *api.SubmitRequest) *api.Effect {
 	arguments := fmt.Sprintf(`{"input":%s,"at_ms":%d,"delay_ms":%d}`, cmp.Or(r.InputJson, "null"), r.AtMs, r.DelayMs)
+	if r.After != api.After_NOTHING {
+		arguments = fmt.Sprintf(`{"input":%s,"after":"%v","timeout_ms":%d}`, cmp.Or(r.InputJson, "null"), r.After, r.TimeoutMs)
+	}
 	return &api.Effect{Tool: "submit " + r.Name, ArgumentsJson: arguments, Tier: "irreversible"}
 }
 
@@ -262,6 +279,9 @@ func (g *Gateway) Take(ctx context.Context, r *api.Take, owner string, most int)
 	}
 	if slices.ContainsFunc(r.Offers, func(o *api.Offer) bool { return o.GetBranches() > maxBranches }) {
 		return nil, api.Errorf(api.Error_INVALID, "a workflow may have %d branches at most", maxBranches)
+	}
+	if err := checkHandlers(r); err != nil {
+		return nil, err
 	}
 	logged := proto.CloneOf(r)
 	logged.ReadsUnset = false // which is this gateway's business

@@ -390,3 +390,17 @@ func TestTheConsoleShowsARepeatedRequestAtOnce(t *testing.T) {
 	b.enter("#judge [name=by]", "ann")
 	(<-decision).has("outcome.state", "COMMITTED")
 }
+
+func TestTheConsoleSignalsAStage(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	b := c.browse()
+	_, told := c.serveStages()
+	c.curl("Submit", "{'workflow':'delivery','name':'listen','after':'SIGNAL'}").has("awaited", "1")
+	b.sees("#submissions", "delivery listen", "awaits a signal")
+	b.click("#submissions [data-action=SIGNAL]")
+	b.enter("dialog [name=value]", "17")
+	if woke := <-told; woke.SignalJson != "17" {
+		t.Errorf("the stage sees %v", woke)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"sluice/internal/txn/cluster"
 	"sluice/internal/txn/leases"
 	"sluice/internal/txn/outcome"
+	"sluice/internal/txn/submissions"
 )
 
 // serve executes a command on behalf of an attempt.
@@ -51,7 +52,7 @@ func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
 			m.submissions.LoseToRecurrence(row, abort.Reason.GetMessage())
 		}
 		if stopped {
-			m.failSubmissionOf(t, abort.Reason)
+			m.cancelSubmissionOf(t, abort.Reason)
 		}
 		return &wire.Reply{Outcome: ended}
 	}
@@ -277,7 +278,8 @@ func (m *Machine) remember(t *attempts.Attempt, decision *api.Outcome, tools wir
 		row.LastEffect = m.log.Position
 	}
 	if outcome.Final(decision) {
-		decision.AnswerDigests = m.submissions.Get(t.Id.Workflow).GetAnswerDigests()
+		submission := m.submissions.Get(t.Id.Workflow)
+		decision.AnswerDigests, decision.SignalDigest = submission.GetAnswerDigests(), submissions.SignalDigest(submission)
 	}
 	m.hashDecision(decision)
 	m.dispatch.Remember(t.Id.Workflow, row)
@@ -316,7 +318,7 @@ func (m *Machine) expire(t *attempts.Attempt) {
 		return
 	}
 	if row := m.awaitsApproval(t); row != nil && m.parksWhatItGivesUp() {
-		m.submissions.Park(row, m.tooLate(t).Message) // silence is not a no
+		m.submissions.GiveUp(row, m.tooLate(t).Message) // silence is not a no
 	}
 	if row := m.submissions.Holds(t.Id.Workflow, t.Id.Grant); row.GetStalled() && m.keepOverOutage(t, m.tooLate(t)) {
 		return

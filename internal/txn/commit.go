@@ -108,9 +108,7 @@ func (m *Machine) commit(t *attempts.Attempt, gateway uint64, seal *wire.Seal, d
 	m.log.Committed++
 	children := m.submissions.Inherit(t.Id.Workflow, seal.Submissions)
 	m.remember(t, outcome, seal.Tools)
-	for _, submit := range children {
-		m.submissions.Add(submit)
-	}
+	m.submitChildren(seal, children, decided)
 	var room [2]*attempts.Attempt
 	for _, branch := range append(room[:0], m.attempts.Branches(t.Id.Workflow)...) {
 		m.end(branch, outcome)

@@ -75,6 +75,9 @@ func (m *Machine) delivered(e *wire.Effect, result *wire.Result) {
 		m.releaseHold(e)
 	}
 	m.uncountUndo(e)
+	if e.Links.Heard {
+		m.submissions.EffectEnded(e.Id, result)
+	}
 	if t := m.attempts.BornAt(e.Links.Attempt); t != nil {
 		t.Edit()
 		t.Undoing--
@@ -92,6 +95,9 @@ func (m owner) Parked(e *wire.Effect) {
 	defer m.markParkedUndos(e)
 	m.accounts.NoteFalseBounds(e)
 	m.narrowFrom(e)
+	if e.Links.Heard {
+		m.scratch.refused = append(m.scratch.refused, e.Id)
+	}
 	// Nobody may commit on top of a write that its service has refused, or may have.
 	if e.Parked.Kind == wire.Result_EXTERNAL_WRITE || len(e.Writes) > 0 && e.Links.Refusable {
 		for _, name := range e.Links.Resources {
@@ -180,6 +186,7 @@ func (m *Machine) resolve(r *api.ResolveRequest, timeoutsMs, lifetimesMs map[str
 	case e.Links.Proxy:
 		if givesUp(r.Action) {
 			m.noteGivenUp(e)
+			m.tellGiveUp(e)
 		}
 		m.dispatch.Resolve(e, r, m.configurationVersion())
 	case retry && m.intents.RetryStopped(e):
@@ -189,6 +196,7 @@ func (m *Machine) resolve(r *api.ResolveRequest, timeoutsMs, lifetimesMs map[str
 	default:
 		if givesUp(r.Action) {
 			m.noteCallMayStand(e)
+			m.tellGiveUp(e)
 		}
 		m.outbox.Resolve(r, m.configurationVersion())
 	}

@@ -51,9 +51,9 @@ func (m *Machine) operatorStops(t *attempts.Attempt, command *wire.Command) bool
 	return command.GetAbort() != nil && command.Attempt.Grant == 0 && t.Id.Grant != 0
 }
 
-func (m *Machine) failSubmissionOf(t *attempts.Attempt, reason *api.Error) {
+func (m *Machine) cancelSubmissionOf(t *attempts.Attempt, reason *api.Error) {
 	if row := m.submissions.Get(t.Id.Workflow); row != nil {
-		m.fail(row, api.Errorf(api.Error_FAILED, "%s", reason.GetMessage()))
+		m.cancel(row, reason.GetMessage())
 	}
 }
 
@@ -176,7 +176,7 @@ func (m *Machine) askedInVain(row *submissions.Row, t *attempts.Attempt, number 
 	if t != nil {
 		m.abort(t, api.Errorf(api.Error_REQUESTED, "%s", reason))
 	}
-	m.submissions.Park(row, reason)
+	m.submissions.GiveUp(row, reason)
 	return true
 }
 

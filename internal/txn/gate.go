@@ -122,7 +122,7 @@ func (m *Machine) cannotCommit(t *attempts.Attempt, seal *wire.Seal) *api.Error 
 			return err
 		}
 	}
-	return cmp.Or(tooManyPurchases(t, seal), m.unsubmittable(seal))
+	return cmp.Or(tooManyPurchases(t, seal), m.unsubmittable(seal), m.checkChosenIDs(t, seal))
 }
 
 // maxCopiedBytes keeps a job far below the size at which a gateway's connection would break on it.

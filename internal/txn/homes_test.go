@@ -109,7 +109,8 @@ func (w *world) stepHome(verb string, a arguments) bool {
 		restored := Load(w.backup)
 		restored.Restore(1, 2)
 		checkpoint(restored, w.backup)
-		w.machine, w.twin, w.twinStore = Load(maps.Clone(w.backup)), Load(w.backup), w.backup
+		w.restoredRows = maps.Clone(w.backup)
+		w.machine, w.twin, w.twinStore = Load(w.restoredRows), Load(w.backup), w.backup
 		w.tainted, w.homeIsLost = true, true
 	case "restore-home":
 		h := w.home(a.words[0])

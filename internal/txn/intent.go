@@ -126,7 +126,7 @@ func (m *Machine) conclude(t *attempts.Attempt, v *wire.Verdict, result []byte) 
 	case t.Decided:
 	case slices.ContainsFunc(intent.Deferred, func(w *wire.Wait) bool { return m.operatorStops(t, w.Command) }):
 		m.abort(t, intent.Revoked)
-		m.failSubmissionOf(t, intent.Revoked)
+		m.cancelSubmissionOf(t, intent.Revoked)
 	case intent.Revoked != nil: // whatever the verdict, or a BUSY one would let a stalled worker seal again
 		m.abort(t, intent.Revoked)
 	case holds && seal.OnlyChecks:
@@ -153,8 +153,8 @@ func (m *Machine) conclude(t *attempts.Attempt, v *wire.Verdict, result []byte) 
 func (m *Machine) refuse(t *attempts.Attempt, reason *api.Error) {
 	alone := detached(t)
 	m.abort(t, reason)
-	if alone {
-		m.failSubmissionOf(t, reason)
+	if row := m.submissions.Get(t.Id.Workflow); alone && row != nil {
+		m.fail(row, api.Errorf(api.Error_FAILED, "%s", reason.Message))
 	}
 }
 

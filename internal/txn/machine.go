@@ -73,7 +73,9 @@ type scratch struct {
 	rows          []*resources.Row
 	reported      []*wire.Effect
 	waits         wire.Arena[wire.Wait]
-	yields        int // see makeWay
+	yields        int         // see makeWay
+	heard         []heardCall // of the commit under way
+	refused       []uint64    // see tellListeners
 
 	// The reply to a new reversible call.
 	call    wire.PendingCall
@@ -164,6 +166,7 @@ func (m *Machine) applyBatches(batches []*wire.Batch) {
 			m.log.Next()
 			m.answer(c.gateway, c.command, m.execute(c.gateway, c.command))
 			m.settle()
+			m.tellListeners()
 			m.scratch.waits.Reset()
 			m.resources.ReuseBases()
 		}
@@ -285,6 +288,7 @@ func (m *Machine) passTime() {
 		}
 		m.tendTurns(m.log.ClockUs - m.log.SweptUs)
 		m.tendOverflows()
+		m.submissions.DropOldSignals()
 		m.log.SweptUs = m.log.ClockUs
 		m.handOverCallsOf(m.outbox.Expiring(m.log.ClockUs))
 		m.log.OutcomeHorizon = max(m.log.OutcomeHorizon, m.dispatch.PassTime())
@@ -301,6 +305,7 @@ func (m *Machine) passTime() {
 		m.abortIdlers()
 	}
 	m.resumeApproved()
+	m.tellListeners()
 	m.abortLosers()
 	if m.dispatch.Rewound() == nil {
 		m.submissions.Dispatch()

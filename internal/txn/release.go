@@ -90,6 +90,7 @@ func (m *Machine) release(run sealedRun, decided []byte) {
 			}
 			e := m.effectOf(run, home, held.Service)
 			describeHeld(e, held)
+			m.noteIfHeard(seal, e)
 			m.describeHold(e, t, held)
 			m.resources.OweOpaque(e, m.resourcesOwed(e, held))
 			if call := intents.DecidingCall(seal); chained && chain == 0 && call.GetReferenced() {

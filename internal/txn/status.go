@@ -68,6 +68,7 @@ func (m *Machine) summary() *api.Status {
 		Open: uint64(m.attempts.Len()), Parked: uint64(m.outbox.CountListed()),
 		Workers: uint32(m.leases.Len()), Gateways: uint32(m.outbox.Relays()), Approvals: uint64(m.approvals.Shown()),
 	}
+	s.EarlySignals, s.DroppedSignals = uint64(m.log.Unclaimed.GetSignals()), m.log.Unclaimed.GetDropped()
 	s.Submissions, s.ParkedSubmissions = uint64(m.submissions.Len()), uint64(m.submissions.CountParked())
 	s.UnfitSubmissions = uint64(m.submissions.CountUnfit())
 	s.AsleepSubmissions, s.ShelfBytes = uint64(m.submissions.CountAsleep()), uint64(m.submissions.ShelfBytes())

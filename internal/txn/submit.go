@@ -18,6 +18,8 @@ func (m *Machine) serveSubmission(gateway uint64, command *wire.Command) (reply 
 	switch body := command.Body.(type) {
 	case *wire.Command_Submit:
 		return m.submitWorkflow(body.Submit, command.Lookup), true
+	case *wire.Command_Signal:
+		return m.signal(command.Attempt, body.Signal, command.Lookup), true
 	case *wire.Command_Watch:
 		return m.submissions.Watch(body.Watch, &wire.Waiter{Gateway: gateway, Command: command.Id}), true
 	case *wire.Command_Take:
@@ -75,7 +77,7 @@ func (m *Machine) submitWorkflow(submit *wire.Submit, lookup *wire.Lookup) *wire
 				"so it may have run and been forgotten: find out, and use a new id if it has not", r.Workflow, when)
 		}
 	}
-	if err := m.submissions.Check(submit); err != nil {
+	if err := cmp.Or(m.submissions.Check(submit), m.beingSubmitted(r.Workflow)); err != nil {
 		return &wire.Reply{Error: err}
 	}
 	return &wire.Reply{Submission: m.submissions.Describe(m.submissions.Add(submit))}
@@ -158,7 +160,7 @@ func (m *Machine) releaseGrant(r *api.Release, buried []*wire.BuriedRead) {
 	}
 	switch {
 	case r.Kind == api.Release_PARK && m.parksWhatItGivesUp():
-		m.submissions.Park(row, r.Reason)
+		m.submissions.GiveUp(row, r.Reason)
 	case row.LostBranch != "":
 		m.submissions.LoseRace(row)
 	case r.Kind == api.Release_HUNG:
@@ -224,6 +226,7 @@ func (m *Machine) abortLosers() {
 			}
 		}
 		m.settle()
+		m.tellListeners()
 	}
 }
 
@@ -247,6 +250,7 @@ func (m *Machine) fail(row *submissions.Row, reason *api.Error) bool {
 		m.abort(t, api.Errorf(api.Error_REQUESTED, "%s", reason.Message))
 	}
 	failure := &api.Outcome{State: api.Outcome_ABORTED, Epoch: m.log.Next(), Error: reason, AnswerDigests: row.AnswerDigests}
+	failure.SignalDigest = submissions.SignalDigest(row)
 	m.dispatch.Remember(row.Workflow, &wire.OutcomeRow{
 		Outcome: failure, Digest: row.Digest, ExpiresUs: m.log.ClockUs + m.log.Settings.OutcomeMemoryUs, Name: row.Name,
 	})
@@ -271,7 +275,7 @@ func (m *Machine) steer(r *api.SteerRequest) *wire.Reply {
 			return &wire.Reply{Error: err}
 		}
 	case api.SteerRequest_CANCEL:
-		if !m.fail(row, api.Errorf(api.Error_FAILED, "%s", r.Reason)) {
+		if !m.cancel(row, r.Reason) {
 			return cluster.Failure(api.Error_SEALED, "workflow %q is being committed, which cannot be stopped now", r.Workflow)
 		}
 		return m.blank()

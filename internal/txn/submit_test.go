@@ -31,6 +31,8 @@ func (w *world) submission(id string, a arguments) *wire.Submit {
 	r := &api.SubmitRequest{Workflow: id, Name: cmp.Or(a.named["name"], "job"), DelayMs: w.duration(a.named["delay"]).Milliseconds()}
 	r.AtMs = w.duration(a.named["at"]).Milliseconds()
 	r.Key, r.Priority = a.named["key"], api.Priority(api.Priority_value[a.named["priority"]])
+	r.After, r.TimeoutMs = api.After(api.After_value[a.named["after"]]), w.duration(a.named["timeout"]).Milliseconds()
+	r.Children = strings.Fields(strings.ReplaceAll(a.named["children"], ",", " "))
 	if since, given := a.named["first-tried"]; given {
 		r.FirstTriedMs = w.duration(since).Milliseconds()
 	}
@@ -45,6 +47,12 @@ func (w *world) stepSubmission(verb string, a arguments) bool {
 		f.id.Digest = submit.Digest
 		w.submit(f, submit)
 		return true
+	case "signal":
+		w.signal(a.words[0], a.words[1])
+		return true
+	case "signals":
+		w.printf("%d are early, and %d were dropped", w.machine.log.Unclaimed.GetSignals(), w.machine.log.Unclaimed.GetDropped())
+		return true
 	case "take":
 		w.takeSubmissions(a.words[0], a)
 		return true
@@ -54,6 +62,9 @@ func (w *world) stepSubmission(verb string, a arguments) bool {
 	case "submissions":
 		for _, s := range w.query(&wire.Query{Body: &wire.Query_Submissions{Submissions: &api.ListSubmissionsRequest{}}}).Submissions {
 			w.printf("%s is %s after %d starts, of which %d were lost", s.Workflow, s.State, s.Starts, s.Lost)
+			if s.Asleep && s.After != api.After_NOTHING {
+				w.printf("%s sleeps, and awaits %d", s.Workflow, s.Awaited)
+			}
 			if s.Unfit {
 				w.printf("%s fits no worker", s.Workflow)
 			}
@@ -65,7 +76,7 @@ func (w *world) stepSubmission(verb string, a arguments) bool {
 		return true
 	case "keys":
 		for _, s := range w.query(&wire.Query{Body: &wire.Query_Submissions{Submissions: &api.ListSubmissionsRequest{}}}).Submissions {
-			w.printf("%s has the key %q and the priority %s", s.Workflow, s.Key, cmp.Or(s.Priority, api.Priority_NORMAL))
+			w.printf("%s has the key %q and the priority %s", withoutPosition(s.Workflow), s.Key, cmp.Or(s.Priority, api.Priority_NORMAL))
 		}
 		return true
 	case "record":
@@ -119,12 +130,16 @@ func (w *world) takeSubmissions(worker string, a arguments) {
 	take.Offers = []*api.Offer{{
 		Schema: uint64(w.number(a.named["schema"])), Tries: uint32(w.number(a.named["tries"])), Branches: uint32(w.number(a.named["branches"])),
 	}}
+	if handler := a.named["on-failure"]; handler != "" {
+		take.Offers[0].OnFailure = handler
+		take.Names, take.Offers = append(take.Names, handler), append(take.Offers, &api.Offer{})
+	}
 	w.log(1, &wire.Command{Body: &wire.Command_Take{Take: &wire.Take{Request: take, Most: uint32(w.number(a.named["most"])), TimeoutUs: w.duration(cmp.Or(a.named["timeout"], "5m")).Microseconds()}}}, func(r *wire.Reply) {
 		if len(r.Assignments) == 0 || a.named["is"] == "deaf" {
 			return
 		}
 		for _, given := range r.Assignments {
-			text := worker + " is given " + given.Workflow
+			text := worker + " is given " + describeGiven(given)
 			if given.Attempt != 0 {
 				text += fmt.Sprintf(", to adopt attempt %d", given.Attempt)
 			}

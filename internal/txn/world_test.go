@@ -410,6 +410,9 @@ func (w *world) finish() {
 	w.settings.Services = nil
 	w.join(9)
 	w.cancelSubmissions()
+	if w.machine.log.Unclaimed.GetBytes() > 0 {
+		w.tick(30 * 24 * time.Hour)
+	}
 	w.tick(24 * time.Hour)
 	w.tick(time.Minute) // for the leases that dead gateways got as their attempts ended
 	w.giveUpAll()

@@ -26,10 +26,10 @@ func testFunctionsGuide(t *testing.T, language string, command *exec.Cmd) {
 	equal(t, "the output", string(out), block("text"))
 }
 
-// testDurableGuide runs all the examples of docs/durable.md in a language, as one program. They check their own results.
-func testDurableGuide(t *testing.T, language string, command *exec.Cmd) {
+// runGuide runs all the examples of a page in a language, as one program. They check their own results.
+func runGuide(t *testing.T, name, language string, command *exec.Cmd) *Rig {
 	t.Parallel()
-	page, err := os.ReadFile("../../docs/durable.md")
+	page, err := os.ReadFile("../../docs/" + name)
 	must(t, err)
 	var program strings.Builder
 	for _, block := range regexp.MustCompile("(?s)```"+language+"\n(.*?)```").FindAllSubmatch(page, -1) {
@@ -40,5 +40,10 @@ func testDurableGuide(t *testing.T, language string, command *exec.Cmd) {
 	if out, err := command.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
+	return rig
+}
+
+func testDurableGuide(t *testing.T, language string, command *exec.Cmd) {
+	rig := runGuide(t, "durable.md", language, command)
 	stage{runner: &runner{t: t}, rig: rig}.operatorSees("WAITING", "submissions") // the review, which is due in a week
 }

@@ -54,6 +54,10 @@ func TestPythonTestingGuide(t *testing.T) {
 	testTestingGuide(t, "python", exec.Command(python, "-c", program))
 }
 
+func TestPythonStagesGuide(t *testing.T) {
+	runGuide(t, "stages.md", "python", exec.Command(python, "-"))
+}
+
 func TestPythonPydanticAI(t *testing.T)   { testAgents(t, python, agentWorker, "pydantic_ai") }
 func TestPythonLangChain(t *testing.T)    { testAgents(t, python, agentWorker, "langchain") }
 func TestPythonOpenAIAgents(t *testing.T) { testAgents(t, python, agentWorker, "openai_agents") }

@@ -59,6 +59,12 @@ func TestTypeScriptFixture(t *testing.T) {
 	}
 }
 
+func TestTypeScriptStagesGuide(t *testing.T) {
+	node := exec.Command("node", "--input-type=module")
+	node.Dir = "../typescript"
+	runGuide(t, "stages.md", "ts", node)
+}
+
 func TestTypeScriptVercelAI(t *testing.T) { testAgents(t, "node", compiled(t, "agent_worker.js")) }
 
 func TestTypeScriptFrameworksGuide(t *testing.T) {

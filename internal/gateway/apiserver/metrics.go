@@ -72,6 +72,8 @@ func (c clusterMetrics) Collect(out chan<- prometheus.Metric) {
 	m.gauge("unfit_submissions", "Parked workflows whose input no live worker can parse.", s.UnfitSubmissions)
 	m.gauge("asleep_submissions", "Submitted workflows that wait on disk for their time.", s.AsleepSubmissions)
 	m.gauge("shelf_bytes", "What the work that waits on disk counts towards its bound of 32 GiB.", s.ShelfBytes)
+	m.gauge("early_signals", "Signals that are kept for ids which have not been submitted.", s.EarlySignals)
+	m.counter("dropped_signals_total", "Early signals for which no stage came.", s.DroppedSignals)
 	m.gauge("workers", "Workers with a lease.", uint64(s.Workers))
 	m.gauge("gateways", "Gateways with a relay's lease.", uint64(s.Gateways))
 	for _, service := range s.Services {

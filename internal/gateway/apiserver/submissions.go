@@ -25,6 +25,9 @@ func (c *caller) own(r *api.SubmitRequest) error {
 		return api.Errorf(api.Error_INVALID, "token %s may not submit with the priority high: give it high_priority = true in the file of tokens", c.Name)
 	}
 	r.Workflow, r.Name = c.Workflow(r.Workflow), c.Workflow(r.Name)
+	for i, child := range r.Children {
+		r.Children[i] = c.Workflow(child)
+	}
 	return nil
 }
 
@@ -59,6 +62,15 @@ func (s *server) Steer(ctx context.Context, r *api.SteerRequest) (*api.Submissio
 	r.Workflow = c.Workflow(r.Workflow)
 	r.Reason = "cancelled: " + cmp.Or(r.Reason, "no reason was given")
 	return c.shown(afterCommit(ctx, func() (*api.Submission, error) { return s.gateway.Steer(ctx, r) }))
+}
+
+func (s *server) Signal(ctx context.Context, r *api.SignalRequest) (*api.SignalResponse, error) {
+	c := callerOf(ctx)
+	if !c.MaySignal(r.Workflow) {
+		return nil, api.Errorf(api.Error_INVALID, "token %s may not signal %.300q", c.Name, r.Workflow)
+	}
+	r.Workflow = c.Workflow(r.Workflow)
+	return typed(s.gateway.Signal(ctx, r))
 }
 
 // A commit that a service decides takes a round trip to it, or as long as that service is down.
@@ -109,6 +121,9 @@ func (st *stream) serveSubmission(request *api.Request) (response *api.Response,
 			st.remove(key, t)
 		}
 		return &api.Response{Id: request.Id, Body: acknowledged}, st.gateway.Release(st.ctx, body.Release, ran)
+	case *api.Request_Signal:
+		signalled, err := st.Signal(st.ctx, body.Signal)
+		return &api.Response{Id: request.Id, Body: &api.Response_Signal{Signal: signalled}}, err
 	case *api.Request_Submit:
 		submission, err = st.Submit(st.ctx, body.Submit)
 	case *api.Request_Submission:
@@ -135,6 +150,12 @@ func (st *stream) take(r *api.Take) ([]*api.Assignment, error) {
 		}
 		r.Names[i] = st.caller.Workflow(name)
 	}
+	for _, offer := range r.Offers {
+		if offer.OnFailure != "" && !st.caller.Permits(offer.OnFailure) {
+			return nil, api.Errorf(api.Error_INVALID, "token %s may not submit %.100q, which on_failure names", st.caller.Name, offer.OnFailure)
+		}
+		offer.OnFailure = st.caller.Workflow(offer.OnFailure)
+	}
 	most, ok := st.awaitRoom(r)
 	if !ok {
 		return nil, st.ctx.Err()
@@ -142,6 +163,11 @@ func (st *stream) take(r *api.Take) ([]*api.Assignment, error) {
 	assignments, err := st.gateway.Take(st.ctx, r, owner, most)
 	for _, a := range assignments {
 		a.Workflow, a.Name = strings.TrimPrefix(a.Workflow, owner), strings.TrimPrefix(a.Name, owner)
+		for _, e := range append([]*api.Ending{a.Woke.GetFailure()}, a.Woke.GetChildren()...) {
+			if e != nil {
+				e.Workflow, e.Name = strings.TrimPrefix(e.Workflow, owner), strings.TrimPrefix(e.Name, owner)
+			}
+		}
 		st.translateBack(a)
 	}
 	return assignments, err

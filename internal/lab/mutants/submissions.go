@@ -50,7 +50,7 @@ func init() {
 		one("paused-attempt-keeps-its-claims", detach, "\tm.dropClaims(t)\n", ""),
 		one("paused-attempt-does-not-yield", "internal/txn/approval.go", " || detachedWithoutSeal(t)", ""),
 		one("restore-reruns-submissions", "internal/txn/operator.go", "m.submissions.ParkDue(", "func(...any) {}("),
-		one("commit-submits-nothing", "internal/txn/commit.go", "m.submissions.Add(submit)", "_ = submit"),
+		one("commit-submits-nothing", "internal/txn/commit.go", "m.submitChildren(seal, children, decided)", "_ = children"),
 		one("unknown-child-is-committed", submit, "if err := cmp.Or(m.checkDigest(submit), m.submissions.CheckChild(submit)); err != nil {\n\t\t\treturn err", "if err := cmp.Or(m.checkDigest(submit)); err != nil {\n\t\t\treturn err"),
 	)
 }

@@ -105,6 +105,7 @@ func (w *world) judge(a *api.Approval) *api.ApprovalDecision {
 	if !t.flow.judged {
 		t.flow.judged, t.flow.unwanted = true, w.chance(plan.Denying)
 		t.flow.ghost = plan.MaxApprovals > 2 && w.plan.MaxOpen > 6 && !t.flow.rival && w.chance(plan.Ghost) // or they fill the cluster
+		t.flow.ghost = t.flow.ghost && !t.flow.isJoined()                                                   // a join is meant to wait for its child
 	}
 	if t.flow.ghost && slices.ContainsFunc(w.workflows, func(other *workflow) bool { return !other.done && !other.ghost && !other.rival }) {
 		return nil

@@ -43,6 +43,7 @@ type plan struct {
 	Failovers bool // see failover.go
 
 	Submitted submittedPlan
+	Stages    stagesPlan
 	Sleepers  sleepersPlan
 	Parallel  parallelPlan
 
@@ -78,6 +79,9 @@ func FreshSeed() uint64 {
 	}
 	if rand.IntN(12) == 0 {
 		return FirstSeedWithPromises + rand.Uint64N(1e12)
+	}
+	if rand.IntN(12) == 0 {
+		return FirstSeedWithStages + rand.Uint64N(1e12)
 	}
 	if rand.IntN(10) == 0 {
 		return FirstSeedWithFailovers + rand.Uint64N(1e12)
@@ -128,6 +132,7 @@ func (p *plan) drawLater(seed uint64) {
 	p.drawSubmitted(diceOf(seed ^ 0x5b317))
 	p.drawDeploys(seed)
 	p.drawKeys(seed)
+	p.drawStages(seed)
 	p.drawSleepers(seed)
 	p.drawSickNodes(seed)
 }

@@ -356,6 +356,7 @@ func (p *promises) written(leaf int, r record) {
 // settled makes the checks that wait until nothing is owed.
 func (p *promises) settled() {
 	w := p.world
+	p.settleStages()
 	for _, c := range p.commits {
 		if owed := p.owed[c.run]; len(owed) > 0 {
 			w.fail("%s %+v of %v never took effect", owed[0].tool.name, *owed[0], c.run)

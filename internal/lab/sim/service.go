@@ -187,7 +187,7 @@ func (c caller) Send(ctx context.Context, deadline time.Time, sent *driver.Call)
 			return first
 		}
 		answer := driver.Answer{Kind: driver.Refused, Reason: "on a whim"}
-		if owed := sent.Undo || sent.Tool.Held(); !owed || !c.flake("service: refused what was owed") && !w.turnsDown(sent) {
+		if owed := sent.Undo || sent.Tool.Held(); !owed || !c.flake("service: refused what was owed") && !w.turnsDown(sent) && !w.refusesForStages(sent) {
 			answer = c.perform(sent)
 		}
 		if answer.Kind == driver.Done || c.Dedupe == catalog.DedupeKey && c.RemembersRefusals {

@@ -65,6 +65,9 @@ type submission struct {
 	schema    uint64              // the oldest that can parse its input
 	races     bool
 	group     keyGroup
+	stage     *stage
+	handler   string // the id of the workflow that has been told of its failure
+	givenUp   bool   // its caller has cancelled it, since it was parked
 }
 
 // drawSubmission decides whether a new workflow is submitted, and whether it submits another.
@@ -77,12 +80,18 @@ func (w *world) drawSubmission(flow *workflow) {
 		w.makeSubmitted(flow)
 	}
 	if w.chance(plan.Parents) {
-		flow.child = w.drawWorkflow(false)
-		w.makeSubmitted(flow.child)
-		flow.child.submitted.parent, flow.child.done = flow, true // until its parent has committed
-		flow.child.submitted.group = flow.keyGroup()
-		w.workflows = append(w.workflows, flow.child)
+		flow.child = w.drawChild(flow)
 	}
+	w.drawStages(flow)
+}
+
+func (w *world) drawChild(parent *workflow) *workflow {
+	child := w.drawWorkflow(false)
+	w.makeSubmitted(child)
+	child.submitted.parent, child.done = parent, true // until its parent has committed
+	child.submitted.group = parent.keyGroup()
+	w.workflows = append(w.workflows, child)
+	return child
 }
 
 func (w *world) makeSubmitted(flow *workflow) {
@@ -104,9 +113,12 @@ func (w *world) makeSubmitted(flow *workflow) {
 	flow.submitted, flow.branches = s, 1
 }
 
-// followChild has somebody wait for the workflow that a commit has submitted.
+// followChild has somebody wait for the workflows that a commit has submitted.
 func (w *world) followChild(parent *workflow) {
-	if child := parent.child; child != nil && parent.committed != nil {
+	for _, child := range []*workflow{parent.child, parent.join} {
+		if child == nil || parent.committed == nil {
+			continue
+		}
 		child.done = false
 		w.unfinished++
 		w.awaited++
@@ -120,7 +132,11 @@ func (flow *workflow) submissions() []*api.SubmitRequest {
 	if flow.child == nil {
 		return nil
 	}
-	return []*api.SubmitRequest{{Workflow: flow.child.id, Name: workflowName}}
+	requests := []*api.SubmitRequest{flow.child.submitted.stage.addTo(&api.SubmitRequest{Workflow: flow.child.id, Name: workflowName})}
+	if join := flow.join; join != nil {
+		requests = append(requests, join.submitted.stage.addTo(&api.SubmitRequest{Workflow: join.id, Name: workflowName, Children: []string{flow.child.id}}))
+	}
+	return requests
 }
 
 // insist has a request served on one stream after another, until it is answered.
@@ -141,7 +157,7 @@ func (k *worker) follow(flow *workflow) {
 	submit := func(d *session) response {
 		s.firstSent = cmp.Or(s.firstSent, w.now)
 		r := &api.SubmitRequest{Workflow: flow.id, Name: workflowName, Key: s.group.key, Priority: s.group.priority, DelayMs: s.delay.Milliseconds()}
-		return told(d.gateway.Submit(d.ctx, r))
+		return told(d.gateway.Submit(d.ctx, s.stage.addTo(r)))
 	}
 	for s.parent == nil && k.insist(submit).err != nil { // no worker has offered the name yet, or a home is down
 		k.sleep(w.upTo(200 * ms))
@@ -162,9 +178,9 @@ func (k *worker) follow(flow *workflow) {
 			steer.Action, steer.Reason = api.SteerRequest_CANCEL, "cancelled"
 		case state == api.Submission_PARKED && strings.HasSuffix(r.submission.Reason, "was not approved in time"):
 			w.promises.lapsed(flow, r.submission.Reason)
-			steer.Action, steer.Reason, s.mayFail = api.SteerRequest_CANCEL, "cancelled", true
+			steer.Action, steer.Reason, s.mayFail, s.givenUp = api.SteerRequest_CANCEL, "cancelled", true, true
 		case state == api.Submission_PARKED && w.plan.Traces.Shown > 0 && strings.Contains(r.submission.Reason, "(undo_leaves_trace)"):
-			steer.Action, steer.Reason, s.mayFail = api.SteerRequest_CANCEL, "cancelled", true
+			steer.Action, steer.Reason, s.mayFail, s.givenUp = api.SteerRequest_CANCEL, "cancelled", true, true
 		case state == api.Submission_PARKED:
 			w.count("submission: parked " + whyParked(r.submission))
 			steer.Action = api.SteerRequest_RETRY
@@ -215,6 +231,10 @@ func (k *worker) keepTaking() {
 		}
 		take := &api.Take{Lease: k.lease, Names: []string{workflowName}, Slots: k.world.plan.Submitted.Slots, After: heard}
 		take.Offers = []*api.Offer{wire.Copy(offer)}
+		if k.world.plan.Stages.Handled {
+			take.Offers[0].OnFailure = handlerName
+			take.Names, take.Offers = append(take.Names, handlerName), append(take.Offers, &api.Offer{})
+		}
 		r := k.insist(func(d *session) response {
 			assignments, err := d.gateway.Take(d.ctx, take, "", int(take.After%3)) // as if admission control sometimes had a limit
 			return respond(response{assignments: assignments}, err)
@@ -237,6 +257,10 @@ func (w *world) workflowNamed(id string) *workflow {
 func (k *worker) work(a *api.Assignment, schema uint64) {
 	if isScheduled(a.Workflow) {
 		k.failScheduled(a)
+		return
+	}
+	if a.Name == handlerName {
+		k.release(a, &api.Release{Kind: api.Release_FAIL})
 		return
 	}
 	flow := k.world.workflowNamed(a.Workflow)
@@ -312,7 +336,7 @@ func (k *worker) release(a *api.Assignment, r *api.Release) {
 		return
 	}
 	r.Workflow, r.Grant = a.Workflow, a.Grant
-	if r.Kind == api.Release_FAIL && !isScheduled(a.Workflow) {
+	if r.Kind == api.Release_FAIL && !isScheduled(a.Workflow) && a.Name != handlerName {
 		k.world.workflowNamed(a.Workflow).submitted.mayFail = true
 	}
 	k.insist(func(d *session) response {
@@ -379,6 +403,10 @@ func (t *attempt) thinkOrRecall(s step) {
 
 // granted checks an assignment at the moment that the log makes it, or tells of it again.
 func (p *promises) granted(a *api.Assignment) {
+	if a.Name == handlerName {
+		p.handlerGranted(a)
+		return
+	}
 	if isScheduled(a.Workflow) {
 		return
 	}
@@ -397,6 +425,7 @@ func (p *promises) granted(a *api.Assignment) {
 		w.count("submission: resumed")
 	}
 	s.lastGrant = a.Grant
+	p.checkWoke(flow, a.Woke)
 	p.checkSlept(flow)
 	for _, step := range a.Steps {
 		if !slices.Contains(s.results[string(step.Key)], step.ResultJson) {
@@ -426,7 +455,7 @@ func (p *promises) ended(flow *workflow, outcome *api.Outcome) {
 	w.count("submission: failed")
 	reason := outcome.Error
 	refused := flow.refused && strings.HasPrefix(reason.Message, fmt.Sprintf("workflow %q is refused: ", flow.id))
-	if s.failed = true; !s.mayFail && s.cancelAt == 0 && !refused && !(reason.Code == api.Error_DENIED && flow.unwanted) {
+	if s.failed = true; !s.mayFail && !w.hasListener(flow) && s.cancelAt == 0 && !refused && !(reason.Code == api.Error_DENIED && flow.unwanted) {
 		w.fail("%s has failed, though nobody said no: %v", flow.id, reason)
 	}
 }

@@ -22,6 +22,7 @@ type workflow struct {
 
 	submitted *submission // nil unless it is submitted by name
 	child     *workflow   // which its commit submits
+	join      *workflow   // likewise, to wait for the child
 
 	fickle    bool // its function does other things when it is run again
 	sloppy    bool // in its first repair it answers calls as the last run was told, against the rules

@@ -35,6 +35,8 @@ func (r Result) Command() string { return fmt.Sprintf("sluice sim --seed %d --tr
 
 // world is one run.
 type world struct {
+	awaitedSignals int // that have not been answered
+
 	loop
 	dice
 	result    Result
@@ -251,7 +253,7 @@ func (w *world) idle() bool {
 	status := w.audit.status()
 	busy := func(f *front) bool { return f.deliveries > 0 || slices.ContainsFunc(f.clients, (*leaderClient).busy) }
 	return status.Open+status.Waiting+status.HeldEffects+status.Parked+status.Submissions == 0 && !slices.ContainsFunc(w.fronts, busy) &&
-		w.homesSettled() && w.hasTickedSinceStorm()
+		w.homesSettled() && w.hasTickedSinceStorm() && w.awaitedSignals == 0
 }
 
 func (w *world) lags(s *site) bool {

@@ -53,7 +53,7 @@ func (p *page) status(s *api.Status) {
 	p.row("open", fmt.Sprintf("%d attempts, %d of them waiting", s.Open, s.Waiting))
 	p.row("so far", fmt.Sprintf("%d committed, %d aborted, %d repairs", s.Committed, s.Aborted, s.Repairs))
 	p.row("effects", fmt.Sprintf("%d held, %d parked", s.HeldEffects, s.Parked))
-	if s.Submissions > 0 {
+	if s.Submissions+s.EarlySignals+s.DroppedSignals > 0 {
 		p.row("submissions", countSubmissions(s))
 	}
 	if s.Approvals > 0 {

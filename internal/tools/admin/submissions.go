@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"sluice/api"
@@ -31,6 +32,18 @@ func (o *Operator) Submission(ctx context.Context, id string, wait time.Duration
 // Steer cancels or retries a submitted workflow, or answers its question.
 func (o *Operator) Steer(ctx context.Context, r *api.SteerRequest) error {
 	return o.showSubmission(o.sluice.Steer(ctx, r))
+}
+
+// Signal gives a value to a stage. It is an error if that comes late.
+func (o *Operator) Signal(ctx context.Context, r *api.SignalRequest) error {
+	signalled, err := o.sluice.Signal(ctx, r)
+	if err != nil {
+		return err
+	}
+	if signalled.Result != api.SignalResponse_ACCEPTED {
+		return fmt.Errorf("LATE: %s has another value, has timed out, has ended, or does not wait for a signal", visible(r.Workflow))
+	}
+	return o.show(signalled, func(p *page) { p.line("ACCEPTED: if %s runs, it sees this value.", visible(r.Workflow)) })
 }
 
 // RetryParked lets every submitted workflow that is parked run again.
@@ -72,10 +85,30 @@ func submissionState(s *api.Submission) string {
 	if s.Unfit {
 		return "PARKED (unfit)"
 	}
+	if s.Awaited > 0 && s.Starts == 0 {
+		return fmt.Sprintf("%v (awaits %s)", s.State, awaited(s))
+	}
 	if s.Asleep {
 		return "WAITING (asleep)"
 	}
 	return s.State.String()
+}
+
+func awaited(s *api.Submission) string {
+	if s.After == api.After_SIGNAL {
+		return "a signal"
+	}
+	return fmt.Sprintf("%d of its %s", s.Awaited, strings.ToLower(s.After.String()))
+}
+
+func whenDue(s *api.Submission) string {
+	switch {
+	case s.Awaited == 0:
+		return "at " + dueTime(s)
+	case s.DueMs == 0:
+		return "when it hears of " + awaited(s)
+	}
+	return "at " + dueTime(s) + " or when it hears of " + awaited(s)
 }
 
 func countSubmissions(s *api.Status) string {
@@ -86,10 +119,18 @@ func countSubmissions(s *api.Status) string {
 	if s.AsleepSubmissions > 0 {
 		text += fmt.Sprintf(", %d asleep", s.AsleepSubmissions)
 	}
+	if s.EarlySignals+s.DroppedSignals > 0 {
+		text += fmt.Sprintf("; %d signals wait for their stages, and %d found none", s.EarlySignals, s.DroppedSignals)
+	}
 	return text
 }
 
-func dueTime(s *api.Submission) string { return time.UnixMilli(s.DueMs).UTC().Format(time.RFC3339) }
+func dueTime(s *api.Submission) string {
+	if s.DueMs == 0 {
+		return "-"
+	}
+	return time.UnixMilli(s.DueMs).UTC().Format(time.RFC3339)
+}
 
 func (p *page) submission(s *api.Submission) {
 	id := visible(s.Workflow)
@@ -101,7 +142,7 @@ func (p *page) submission(s *api.Submission) {
 	case api.Submission_FAILED:
 		p.line("%s has failed: %s", id, visible(s.Outcome.Error.Message))
 	case api.Submission_WAITING:
-		p.line("%s is due at %s, and then waits for a worker that offers %s.", id, dueTime(s), visible(s.Name))
+		p.line("%s is due %s, and then waits for a worker that offers %s.", id, whenDue(s), visible(s.Name))
 	case api.Submission_RUNNING:
 		p.line("%s is running on %s.", id, visible(s.Worker))
 	case api.Submission_AWAITING_APPROVAL:

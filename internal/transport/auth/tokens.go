@@ -26,6 +26,8 @@ const (
 	Worker   Role = "worker"   // runs workflows, and sees only its own
 	Viewer   Role = "viewer"   // sees everything, and changes nothing
 	Operator Role = "operator" // also aborts workflows, resolves parked effects and changes the configuration
+	// Signaller is for a webhook. It only signals some ids of the workers that share its name.
+	Signaller Role = "signaller"
 )
 
 // methods lists what each role may call. A method that is added to the API is nobody's until it is here.
@@ -34,9 +36,10 @@ var methods = func() map[Role][]string {
 		"ListApprovals", "GetActivity", "GetTimeline", "GetConfiguration", "metrics", "GetSubmission", "ListSubmissions",
 		"ListHistory", "GetHistory", "ListSchedules"}
 	return map[Role][]string{
-		Worker:   {"ListTools", "GetOutcome", "Work", "Begin", "Call", "Commit", "Abort", "Submit", "GetSubmission", "Steer"},
-		Viewer:   view,
-		Operator: slices.Concat(view, []string{"Abort", "Resolve", "Judge", "Configure", "Forget", "AddHome", "Upgrade", "Steer"}),
+		Worker:    {"ListTools", "GetOutcome", "Work", "Begin", "Call", "Commit", "Abort", "Submit", "GetSubmission", "Steer", "Signal"},
+		Viewer:    view,
+		Operator:  slices.Concat(view, []string{"Abort", "Resolve", "Judge", "Configure", "Forget", "AddHome", "Upgrade", "Steer", "Signal"}),
+		Signaller: {"Signal"},
 	}
 }()
 
@@ -52,6 +55,8 @@ type Caller struct {
 	Resources []string `toml:"resources,omitempty"`
 	// HighPriority lets a worker submit workflows with the priority HIGH.
 	HighPriority bool `toml:"high_priority,omitempty"`
+	// Signals are patterns for the ids that a signaller may signal.
+	Signals []string `toml:"signals,omitempty"`
 	// A worker's bounds, on each gateway.
 	MaxOpen    int `toml:"max_open,omitempty"`
 	MaxStreams int `toml:"max_streams,omitempty"`
@@ -89,7 +94,7 @@ func (c *Caller) covers(other *Caller) bool {
 		return slices.Contains(patterns, "*") || !slices.ContainsFunc(others, missing)
 	}
 	return c.Name == other.Name && c.Role == other.Role && includes(c.Tools, other.Tools) && includes(c.Offers, other.Offers) &&
-		includes(c.resources(), other.resources()) && (c.HighPriority || !other.HighPriority)
+		includes(c.resources(), other.resources()) && (c.HighPriority || !other.HighPriority) && includes(c.Signals, other.Signals)
 }
 
 func (c *Caller) resources() []string {
@@ -128,6 +133,14 @@ func (c *Caller) MayOffer(function string) bool {
 // MayUseHighPriority reports whether c may name that priority. A child that inherits it needs no permission.
 func (c *Caller) MayUseHighPriority() bool { return c.Anyone() || c.Latest().HighPriority }
 
+// MaySignal reports whether c may signal an id, if it may signal at all. A * stands for slashes too.
+func (c *Caller) MaySignal(id string) bool {
+	flat := func(text string) string { return strings.ReplaceAll(text, "/", "\x00") } // which no id has
+	return c.Role != Signaller || slices.ContainsFunc(c.Latest().Signals, func(pattern string) bool {
+		return matchesAny([]string{flat(pattern)}, flat(id))
+	})
+}
+
 func matchesAny(patterns []string, name string) bool {
 	return slices.ContainsFunc(patterns, func(pattern string) bool {
 		matches, _ := path.Match(pattern, name)
@@ -135,9 +148,9 @@ func matchesAny(patterns []string, name string) bool {
 	})
 }
 
-// Owner is what the cluster's ids for c's workflows start with. It is empty unless c is a worker.
+// Owner is what the cluster's ids for c's workflows start with. It is empty unless c is a worker or a signaller.
 func (c *Caller) Owner() string {
-	if c.Role != Worker {
+	if c.Role != Worker && c.Role != Signaller {
 		return ""
 	}
 	return c.Name + ":"
@@ -154,20 +167,22 @@ func (c *Caller) Workflow(id string) string {
 var properName = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._@-]{0,31}$`)
 
 func (c *Caller) check() error {
-	for _, pattern := range slices.Concat(c.Tools, c.Offers, c.Resources) {
+	for _, pattern := range slices.Concat(c.Tools, c.Offers, c.Resources, c.Signals) {
 		if _, err := path.Match(pattern, ""); err != nil {
-			return fmt.Errorf("tools or offers: %q: %w", pattern, err)
+			return fmt.Errorf("signals, tools or offers: %q: %w", pattern, err)
 		}
 	}
 	switch {
 	case !properName.MatchString(c.Name):
 		return errors.New("name must be 1 to 32 letters, digits and ._@-")
 	case methods[c.Role] == nil:
-		return errors.New("role must be worker, viewer or operator")
+		return errors.New("role must be worker, signaller, viewer or operator")
 	case len(c.SHA256) != 2*sha256.Size:
 		return errors.New("sha256 must be 64 hexadecimal digits")
 	case (c.Role == Worker) != (len(c.Tools)+len(c.Offers) > 0):
 		return errors.New(`offers or tools must be given for a worker, and only for a worker; "*" is all of them`)
+	case (c.Role == Signaller) != (len(c.Signals) > 0):
+		return errors.New(`signals must be given for a signaller, and only for a signaller; "*" is all ids`)
 	case c.Role == Worker && min(c.MaxOpen, c.MaxStreams) < 1:
 		return errors.New("max_open and max_streams must be at least 1")
 	}

@@ -135,7 +135,7 @@ type Item struct {
 	OwedSpans            []uint64               `protobuf:"varint,13,rep,packed,name=owed_spans,json=owedSpans,proto3" json:"owed_spans,omitempty"` // an outbox.Spans, for all homes
 	Services             []*api.ServiceStatus   `protobuf:"bytes,14,rep,name=services,proto3" json:"services,omitempty"`
 	Loss                 *Loss                  `protobuf:"bytes,15,opt,name=loss,proto3" json:"loss,omitempty"`
-	Loaded               *Result                `protobuf:"bytes,16,opt,name=loaded,proto3" json:"loaded,omitempty"`                    // with FINISHED, what a load found
+	Loaded               *Result                `protobuf:"bytes,16,opt,name=loaded,proto3" json:"loaded,omitempty"`                    // with FINISHED, what a load found, or the answer for which a stage waits
 	LastFed              uint64                 `protobuf:"varint,880,opt,name=last_fed,json=lastFed,proto3" json:"last_fed,omitempty"` // with RECOVERED, the number of the last chunk that the recovered state had applied
 	Before               uint64                 `protobuf:"varint,881,opt,name=before,proto3" json:"before,omitempty"`
 	unknownFields        protoimpl.UnknownFields

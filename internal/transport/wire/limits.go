@@ -12,3 +12,6 @@ func (s *Settings) LimitsOf(service string) *ServiceLimits {
 	}
 	return unlisted
 }
+
+// MaxHeardBytes bounds a signal, and a result or a reason that a stage is told.
+const MaxHeardBytes = 16 << 10

@@ -224,7 +224,7 @@ func (x Decider_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decider_Kind.Descriptor instead.
 func (Decider_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{48, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{49, 0}
 }
 
 type Verdict_Kind int32
@@ -282,7 +282,7 @@ func (x Verdict_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Verdict_Kind.Descriptor instead.
 func (Verdict_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57, 0}
 }
 
 // What a json or jsonb parameter of its statement, or of its undo, makes of a string.
@@ -332,7 +332,7 @@ func (x Payload_Strings) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Payload_Strings.Descriptor instead.
 func (Payload_Strings) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81, 0}
 }
 
 type Links_Followers int32
@@ -381,7 +381,7 @@ func (x Links_Followers) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Links_Followers.Descriptor instead.
 func (Links_Followers) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{83, 0}
 }
 
 type AskPermit_Need int32
@@ -433,7 +433,7 @@ func (x AskPermit_Need) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AskPermit_Need.Descriptor instead.
 func (AskPermit_Need) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{89, 0}
 }
 
 type Result_Kind int32
@@ -485,7 +485,7 @@ func (x Result_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Kind.Descriptor instead.
 func (Result_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{94, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{95, 0}
 }
 
 // Entry is the payload of one Raft entry, and the only way that time reaches
@@ -639,6 +639,7 @@ type Command struct {
 	//	*Command_Submit
 	//	*Command_Watch
 	//	*Command_Steer
+	//	*Command_Signal
 	//	*Command_Take
 	//	*Command_RecordSteps
 	//	*Command_GatheredSteps
@@ -858,6 +859,15 @@ func (x *Command) GetSteer() *api.SteerRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Command_Steer); ok {
 			return x.Steer
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSignal() *Signal {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Signal); ok {
+			return x.Signal
 		}
 	}
 	return nil
@@ -1203,6 +1213,10 @@ type Command_Steer struct {
 	Steer *api.SteerRequest `protobuf:"bytes,402,opt,name=steer,proto3,oneof"`
 }
 
+type Command_Signal struct {
+	Signal *Signal `protobuf:"bytes,1370,opt,name=signal,proto3,oneof"` // with an attempt that has only the id
+}
+
 type Command_Take struct {
 	Take *Take `protobuf:"bytes,403,opt,name=take,proto3,oneof"`
 }
@@ -1354,6 +1368,8 @@ func (*Command_Submit) isCommand_Body() {}
 func (*Command_Watch) isCommand_Body() {}
 
 func (*Command_Steer) isCommand_Body() {}
+
+func (*Command_Signal) isCommand_Body() {}
 
 func (*Command_Take) isCommand_Body() {}
 
@@ -1993,6 +2009,7 @@ type Reply struct {
 	DueSchedules         *DueSchedules                `protobuf:"bytes,1401,opt,name=due_schedules,json=dueSchedules,proto3" json:"due_schedules,omitempty"`
 	Skip                 *Skip                        `protobuf:"bytes,1402,opt,name=skip,proto3" json:"skip,omitempty"`
 	Assignments          []*api.Assignment            `protobuf:"bytes,402,rep,name=assignments,proto3" json:"assignments,omitempty"`
+	SignalDigest         uint64                       `protobuf:"fixed64,1370,opt,name=signal_digest,json=signalDigest,proto3" json:"signal_digest,omitempty"` // to a Signal: that of the value which counts, or 0. The outcome has it if the id has ended
 	Resolutions          *api.ListResolutionsResponse `protobuf:"bytes,17,opt,name=resolutions,proto3" json:"resolutions,omitempty"`
 	JobsLeft             uint32                       `protobuf:"varint,18,opt,name=jobs_left,json=jobsLeft,proto3" json:"jobs_left,omitempty"`
 	Queued               uint32                       `protobuf:"varint,120,opt,name=queued,proto3" json:"queued,omitempty"` // to a logged query with no attempt: how many of the asking gateway's commands wait their turn on a resource
@@ -2364,6 +2381,13 @@ func (x *Reply) GetAssignments() []*api.Assignment {
 		return x.Assignments
 	}
 	return nil
+}
+
+func (x *Reply) GetSignalDigest() uint64 {
+	if x != nil {
+		return x.SignalDigest
+	}
+	return 0
 }
 
 func (x *Reply) GetResolutions() *api.ListResolutionsResponse {
@@ -5635,6 +5659,7 @@ type Submit struct {
 	Request          *api.SubmitRequest     `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	Digest           uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`                                                 // of the input, as in Attempt
 	DigestOmitsUnset bool                   `protobuf:"varint,5230,opt,name=digest_omits_unset,json=digestOmitsUnset,proto3" json:"digest_omits_unset,omitempty"` // its gateway leaves a list of unset fields out of the digest
+	Ended            bool                   `protobuf:"varint,1370,opt,name=ended,proto3" json:"ended,omitempty"`                                                 // in a seal: the id's home knows it to have a final outcome
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -5690,6 +5715,65 @@ func (x *Submit) GetDigestOmitsUnset() bool {
 	return false
 }
 
+func (x *Submit) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
+}
+
+type Signal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ValueJson     string                 `protobuf:"bytes,1,opt,name=value_json,json=valueJson,proto3" json:"value_json,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"` // of the value, and never 0
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Signal) Reset() {
+	*x = Signal{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Signal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Signal) ProtoMessage() {}
+
+func (x *Signal) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Signal.ProtoReflect.Descriptor instead.
+func (*Signal) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *Signal) GetValueJson() string {
+	if x != nil {
+		return x.ValueJson
+	}
+	return ""
+}
+
+func (x *Signal) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
 // Excuse says that a call or a commit, which was under way when a grant's attempt ran out of time, met an outage.
 type Excuse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -5701,7 +5785,7 @@ type Excuse struct {
 
 func (x *Excuse) Reset() {
 	*x = Excuse{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5713,7 +5797,7 @@ func (x *Excuse) String() string {
 func (*Excuse) ProtoMessage() {}
 
 func (x *Excuse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5726,7 +5810,7 @@ func (x *Excuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Excuse.ProtoReflect.Descriptor instead.
 func (*Excuse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{44}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Excuse) GetWorkflow() string {
@@ -5754,7 +5838,7 @@ type PauseWithReads struct {
 
 func (x *PauseWithReads) Reset() {
 	*x = PauseWithReads{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5766,7 +5850,7 @@ func (x *PauseWithReads) String() string {
 func (*PauseWithReads) ProtoMessage() {}
 
 func (x *PauseWithReads) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5779,7 +5863,7 @@ func (x *PauseWithReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseWithReads.ProtoReflect.Descriptor instead.
 func (*PauseWithReads) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{45}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *PauseWithReads) GetRelease() *api.Release {
@@ -5811,7 +5895,7 @@ type BuriedRead struct {
 
 func (x *BuriedRead) Reset() {
 	*x = BuriedRead{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5823,7 +5907,7 @@ func (x *BuriedRead) String() string {
 func (*BuriedRead) ProtoMessage() {}
 
 func (x *BuriedRead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5836,7 +5920,7 @@ func (x *BuriedRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuriedRead.ProtoReflect.Descriptor instead.
 func (*BuriedRead) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{46}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *BuriedRead) GetName() []byte {
@@ -5887,7 +5971,7 @@ type Take struct {
 
 func (x *Take) Reset() {
 	*x = Take{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5899,7 +5983,7 @@ func (x *Take) String() string {
 func (*Take) ProtoMessage() {}
 
 func (x *Take) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5912,7 +5996,7 @@ func (x *Take) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Take.ProtoReflect.Descriptor instead.
 func (*Take) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{47}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Take) GetRequest() *api.Take {
@@ -5961,7 +6045,7 @@ type Decider struct {
 
 func (x *Decider) Reset() {
 	*x = Decider{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5973,7 +6057,7 @@ func (x *Decider) String() string {
 func (*Decider) ProtoMessage() {}
 
 func (x *Decider) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5986,7 +6070,7 @@ func (x *Decider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decider.ProtoReflect.Descriptor instead.
 func (*Decider) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{48}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Decider) GetKind() Decider_Kind {
@@ -6057,7 +6141,7 @@ type Intents struct {
 
 func (x *Intents) Reset() {
 	*x = Intents{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6069,7 +6153,7 @@ func (x *Intents) String() string {
 func (*Intents) ProtoMessage() {}
 
 func (x *Intents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6082,7 +6166,7 @@ func (x *Intents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intents.ProtoReflect.Descriptor instead.
 func (*Intents) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{49}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Intents) GetService() string {
@@ -6167,7 +6251,7 @@ type ParticipantMark struct {
 
 func (x *ParticipantMark) Reset() {
 	*x = ParticipantMark{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6179,7 +6263,7 @@ func (x *ParticipantMark) String() string {
 func (*ParticipantMark) ProtoMessage() {}
 
 func (x *ParticipantMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6192,7 +6276,7 @@ func (x *ParticipantMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantMark.ProtoReflect.Descriptor instead.
 func (*ParticipantMark) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{50}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ParticipantMark) GetService() string {
@@ -6234,7 +6318,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6246,7 +6330,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6259,7 +6343,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{51}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Intent) GetNumber() uint64 {
@@ -6339,7 +6423,7 @@ type StoppedIntent struct {
 
 func (x *StoppedIntent) Reset() {
 	*x = StoppedIntent{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6351,7 +6435,7 @@ func (x *StoppedIntent) String() string {
 func (*StoppedIntent) ProtoMessage() {}
 
 func (x *StoppedIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6364,7 +6448,7 @@ func (x *StoppedIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedIntent.ProtoReflect.Descriptor instead.
 func (*StoppedIntent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *StoppedIntent) GetService() string {
@@ -6420,7 +6504,7 @@ type Verdicts struct {
 
 func (x *Verdicts) Reset() {
 	*x = Verdicts{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6432,7 +6516,7 @@ func (x *Verdicts) String() string {
 func (*Verdicts) ProtoMessage() {}
 
 func (x *Verdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6445,7 +6529,7 @@ func (x *Verdicts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdicts.ProtoReflect.Descriptor instead.
 func (*Verdicts) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{53}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Verdicts) GetService() string {
@@ -6522,7 +6606,7 @@ type Steps struct {
 
 func (x *Steps) Reset() {
 	*x = Steps{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6534,7 +6618,7 @@ func (x *Steps) String() string {
 func (*Steps) ProtoMessage() {}
 
 func (x *Steps) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6547,7 +6631,7 @@ func (x *Steps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Steps.ProtoReflect.Descriptor instead.
 func (*Steps) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{54}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Steps) GetSteps() []*Step {
@@ -6585,7 +6669,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6597,7 +6681,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6610,7 +6694,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{55}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Step) GetResource() string {
@@ -6690,7 +6774,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6702,7 +6786,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6715,7 +6799,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Verdict) GetKind() Verdict_Kind {
@@ -6791,7 +6875,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6803,7 +6887,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6816,7 +6900,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Row) GetResource() string {
@@ -6846,7 +6930,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6858,7 +6942,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6871,7 +6955,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Join) GetSettings() *Settings {
@@ -6916,7 +7000,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6928,7 +7012,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6941,7 +7025,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Configure) GetRequest() *api.ConfigureRequest {
@@ -6993,7 +7077,7 @@ type EarlierSchema struct {
 
 func (x *EarlierSchema) Reset() {
 	*x = EarlierSchema{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7005,7 +7089,7 @@ func (x *EarlierSchema) String() string {
 func (*EarlierSchema) ProtoMessage() {}
 
 func (x *EarlierSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7018,7 +7102,7 @@ func (x *EarlierSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierSchema.ProtoReflect.Descriptor instead.
 func (*EarlierSchema) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *EarlierSchema) GetTool() string {
@@ -7067,7 +7151,7 @@ type EarlierRequests struct {
 
 func (x *EarlierRequests) Reset() {
 	*x = EarlierRequests{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7079,7 +7163,7 @@ func (x *EarlierRequests) String() string {
 func (*EarlierRequests) ProtoMessage() {}
 
 func (x *EarlierRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7092,7 +7176,7 @@ func (x *EarlierRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierRequests.ProtoReflect.Descriptor instead.
 func (*EarlierRequests) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *EarlierRequests) GetRequest() []string {
@@ -7120,7 +7204,7 @@ type EarlierOutcomeMemory struct {
 
 func (x *EarlierOutcomeMemory) Reset() {
 	*x = EarlierOutcomeMemory{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7132,7 +7216,7 @@ func (x *EarlierOutcomeMemory) String() string {
 func (*EarlierOutcomeMemory) ProtoMessage() {}
 
 func (x *EarlierOutcomeMemory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7145,7 +7229,7 @@ func (x *EarlierOutcomeMemory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierOutcomeMemory.ProtoReflect.Descriptor instead.
 func (*EarlierOutcomeMemory) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *EarlierOutcomeMemory) GetRaisedWallMs() int64 {
@@ -7184,7 +7268,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7196,7 +7280,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7209,7 +7293,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Configuration) GetVersion() uint64 {
@@ -7320,7 +7404,7 @@ type Declare struct {
 
 func (x *Declare) Reset() {
 	*x = Declare{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7332,7 +7416,7 @@ func (x *Declare) String() string {
 func (*Declare) ProtoMessage() {}
 
 func (x *Declare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7345,7 +7429,7 @@ func (x *Declare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declare.ProtoReflect.Descriptor instead.
 func (*Declare) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Declare) GetReplaces() uint64 {
@@ -7415,7 +7499,7 @@ type DroppedTool struct {
 
 func (x *DroppedTool) Reset() {
 	*x = DroppedTool{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7427,7 +7511,7 @@ func (x *DroppedTool) String() string {
 func (*DroppedTool) ProtoMessage() {}
 
 func (x *DroppedTool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7440,7 +7524,7 @@ func (x *DroppedTool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DroppedTool.ProtoReflect.Descriptor instead.
 func (*DroppedTool) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *DroppedTool) GetName() string {
@@ -7518,7 +7602,7 @@ type EarlierLifetime struct {
 
 func (x *EarlierLifetime) Reset() {
 	*x = EarlierLifetime{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7530,7 +7614,7 @@ func (x *EarlierLifetime) String() string {
 func (*EarlierLifetime) ProtoMessage() {}
 
 func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7543,7 +7627,7 @@ func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierLifetime.ProtoReflect.Descriptor instead.
 func (*EarlierLifetime) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *EarlierLifetime) GetService() string {
@@ -7579,7 +7663,7 @@ type LoweredLifetime struct {
 
 func (x *LoweredLifetime) Reset() {
 	*x = LoweredLifetime{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7591,7 +7675,7 @@ func (x *LoweredLifetime) String() string {
 func (*LoweredLifetime) ProtoMessage() {}
 
 func (x *LoweredLifetime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7604,7 +7688,7 @@ func (x *LoweredLifetime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoweredLifetime.ProtoReflect.Descriptor instead.
 func (*LoweredLifetime) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *LoweredLifetime) GetRoute() string {
@@ -7637,7 +7721,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7649,7 +7733,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7662,7 +7746,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
 }
 
 type Identity struct {
@@ -7676,7 +7760,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7688,7 +7772,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7701,7 +7785,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Identity) GetCluster() string {
@@ -7750,7 +7834,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7762,7 +7846,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7775,7 +7859,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Settings) GetLeaseUs() int64 {
@@ -7908,7 +7992,7 @@ type EmbeddedCollection struct {
 
 func (x *EmbeddedCollection) Reset() {
 	*x = EmbeddedCollection{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7920,7 +8004,7 @@ func (x *EmbeddedCollection) String() string {
 func (*EmbeddedCollection) ProtoMessage() {}
 
 func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7933,7 +8017,7 @@ func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmbeddedCollection.ProtoReflect.Descriptor instead.
 func (*EmbeddedCollection) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *EmbeddedCollection) GetName() string {
@@ -7966,7 +8050,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7978,7 +8062,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7991,7 +8075,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Route) GetName() string {
@@ -8058,7 +8142,7 @@ type ServiceLimits struct {
 
 func (x *ServiceLimits) Reset() {
 	*x = ServiceLimits{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8070,7 +8154,7 @@ func (x *ServiceLimits) String() string {
 func (*ServiceLimits) ProtoMessage() {}
 
 func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8083,7 +8167,7 @@ func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLimits.ProtoReflect.Descriptor instead.
 func (*ServiceLimits) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ServiceLimits) GetName() string {
@@ -8156,7 +8240,7 @@ type HeartbeatBatch struct {
 
 func (x *HeartbeatBatch) Reset() {
 	*x = HeartbeatBatch{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8168,7 +8252,7 @@ func (x *HeartbeatBatch) String() string {
 func (*HeartbeatBatch) ProtoMessage() {}
 
 func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8181,7 +8265,7 @@ func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatBatch.ProtoReflect.Descriptor instead.
 func (*HeartbeatBatch) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *HeartbeatBatch) GetLeases() []uint64 {
@@ -8272,7 +8356,7 @@ type Offers struct {
 
 func (x *Offers) Reset() {
 	*x = Offers{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8284,7 +8368,7 @@ func (x *Offers) String() string {
 func (*Offers) ProtoMessage() {}
 
 func (x *Offers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8297,7 +8381,7 @@ func (x *Offers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offers.ProtoReflect.Descriptor instead.
 func (*Offers) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Offers) GetNumber() uint64 {
@@ -8324,7 +8408,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8336,7 +8420,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8349,7 +8433,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Offer) GetService() string {
@@ -8383,7 +8467,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8395,7 +8479,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8408,7 +8492,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Forward) GetFrom() uint64 {
@@ -8471,7 +8555,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8483,7 +8567,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8496,7 +8580,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Ticket) GetReport() *Report {
@@ -8524,7 +8608,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8536,7 +8620,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8549,7 +8633,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Grant) GetWorker() string {
@@ -8580,7 +8664,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8592,7 +8676,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8605,7 +8689,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Payload) GetTool() string {
@@ -8689,7 +8773,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8701,7 +8785,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8714,7 +8798,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Effect) GetId() uint64 {
@@ -9017,6 +9101,7 @@ type Links struct {
 	Intent            uint64                 `protobuf:"varint,130,opt,name=intent,proto3" json:"intent,omitempty"`              // its result is the verdict on the attempt that was born then
 	Refusable         bool                   `protobuf:"varint,131,opt,name=refusable,proto3" json:"refusable,omitempty"`        // a buffered effect that its service may refuse
 	Irreversible      bool                   `protobuf:"varint,132,opt,name=irreversible,proto3" json:"irreversible,omitempty"`
+	Heard             bool                   `protobuf:"varint,1370,opt,name=heard,proto3" json:"heard,omitempty"`                                               // a stage waits for its end
 	Orphaned          bool                   `protobuf:"varint,133,opt,name=orphaned,proto3" json:"orphaned,omitempty"`                                          // it is irreversible, and a refusable effect that it followed was given up
 	BalanceWhenSent   int64                  `protobuf:"zigzag64,230,opt,name=balance_when_sent,json=balanceWhenSent,proto3" json:"balance_when_sent,omitempty"` // for an entry's undo, the newest answer when a relay last got it, with
 	VersionWhenSent   uint64                 `protobuf:"varint,231,opt,name=version_when_sent,json=versionWhenSent,proto3" json:"version_when_sent,omitempty"`
@@ -9038,7 +9123,7 @@ type Links struct {
 
 func (x *Links) Reset() {
 	*x = Links{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9050,7 +9135,7 @@ func (x *Links) String() string {
 func (*Links) ProtoMessage() {}
 
 func (x *Links) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9063,7 +9148,7 @@ func (x *Links) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Links.ProtoReflect.Descriptor instead.
 func (*Links) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Links) GetLost() *Confirmed {
@@ -9430,6 +9515,13 @@ func (x *Links) GetIrreversible() bool {
 	return false
 }
 
+func (x *Links) GetHeard() bool {
+	if x != nil {
+		return x.Heard
+	}
+	return false
+}
+
 func (x *Links) GetOrphaned() bool {
 	if x != nil {
 		return x.Orphaned
@@ -9540,7 +9632,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9552,7 +9644,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9565,7 +9657,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{83}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Write) GetResource() string {
@@ -9601,7 +9693,7 @@ type Reference struct {
 
 func (x *Reference) Reset() {
 	*x = Reference{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9613,7 +9705,7 @@ func (x *Reference) String() string {
 func (*Reference) ProtoMessage() {}
 
 func (x *Reference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9626,7 +9718,7 @@ func (x *Reference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reference.ProtoReflect.Descriptor instead.
 func (*Reference) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{84}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Reference) GetIndex() uint32 {
@@ -9672,7 +9764,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9684,7 +9776,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9697,7 +9789,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{85}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Job) GetGrant() uint64 {
@@ -9747,7 +9839,7 @@ type Assigned struct {
 
 func (x *Assigned) Reset() {
 	*x = Assigned{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9759,7 +9851,7 @@ func (x *Assigned) String() string {
 func (*Assigned) ProtoMessage() {}
 
 func (x *Assigned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9772,7 +9864,7 @@ func (x *Assigned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assigned.ProtoReflect.Descriptor instead.
 func (*Assigned) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Assigned) GetGateway() uint64 {
@@ -9812,7 +9904,7 @@ type Send struct {
 
 func (x *Send) Reset() {
 	*x = Send{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9824,7 +9916,7 @@ func (x *Send) String() string {
 func (*Send) ProtoMessage() {}
 
 func (x *Send) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9837,7 +9929,7 @@ func (x *Send) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Send.ProtoReflect.Descriptor instead.
 func (*Send) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Send) GetEffect() uint64 {
@@ -9899,7 +9991,7 @@ type AskPermit struct {
 
 func (x *AskPermit) Reset() {
 	*x = AskPermit{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9911,7 +10003,7 @@ func (x *AskPermit) String() string {
 func (*AskPermit) ProtoMessage() {}
 
 func (x *AskPermit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9924,7 +10016,7 @@ func (x *AskPermit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskPermit.ProtoReflect.Descriptor instead.
 func (*AskPermit) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *AskPermit) GetService() string {
@@ -9994,7 +10086,7 @@ type Throttled struct {
 
 func (x *Throttled) Reset() {
 	*x = Throttled{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10006,7 +10098,7 @@ func (x *Throttled) String() string {
 func (*Throttled) ProtoMessage() {}
 
 func (x *Throttled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10019,7 +10111,7 @@ func (x *Throttled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Throttled.ProtoReflect.Descriptor instead.
 func (*Throttled) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{89}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Throttled) GetSlowedUs() int64 {
@@ -10050,7 +10142,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10062,7 +10154,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10075,7 +10167,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{90}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Permit) GetGranted() bool {
@@ -10130,7 +10222,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10142,7 +10234,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10155,7 +10247,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{91}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Report) GetEffect() uint64 {
@@ -10230,7 +10322,7 @@ type Postponement struct {
 
 func (x *Postponement) Reset() {
 	*x = Postponement{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10242,7 +10334,7 @@ func (x *Postponement) String() string {
 func (*Postponement) ProtoMessage() {}
 
 func (x *Postponement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10255,7 +10347,7 @@ func (x *Postponement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
 func (*Postponement) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{92}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *Postponement) GetPauseUs() int64 {
@@ -10327,7 +10419,7 @@ type Failing struct {
 
 func (x *Failing) Reset() {
 	*x = Failing{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10339,7 +10431,7 @@ func (x *Failing) String() string {
 func (*Failing) ProtoMessage() {}
 
 func (x *Failing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10352,7 +10444,7 @@ func (x *Failing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failing.ProtoReflect.Descriptor instead.
 func (*Failing) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{93}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *Failing) GetCount() uint32 {
@@ -10450,7 +10542,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10462,7 +10554,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10475,7 +10567,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{94}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *Result) GetKind() Result_Kind {
@@ -10597,7 +10689,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10609,7 +10701,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10622,7 +10714,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{95}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *Receipt) GetBase() *Base {
@@ -10672,7 +10764,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10684,7 +10776,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10697,7 +10789,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{96}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *Digest) GetLeadership() uint64 {
@@ -10732,7 +10824,7 @@ type ServiceError struct {
 
 func (x *ServiceError) Reset() {
 	*x = ServiceError{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10744,7 +10836,7 @@ func (x *ServiceError) String() string {
 func (*ServiceError) ProtoMessage() {}
 
 func (x *ServiceError) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10757,7 +10849,7 @@ func (x *ServiceError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceError.ProtoReflect.Descriptor instead.
 func (*ServiceError) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{97}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *ServiceError) GetService() string {
@@ -10786,7 +10878,7 @@ type OwedTo struct {
 
 func (x *OwedTo) Reset() {
 	*x = OwedTo{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10798,7 +10890,7 @@ func (x *OwedTo) String() string {
 func (*OwedTo) ProtoMessage() {}
 
 func (x *OwedTo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10811,7 +10903,7 @@ func (x *OwedTo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwedTo.ProtoReflect.Descriptor instead.
 func (*OwedTo) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{98}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *OwedTo) GetWorkflow() string {
@@ -10846,7 +10938,7 @@ type Wake struct {
 
 func (x *Wake) Reset() {
 	*x = Wake{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10858,7 +10950,7 @@ func (x *Wake) String() string {
 func (*Wake) ProtoMessage() {}
 
 func (x *Wake) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10871,7 +10963,7 @@ func (x *Wake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wake.ProtoReflect.Descriptor instead.
 func (*Wake) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{99}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *Wake) GetAsleep() []uint64 {
@@ -10901,7 +10993,7 @@ type Standing_Call struct {
 
 func (x *Standing_Call) Reset() {
 	*x = Standing_Call{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[102]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10913,7 +11005,7 @@ func (x *Standing_Call) String() string {
 func (*Standing_Call) ProtoMessage() {}
 
 func (x *Standing_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[102]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10979,7 +11071,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"leadership\"S\n" +
 	"\x05Batch\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x120\n" +
-	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xee\x14\n" +
+	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\x9e\x15\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\aattempt\x18\x02 \x01(\v2\x14.sluice.wire.AttemptR\aattempt\x12+\n" +
@@ -11002,7 +11094,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\buse_lane\x18\xea\b \x01(\tH\x00R\auseLane\x12.\n" +
 	"\x06submit\x18\x90\x03 \x01(\v2\x13.sluice.wire.SubmitH\x00R\x06submit\x128\n" +
 	"\x05watch\x18\x91\x03 \x01(\v2\x1f.sluice.v1.GetSubmissionRequestH\x00R\x05watch\x120\n" +
-	"\x05steer\x18\x92\x03 \x01(\v2\x17.sluice.v1.SteerRequestH\x00R\x05steer\x12(\n" +
+	"\x05steer\x18\x92\x03 \x01(\v2\x17.sluice.v1.SteerRequestH\x00R\x05steer\x12.\n" +
+	"\x06signal\x18\xda\n" +
+	" \x01(\v2\x13.sluice.wire.SignalH\x00R\x06signal\x12(\n" +
 	"\x04take\x18\x93\x03 \x01(\v2\x11.sluice.wire.TakeH\x00R\x04take\x12<\n" +
 	"\frecord_steps\x18\x94\x03 \x01(\v2\x16.sluice.v1.RecordStepsH\x00R\vrecordSteps\x12D\n" +
 	"\x0egathered_steps\x18\xc5\t \x01(\v2\x1a.sluice.wire.GatheredStepsH\x00R\rgatheredSteps\x12/\n" +
@@ -11088,7 +11182,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"offered_by\x18\x84\x02 \x01(\tH\x00R\tofferedBy\x125\n" +
 	"\vhas_reached\x18\xb6\x02 \x01(\v2\x11.sluice.wire.MarkH\x00R\n" +
 	"hasReachedB\x06\n" +
-	"\x04body\"\xe6\x14\n" +
+	"\x04body\"\x8c\x15\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awall_ms\x18\xc8\x06 \x01(\x03R\x06wallMs\x12&\n" +
@@ -11145,7 +11239,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	" \x01(\v2\x19.sluice.wire.DueSchedulesR\fdueSchedules\x12&\n" +
 	"\x04skip\x18\xfa\n" +
 	" \x01(\v2\x11.sluice.wire.SkipR\x04skip\x128\n" +
-	"\vassignments\x18\x92\x03 \x03(\v2\x15.sluice.v1.AssignmentR\vassignments\x12D\n" +
+	"\vassignments\x18\x92\x03 \x03(\v2\x15.sluice.v1.AssignmentR\vassignments\x12$\n" +
+	"\rsignal_digest\x18\xda\n" +
+	" \x01(\x06R\fsignalDigest\x12D\n" +
 	"\vresolutions\x18\x11 \x01(\v2\".sluice.v1.ListResolutionsResponseR\vresolutions\x12\x1b\n" +
 	"\tjobs_left\x18\x12 \x01(\rR\bjobsLeft\x12\x16\n" +
 	"\x06queued\x18x \x01(\rR\x06queued\x12>\n" +
@@ -11469,11 +11565,17 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05reads\x18\xe6\x06 \x03(\v2\x17.sluice.wire.BuriedReadR\x05reads\"F\n" +
 	"\x0eWorkflowLimits\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
-	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\"\x83\x01\n" +
+	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\"\x9a\x01\n" +
 	"\x06Submit\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.sluice.v1.SubmitRequestR\arequest\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12-\n" +
-	"\x12digest_omits_unset\x18\xee( \x01(\bR\x10digestOmitsUnset\":\n" +
+	"\x12digest_omits_unset\x18\xee( \x01(\bR\x10digestOmitsUnset\x12\x15\n" +
+	"\x05ended\x18\xda\n" +
+	" \x01(\bR\x05ended\"?\n" +
+	"\x06Signal\x12\x1d\n" +
+	"\n" +
+	"value_json\x18\x01 \x01(\tR\tvalueJson\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\":\n" +
 	"\x06Excuse\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x14\n" +
 	"\x05grant\x18\x02 \x01(\x04R\x05grant\"m\n" +
@@ -11792,7 +11894,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06record\x18\x11 \x01(\tR\x06record\x12!\n" +
 	"\x03ops\x18\x12 \x03(\v2\x0f.sluice.wire.OpR\x03opsB\x0f\n" +
 	"\r_renewed_holdB\x14\n" +
-	"\x12_version_at_commit\"\xb3\x12\n" +
+	"\x12_version_at_commit\"\xca\x12\n" +
 	"\x05Links\x12+\n" +
 	"\x04lost\x18\x92\t \x01(\v2\x16.sluice.wire.ConfirmedR\x04lost\x12\x1d\n" +
 	"\tinherited\x18\xb6\x02 \x01(\bR\tinherited\x12,\n" +
@@ -11854,7 +11956,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\breissued\x18= \x01(\bR\breissued\x12\x17\n" +
 	"\x06intent\x18\x82\x01 \x01(\x04R\x06intent\x12\x1d\n" +
 	"\trefusable\x18\x83\x01 \x01(\bR\trefusable\x12#\n" +
-	"\firreversible\x18\x84\x01 \x01(\bR\firreversible\x12\x1b\n" +
+	"\firreversible\x18\x84\x01 \x01(\bR\firreversible\x12\x15\n" +
+	"\x05heard\x18\xda\n" +
+	" \x01(\bR\x05heard\x12\x1b\n" +
 	"\borphaned\x18\x85\x01 \x01(\bR\borphaned\x12+\n" +
 	"\x11balance_when_sent\x18\xe6\x01 \x01(\x12R\x0fbalanceWhenSent\x12+\n" +
 	"\x11version_when_sent\x18\xe7\x01 \x01(\x04R\x0fversionWhenSent\x124\n" +
@@ -12029,7 +12133,7 @@ func file_internal_transport_wire_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 103)
+var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 104)
 var file_internal_transport_wire_log_proto_goTypes = []any{
 	(KeyForm)(0),                        // 0: sluice.wire.KeyForm
 	(Base_State)(0),                     // 1: sluice.wire.Base.State
@@ -12084,122 +12188,123 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*Abort)(nil),                       // 50: sluice.wire.Abort
 	(*WorkflowLimits)(nil),              // 51: sluice.wire.WorkflowLimits
 	(*Submit)(nil),                      // 52: sluice.wire.Submit
-	(*Excuse)(nil),                      // 53: sluice.wire.Excuse
-	(*PauseWithReads)(nil),              // 54: sluice.wire.PauseWithReads
-	(*BuriedRead)(nil),                  // 55: sluice.wire.BuriedRead
-	(*Take)(nil),                        // 56: sluice.wire.Take
-	(*Decider)(nil),                     // 57: sluice.wire.Decider
-	(*Intents)(nil),                     // 58: sluice.wire.Intents
-	(*ParticipantMark)(nil),             // 59: sluice.wire.ParticipantMark
-	(*Intent)(nil),                      // 60: sluice.wire.Intent
-	(*StoppedIntent)(nil),               // 61: sluice.wire.StoppedIntent
-	(*Verdicts)(nil),                    // 62: sluice.wire.Verdicts
-	(*Steps)(nil),                       // 63: sluice.wire.Steps
-	(*Step)(nil),                        // 64: sluice.wire.Step
-	(*Verdict)(nil),                     // 65: sluice.wire.Verdict
-	(*Row)(nil),                         // 66: sluice.wire.Row
-	(*Join)(nil),                        // 67: sluice.wire.Join
-	(*Configure)(nil),                   // 68: sluice.wire.Configure
-	(*EarlierSchema)(nil),               // 69: sluice.wire.EarlierSchema
-	(*EarlierRequests)(nil),             // 70: sluice.wire.EarlierRequests
-	(*EarlierOutcomeMemory)(nil),        // 71: sluice.wire.EarlierOutcomeMemory
-	(*Configuration)(nil),               // 72: sluice.wire.Configuration
-	(*Declare)(nil),                     // 73: sluice.wire.Declare
-	(*DroppedTool)(nil),                 // 74: sluice.wire.DroppedTool
-	(*EarlierLifetime)(nil),             // 75: sluice.wire.EarlierLifetime
-	(*LoweredLifetime)(nil),             // 76: sluice.wire.LoweredLifetime
-	(*Leave)(nil),                       // 77: sluice.wire.Leave
-	(*Identity)(nil),                    // 78: sluice.wire.Identity
-	(*Settings)(nil),                    // 79: sluice.wire.Settings
-	(*EmbeddedCollection)(nil),          // 80: sluice.wire.EmbeddedCollection
-	(*Route)(nil),                       // 81: sluice.wire.Route
-	(*ServiceLimits)(nil),               // 82: sluice.wire.ServiceLimits
-	(*HeartbeatBatch)(nil),              // 83: sluice.wire.HeartbeatBatch
-	(*Offers)(nil),                      // 84: sluice.wire.Offers
-	(*Offer)(nil),                       // 85: sluice.wire.Offer
-	(*Forward)(nil),                     // 86: sluice.wire.Forward
-	(*Ticket)(nil),                      // 87: sluice.wire.Ticket
-	(*Grant)(nil),                       // 88: sluice.wire.Grant
-	(*Payload)(nil),                     // 89: sluice.wire.Payload
-	(*Effect)(nil),                      // 90: sluice.wire.Effect
-	(*Links)(nil),                       // 91: sluice.wire.Links
-	(*Write)(nil),                       // 92: sluice.wire.Write
-	(*Reference)(nil),                   // 93: sluice.wire.Reference
-	(*Job)(nil),                         // 94: sluice.wire.Job
-	(*Assigned)(nil),                    // 95: sluice.wire.Assigned
-	(*Send)(nil),                        // 96: sluice.wire.Send
-	(*AskPermit)(nil),                   // 97: sluice.wire.AskPermit
-	(*Throttled)(nil),                   // 98: sluice.wire.Throttled
-	(*Permit)(nil),                      // 99: sluice.wire.Permit
-	(*Report)(nil),                      // 100: sluice.wire.Report
-	(*Postponement)(nil),                // 101: sluice.wire.Postponement
-	(*Failing)(nil),                     // 102: sluice.wire.Failing
-	(*Result)(nil),                      // 103: sluice.wire.Result
-	(*Receipt)(nil),                     // 104: sluice.wire.Receipt
-	(*Digest)(nil),                      // 105: sluice.wire.Digest
-	(*ServiceError)(nil),                // 106: sluice.wire.ServiceError
-	(*OwedTo)(nil),                      // 107: sluice.wire.OwedTo
-	(*Wake)(nil),                        // 108: sluice.wire.Wake
-	nil,                                 // 109: sluice.wire.Command.TimeoutsMsEntry
-	nil,                                 // 110: sluice.wire.Command.LifetimesMsEntry
-	(*Standing_Call)(nil),               // 111: sluice.wire.Standing.Call
-	(*api.GetSubmissionRequest)(nil),    // 112: sluice.v1.GetSubmissionRequest
-	(*api.SteerRequest)(nil),            // 113: sluice.v1.SteerRequest
-	(*api.RecordSteps)(nil),             // 114: sluice.v1.RecordSteps
-	(*api.Release)(nil),                 // 115: sluice.v1.Release
-	(*Tick)(nil),                        // 116: sluice.wire.Tick
-	(*api.ResolveRequest)(nil),          // 117: sluice.v1.ResolveRequest
-	(*api.ApprovalDecision)(nil),        // 118: sluice.v1.ApprovalDecision
-	(*Confirmed)(nil),                   // 119: sluice.wire.Confirmed
-	(*Lacking)(nil),                     // 120: sluice.wire.Lacking
-	(*Replay)(nil),                      // 121: sluice.wire.Replay
-	(*api.GetOutcomeRequest)(nil),       // 122: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 123: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 124: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 125: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 126: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 127: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 128: sluice.v1.ListSubmissionsRequest
-	(*api.ListSchedulesRequest)(nil),    // 129: sluice.v1.ListSchedulesRequest
-	(*api.ListResolutionsRequest)(nil),  // 130: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 131: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 132: sluice.v1.ListApprovalsRequest
-	(*Audit)(nil),                       // 133: sluice.wire.Audit
-	(*api.Error)(nil),                   // 134: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 135: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 136: sluice.v1.Status
-	(*api.HotResource)(nil),             // 137: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 138: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 139: sluice.v1.ListWorkflowsResponse
-	(*AuditReply)(nil),                  // 140: sluice.wire.AuditReply
-	(*ReplayReply)(nil),                 // 141: sluice.wire.ReplayReply
-	(*api.Submission)(nil),              // 142: sluice.v1.Submission
-	(*api.ListSchedulesResponse)(nil),   // 143: sluice.v1.ListSchedulesResponse
-	(*DueSchedules)(nil),                // 144: sluice.wire.DueSchedules
-	(*Skip)(nil),                        // 145: sluice.wire.Skip
-	(*api.Assignment)(nil),              // 146: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 147: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 148: sluice.v1.ListApprovalsResponse
-	(*api.Owed)(nil),                    // 149: sluice.v1.Owed
-	(*api.Preview)(nil),                 // 150: sluice.v1.Preview
-	(Reservation)(0),                    // 151: sluice.wire.Reservation
-	(*api.SubmitRequest)(nil),           // 152: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 153: sluice.v1.Take
-	(*Pass)(nil),                        // 154: sluice.wire.Pass
-	(*api.ConfigureRequest)(nil),        // 155: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 156: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 157: sluice.v1.Declaration
-	(*api.Schedule)(nil),                // 158: sluice.v1.Schedule
-	(*api.Invocation)(nil),              // 159: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 160: sluice.v1.Return
+	(*Signal)(nil),                      // 53: sluice.wire.Signal
+	(*Excuse)(nil),                      // 54: sluice.wire.Excuse
+	(*PauseWithReads)(nil),              // 55: sluice.wire.PauseWithReads
+	(*BuriedRead)(nil),                  // 56: sluice.wire.BuriedRead
+	(*Take)(nil),                        // 57: sluice.wire.Take
+	(*Decider)(nil),                     // 58: sluice.wire.Decider
+	(*Intents)(nil),                     // 59: sluice.wire.Intents
+	(*ParticipantMark)(nil),             // 60: sluice.wire.ParticipantMark
+	(*Intent)(nil),                      // 61: sluice.wire.Intent
+	(*StoppedIntent)(nil),               // 62: sluice.wire.StoppedIntent
+	(*Verdicts)(nil),                    // 63: sluice.wire.Verdicts
+	(*Steps)(nil),                       // 64: sluice.wire.Steps
+	(*Step)(nil),                        // 65: sluice.wire.Step
+	(*Verdict)(nil),                     // 66: sluice.wire.Verdict
+	(*Row)(nil),                         // 67: sluice.wire.Row
+	(*Join)(nil),                        // 68: sluice.wire.Join
+	(*Configure)(nil),                   // 69: sluice.wire.Configure
+	(*EarlierSchema)(nil),               // 70: sluice.wire.EarlierSchema
+	(*EarlierRequests)(nil),             // 71: sluice.wire.EarlierRequests
+	(*EarlierOutcomeMemory)(nil),        // 72: sluice.wire.EarlierOutcomeMemory
+	(*Configuration)(nil),               // 73: sluice.wire.Configuration
+	(*Declare)(nil),                     // 74: sluice.wire.Declare
+	(*DroppedTool)(nil),                 // 75: sluice.wire.DroppedTool
+	(*EarlierLifetime)(nil),             // 76: sluice.wire.EarlierLifetime
+	(*LoweredLifetime)(nil),             // 77: sluice.wire.LoweredLifetime
+	(*Leave)(nil),                       // 78: sluice.wire.Leave
+	(*Identity)(nil),                    // 79: sluice.wire.Identity
+	(*Settings)(nil),                    // 80: sluice.wire.Settings
+	(*EmbeddedCollection)(nil),          // 81: sluice.wire.EmbeddedCollection
+	(*Route)(nil),                       // 82: sluice.wire.Route
+	(*ServiceLimits)(nil),               // 83: sluice.wire.ServiceLimits
+	(*HeartbeatBatch)(nil),              // 84: sluice.wire.HeartbeatBatch
+	(*Offers)(nil),                      // 85: sluice.wire.Offers
+	(*Offer)(nil),                       // 86: sluice.wire.Offer
+	(*Forward)(nil),                     // 87: sluice.wire.Forward
+	(*Ticket)(nil),                      // 88: sluice.wire.Ticket
+	(*Grant)(nil),                       // 89: sluice.wire.Grant
+	(*Payload)(nil),                     // 90: sluice.wire.Payload
+	(*Effect)(nil),                      // 91: sluice.wire.Effect
+	(*Links)(nil),                       // 92: sluice.wire.Links
+	(*Write)(nil),                       // 93: sluice.wire.Write
+	(*Reference)(nil),                   // 94: sluice.wire.Reference
+	(*Job)(nil),                         // 95: sluice.wire.Job
+	(*Assigned)(nil),                    // 96: sluice.wire.Assigned
+	(*Send)(nil),                        // 97: sluice.wire.Send
+	(*AskPermit)(nil),                   // 98: sluice.wire.AskPermit
+	(*Throttled)(nil),                   // 99: sluice.wire.Throttled
+	(*Permit)(nil),                      // 100: sluice.wire.Permit
+	(*Report)(nil),                      // 101: sluice.wire.Report
+	(*Postponement)(nil),                // 102: sluice.wire.Postponement
+	(*Failing)(nil),                     // 103: sluice.wire.Failing
+	(*Result)(nil),                      // 104: sluice.wire.Result
+	(*Receipt)(nil),                     // 105: sluice.wire.Receipt
+	(*Digest)(nil),                      // 106: sluice.wire.Digest
+	(*ServiceError)(nil),                // 107: sluice.wire.ServiceError
+	(*OwedTo)(nil),                      // 108: sluice.wire.OwedTo
+	(*Wake)(nil),                        // 109: sluice.wire.Wake
+	nil,                                 // 110: sluice.wire.Command.TimeoutsMsEntry
+	nil,                                 // 111: sluice.wire.Command.LifetimesMsEntry
+	(*Standing_Call)(nil),               // 112: sluice.wire.Standing.Call
+	(*api.GetSubmissionRequest)(nil),    // 113: sluice.v1.GetSubmissionRequest
+	(*api.SteerRequest)(nil),            // 114: sluice.v1.SteerRequest
+	(*api.RecordSteps)(nil),             // 115: sluice.v1.RecordSteps
+	(*api.Release)(nil),                 // 116: sluice.v1.Release
+	(*Tick)(nil),                        // 117: sluice.wire.Tick
+	(*api.ResolveRequest)(nil),          // 118: sluice.v1.ResolveRequest
+	(*api.ApprovalDecision)(nil),        // 119: sluice.v1.ApprovalDecision
+	(*Confirmed)(nil),                   // 120: sluice.wire.Confirmed
+	(*Lacking)(nil),                     // 121: sluice.wire.Lacking
+	(*Replay)(nil),                      // 122: sluice.wire.Replay
+	(*api.GetOutcomeRequest)(nil),       // 123: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 124: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 125: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 126: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 127: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 128: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 129: sluice.v1.ListSubmissionsRequest
+	(*api.ListSchedulesRequest)(nil),    // 130: sluice.v1.ListSchedulesRequest
+	(*api.ListResolutionsRequest)(nil),  // 131: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 132: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 133: sluice.v1.ListApprovalsRequest
+	(*Audit)(nil),                       // 134: sluice.wire.Audit
+	(*api.Error)(nil),                   // 135: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 136: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 137: sluice.v1.Status
+	(*api.HotResource)(nil),             // 138: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 139: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 140: sluice.v1.ListWorkflowsResponse
+	(*AuditReply)(nil),                  // 141: sluice.wire.AuditReply
+	(*ReplayReply)(nil),                 // 142: sluice.wire.ReplayReply
+	(*api.Submission)(nil),              // 143: sluice.v1.Submission
+	(*api.ListSchedulesResponse)(nil),   // 144: sluice.v1.ListSchedulesResponse
+	(*DueSchedules)(nil),                // 145: sluice.wire.DueSchedules
+	(*Skip)(nil),                        // 146: sluice.wire.Skip
+	(*api.Assignment)(nil),              // 147: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 148: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 149: sluice.v1.ListApprovalsResponse
+	(*api.Owed)(nil),                    // 150: sluice.v1.Owed
+	(*api.Preview)(nil),                 // 151: sluice.v1.Preview
+	(Reservation)(0),                    // 152: sluice.wire.Reservation
+	(*api.SubmitRequest)(nil),           // 153: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 154: sluice.v1.Take
+	(*Pass)(nil),                        // 155: sluice.wire.Pass
+	(*api.ConfigureRequest)(nil),        // 156: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 157: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 158: sluice.v1.Declaration
+	(*api.Schedule)(nil),                // 159: sluice.v1.Schedule
+	(*api.Invocation)(nil),              // 160: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 161: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	10,  // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
 	11,  // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
 	24,  // 2: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
 	15,  // 3: sluice.wire.Command.lookup:type_name -> sluice.wire.Lookup
-	109, // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
-	110, // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
+	110, // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
+	111, // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
 	34,  // 6: sluice.wire.Command.erasing_tools:type_name -> sluice.wire.ErasingTools
 	25,  // 7: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
 	28,  // 8: sluice.wire.Command.read:type_name -> sluice.wire.Read
@@ -12210,217 +12315,218 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	49,  // 13: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
 	50,  // 14: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
 	52,  // 15: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
-	112, // 16: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
-	113, // 17: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
-	56,  // 18: sluice.wire.Command.take:type_name -> sluice.wire.Take
-	114, // 19: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
-	30,  // 20: sluice.wire.Command.gathered_steps:type_name -> sluice.wire.GatheredSteps
-	115, // 21: sluice.wire.Command.release:type_name -> sluice.v1.Release
-	54,  // 22: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
-	53,  // 23: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
-	116, // 24: sluice.wire.Command.tick:type_name -> sluice.wire.Tick
-	108, // 25: sluice.wire.Command.wake:type_name -> sluice.wire.Wake
-	67,  // 26: sluice.wire.Command.join:type_name -> sluice.wire.Join
-	68,  // 27: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
-	73,  // 28: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
-	86,  // 29: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
-	83,  // 30: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
-	88,  // 31: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	96,  // 32: sluice.wire.Command.send:type_name -> sluice.wire.Send
-	97,  // 33: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
-	100, // 34: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	117, // 35: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
-	12,  // 36: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	77,  // 37: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
-	48,  // 38: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
-	118, // 39: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
-	62,  // 40: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
-	119, // 41: sluice.wire.Command.confirmed:type_name -> sluice.wire.Confirmed
-	120, // 42: sluice.wire.Command.lacking:type_name -> sluice.wire.Lacking
-	121, // 43: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
-	23,  // 44: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
-	16,  // 45: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
-	17,  // 46: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
-	24,  // 47: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
-	15,  // 48: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
-	22,  // 49: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
-	24,  // 50: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
-	27,  // 51: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
-	43,  // 52: sluice.wire.Query.search:type_name -> sluice.wire.Search
-	32,  // 53: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	95,  // 54: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	107, // 55: sluice.wire.Query.owed_to:type_name -> sluice.wire.OwedTo
-	122, // 56: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	123, // 57: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	124, // 58: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	125, // 59: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	126, // 60: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	127, // 61: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	128, // 62: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	129, // 63: sluice.wire.Query.schedules:type_name -> sluice.v1.ListSchedulesRequest
-	130, // 64: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	131, // 65: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	132, // 66: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	133, // 67: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
-	39,  // 68: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
-	14,  // 69: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	134, // 70: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	135, // 71: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
-	26,  // 72: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
-	35,  // 73: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	94,  // 74: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
-	46,  // 75: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	89,  // 76: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
-	55,  // 77: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
-	40,  // 78: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
-	78,  // 79: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	72,  // 80: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	136, // 81: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	137, // 82: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	138, // 83: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	139, // 84: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	90,  // 85: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	140, // 86: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
-	141, // 87: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
-	61,  // 88: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	142, // 89: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	142, // 90: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	143, // 91: sluice.wire.Reply.schedules:type_name -> sluice.v1.ListSchedulesResponse
-	144, // 92: sluice.wire.Reply.due_schedules:type_name -> sluice.wire.DueSchedules
-	145, // 93: sluice.wire.Reply.skip:type_name -> sluice.wire.Skip
-	146, // 94: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	147, // 95: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	148, // 96: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
-	15,  // 97: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
-	19,  // 98: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
-	23,  // 99: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
-	20,  // 100: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	105, // 101: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
-	99,  // 102: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
-	149, // 103: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
-	18,  // 104: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
-	16,  // 105: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
-	21,  // 106: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
-	20,  // 107: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
-	20,  // 108: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
-	1,   // 109: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	26,  // 110: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	26,  // 111: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	26,  // 112: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	29,  // 113: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
-	31,  // 114: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
-	114, // 115: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
-	42,  // 116: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
-	43,  // 117: sluice.wire.Watched.search:type_name -> sluice.wire.Search
-	24,  // 118: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
-	35,  // 119: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	38,  // 120: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
-	103, // 121: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
-	42,  // 122: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	32,  // 123: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
-	43,  // 124: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
-	45,  // 125: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	52,  // 126: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	134, // 127: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	41,  // 128: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	57,  // 129: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	55,  // 130: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
-	40,  // 131: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
-	38,  // 132: sluice.wire.Seal.told:type_name -> sluice.wire.Told
-	38,  // 133: sluice.wire.Answers.told:type_name -> sluice.wire.Told
-	111, // 134: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	150, // 135: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	26,  // 136: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	44,  // 137: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	151, // 138: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
-	2,   // 139: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	65,  // 140: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	47,  // 141: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
-	134, // 142: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	89,  // 143: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
-	134, // 144: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
-	55,  // 145: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	152, // 146: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	115, // 147: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	55,  // 148: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	32,  // 149: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	103, // 150: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	153, // 151: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	3,   // 152: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	60,  // 153: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	59,  // 154: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
-	154, // 155: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
-	65,  // 156: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	59,  // 157: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
-	64,  // 158: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	0,   // 159: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
-	44,  // 160: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	151, // 161: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
-	103, // 162: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	4,   // 163: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	66,  // 164: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	79,  // 165: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	78,  // 166: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	155, // 167: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	79,  // 168: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	69,  // 169: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	76,  // 170: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	74,  // 171: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	70,  // 172: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	81,  // 173: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	156, // 174: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	75,  // 175: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	76,  // 176: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	74,  // 177: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	69,  // 178: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	71,  // 179: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	157, // 180: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	157, // 181: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	79,  // 182: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	74,  // 183: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	82,  // 184: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	81,  // 185: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	80,  // 186: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	51,  // 187: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
-	158, // 188: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
-	84,  // 189: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	105, // 190: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	106, // 191: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
-	85,  // 192: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	159, // 193: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	160, // 194: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	100, // 195: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	96,  // 196: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	5,   // 197: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	0,   // 198: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
-	92,  // 199: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	93,  // 200: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	103, // 201: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	102, // 202: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	91,  // 203: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	44,  // 204: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	119, // 205: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
-	35,  // 206: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	6,   // 207: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	90,  // 208: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	58,  // 209: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	86,  // 210: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	7,   // 211: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
-	98,  // 212: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
-	103, // 213: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	101, // 214: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	102, // 215: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	103, // 216: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	8,   // 217: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	65,  // 218: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	26,  // 219: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	32,  // 220: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	103, // 221: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	222, // [222:222] is the sub-list for method output_type
-	222, // [222:222] is the sub-list for method input_type
-	222, // [222:222] is the sub-list for extension type_name
-	222, // [222:222] is the sub-list for extension extendee
-	0,   // [0:222] is the sub-list for field type_name
+	113, // 16: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
+	114, // 17: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
+	53,  // 18: sluice.wire.Command.signal:type_name -> sluice.wire.Signal
+	57,  // 19: sluice.wire.Command.take:type_name -> sluice.wire.Take
+	115, // 20: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
+	30,  // 21: sluice.wire.Command.gathered_steps:type_name -> sluice.wire.GatheredSteps
+	116, // 22: sluice.wire.Command.release:type_name -> sluice.v1.Release
+	55,  // 23: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
+	54,  // 24: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
+	117, // 25: sluice.wire.Command.tick:type_name -> sluice.wire.Tick
+	109, // 26: sluice.wire.Command.wake:type_name -> sluice.wire.Wake
+	68,  // 27: sluice.wire.Command.join:type_name -> sluice.wire.Join
+	69,  // 28: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
+	74,  // 29: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
+	87,  // 30: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
+	84,  // 31: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
+	89,  // 32: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	97,  // 33: sluice.wire.Command.send:type_name -> sluice.wire.Send
+	98,  // 34: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
+	101, // 35: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	118, // 36: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	12,  // 37: sluice.wire.Command.query:type_name -> sluice.wire.Query
+	78,  // 38: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	48,  // 39: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
+	119, // 40: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
+	63,  // 41: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
+	120, // 42: sluice.wire.Command.confirmed:type_name -> sluice.wire.Confirmed
+	121, // 43: sluice.wire.Command.lacking:type_name -> sluice.wire.Lacking
+	122, // 44: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
+	23,  // 45: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
+	16,  // 46: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
+	17,  // 47: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
+	24,  // 48: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
+	15,  // 49: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
+	22,  // 50: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
+	24,  // 51: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
+	27,  // 52: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
+	43,  // 53: sluice.wire.Query.search:type_name -> sluice.wire.Search
+	32,  // 54: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
+	96,  // 55: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	108, // 56: sluice.wire.Query.owed_to:type_name -> sluice.wire.OwedTo
+	123, // 57: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	124, // 58: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	125, // 59: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	126, // 60: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	127, // 61: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	128, // 62: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	129, // 63: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	130, // 64: sluice.wire.Query.schedules:type_name -> sluice.v1.ListSchedulesRequest
+	131, // 65: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	132, // 66: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	133, // 67: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	134, // 68: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
+	39,  // 69: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
+	14,  // 70: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
+	135, // 71: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	136, // 72: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	26,  // 73: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
+	35,  // 74: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
+	95,  // 75: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	46,  // 76: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
+	90,  // 77: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
+	56,  // 78: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
+	40,  // 79: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
+	79,  // 80: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	73,  // 81: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	137, // 82: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	138, // 83: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	139, // 84: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	140, // 85: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	91,  // 86: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	141, // 87: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
+	142, // 88: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
+	62,  // 89: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
+	143, // 90: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	143, // 91: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	144, // 92: sluice.wire.Reply.schedules:type_name -> sluice.v1.ListSchedulesResponse
+	145, // 93: sluice.wire.Reply.due_schedules:type_name -> sluice.wire.DueSchedules
+	146, // 94: sluice.wire.Reply.skip:type_name -> sluice.wire.Skip
+	147, // 95: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	148, // 96: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	149, // 97: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	15,  // 98: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
+	19,  // 99: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
+	23,  // 100: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
+	20,  // 101: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
+	106, // 102: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	100, // 103: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
+	150, // 104: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
+	18,  // 105: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
+	16,  // 106: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
+	21,  // 107: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
+	20,  // 108: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
+	20,  // 109: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
+	1,   // 110: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
+	26,  // 111: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	26,  // 112: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	26,  // 113: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	29,  // 114: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
+	31,  // 115: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
+	115, // 116: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
+	42,  // 117: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
+	43,  // 118: sluice.wire.Watched.search:type_name -> sluice.wire.Search
+	24,  // 119: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
+	35,  // 120: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
+	38,  // 121: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
+	104, // 122: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	42,  // 123: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	32,  // 124: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
+	43,  // 125: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
+	45,  // 126: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	52,  // 127: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	135, // 128: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	41,  // 129: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	58,  // 130: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	56,  // 131: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	40,  // 132: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
+	38,  // 133: sluice.wire.Seal.told:type_name -> sluice.wire.Told
+	38,  // 134: sluice.wire.Answers.told:type_name -> sluice.wire.Told
+	112, // 135: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	151, // 136: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	26,  // 137: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	44,  // 138: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	152, // 139: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
+	2,   // 140: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	66,  // 141: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	47,  // 142: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
+	135, // 143: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	90,  // 144: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
+	135, // 145: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	56,  // 146: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
+	153, // 147: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	116, // 148: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	56,  // 149: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	32,  // 150: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	104, // 151: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	154, // 152: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	3,   // 153: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	61,  // 154: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	60,  // 155: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
+	155, // 156: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
+	66,  // 157: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	60,  // 158: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
+	65,  // 159: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	0,   // 160: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
+	44,  // 161: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	152, // 162: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
+	104, // 163: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	4,   // 164: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	67,  // 165: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	80,  // 166: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	79,  // 167: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	156, // 168: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	80,  // 169: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	70,  // 170: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	77,  // 171: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	75,  // 172: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	71,  // 173: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	82,  // 174: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	157, // 175: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	76,  // 176: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	77,  // 177: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	75,  // 178: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	70,  // 179: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	72,  // 180: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	158, // 181: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	158, // 182: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	80,  // 183: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	75,  // 184: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	83,  // 185: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	82,  // 186: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	81,  // 187: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	51,  // 188: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
+	159, // 189: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
+	85,  // 190: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	106, // 191: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	107, // 192: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
+	86,  // 193: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	160, // 194: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	161, // 195: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	101, // 196: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	97,  // 197: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	5,   // 198: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	0,   // 199: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
+	93,  // 200: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	94,  // 201: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	104, // 202: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	103, // 203: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	92,  // 204: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	44,  // 205: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	120, // 206: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
+	35,  // 207: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	6,   // 208: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	91,  // 209: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	59,  // 210: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	87,  // 211: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	7,   // 212: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
+	99,  // 213: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
+	104, // 214: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	102, // 215: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	103, // 216: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	104, // 217: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	8,   // 218: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	66,  // 219: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	26,  // 220: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	32,  // 221: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	104, // 222: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	223, // [223:223] is the sub-list for method output_type
+	223, // [223:223] is the sub-list for method input_type
+	223, // [223:223] is the sub-list for extension type_name
+	223, // [223:223] is the sub-list for extension extendee
+	0,   // [0:223] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -12444,6 +12550,7 @@ func file_internal_transport_wire_log_proto_init() {
 		(*Command_Submit)(nil),
 		(*Command_Watch)(nil),
 		(*Command_Steer)(nil),
+		(*Command_Signal)(nil),
 		(*Command_Take)(nil),
 		(*Command_RecordSteps)(nil),
 		(*Command_GatheredSteps)(nil),
@@ -12508,17 +12615,17 @@ func file_internal_transport_wire_log_proto_init() {
 	file_internal_transport_wire_log_proto_msgTypes[26].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[28].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[35].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[81].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[82].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[91].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[94].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[83].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[92].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[95].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_log_proto_rawDesc), len(file_internal_transport_wire_log_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   103,
+			NumMessages:   104,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

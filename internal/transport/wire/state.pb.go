@@ -77,7 +77,7 @@ func (x Turn_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Turn_Phase.Descriptor instead.
 func (Turn_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{18, 0}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{22, 0}
 }
 
 type Promise_Stage int32
@@ -132,7 +132,7 @@ func (x Promise_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Promise_Stage.Descriptor instead.
 func (Promise_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{27, 0}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{31, 0}
 }
 
 type ClusterRow struct {
@@ -160,6 +160,7 @@ type ClusterRow struct {
 	ErasingTools          *ErasingTools          `protobuf:"bytes,1240,opt,name=erasing_tools,json=erasingTools,proto3" json:"erasing_tools,omitempty"`                                 // only in a cluster that has been at level 3
 	Decisions             uint64                 `protobuf:"fixed64,700,opt,name=decisions,proto3" json:"decisions,omitempty"`                                                          // a running hash of them all
 	Digest                *Digest                `protobuf:"bytes,701,opt,name=digest,proto3" json:"digest,omitempty"`                                                                  // the latest
+	Unclaimed             *Unclaimed             `protobuf:"bytes,1370,opt,name=unclaimed,proto3" json:"unclaimed,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -351,6 +352,13 @@ func (x *ClusterRow) GetDecisions() uint64 {
 func (x *ClusterRow) GetDigest() *Digest {
 	if x != nil {
 		return x.Digest
+	}
+	return nil
+}
+
+func (x *ClusterRow) GetUnclaimed() *Unclaimed {
+	if x != nil {
+		return x.Unclaimed
 	}
 	return nil
 }
@@ -1008,6 +1016,9 @@ type SubmissionRow struct {
 	LostBranch        string                 `protobuf:"bytes,1043,opt,name=lost_branch,json=lostBranch,proto3" json:"lost_branch,omitempty"`                  // why one of them counts as a lost attempt, if one does
 	Winner            uint32                 `protobuf:"varint,1046,opt,name=winner,proto3" json:"winner,omitempty"`                                           // the attempt that has won its race by asking a person, if one has
 	DropsStepsOf      uint64                 `protobuf:"varint,1044,opt,name=drops_steps_of,json=dropsStepsOf,proto3" json:"drops_steps_of,omitempty"`         // the last grant of which a step was dropped for want of memory
+	Stage             *Stage                 `protobuf:"bytes,1370,opt,name=stage,proto3" json:"stage,omitempty"`
+	Joins             []*Listener            `protobuf:"bytes,1371,rep,name=joins,proto3" json:"joins,omitempty"`                          // the stages that wait for its end
+	OnFailure         string                 `protobuf:"bytes,1372,opt,name=on_failure,json=onFailure,proto3" json:"on_failure,omitempty"` // as in the Offer of the worker that was last given it
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1399,6 +1410,287 @@ func (x *SubmissionRow) GetDropsStepsOf() uint64 {
 	return 0
 }
 
+func (x *SubmissionRow) GetStage() *Stage {
+	if x != nil {
+		return x.Stage
+	}
+	return nil
+}
+
+func (x *SubmissionRow) GetJoins() []*Listener {
+	if x != nil {
+		return x.Joins
+	}
+	return nil
+}
+
+func (x *SubmissionRow) GetOnFailure() string {
+	if x != nil {
+		return x.OnFailure
+	}
+	return ""
+}
+
+// Stage is what a submission waits for, or was run for.
+type Stage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         api.After              `protobuf:"varint,1,opt,name=after,proto3,enum=sluice.v1.After" json:"after,omitempty"` // NOTHING for the handler of a failure
+	Slots         uint32                 `protobuf:"varint,2,opt,name=slots,proto3" json:"slots,omitempty"`                      // a BlobRow has an Ending for each
+	Awaited       uint32                 `protobuf:"varint,3,opt,name=awaited,proto3" json:"awaited,omitempty"`                  // how many of them it has yet to hear from
+	Bytes         uint32                 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`                      // of what it has heard
+	SignalDigest  uint64                 `protobuf:"fixed64,5,opt,name=signal_digest,json=signalDigest,proto3" json:"signal_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stage) Reset() {
+	*x = Stage{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stage) ProtoMessage() {}
+
+func (x *Stage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stage.ProtoReflect.Descriptor instead.
+func (*Stage) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Stage) GetAfter() api.After {
+	if x != nil {
+		return x.After
+	}
+	return api.After(0)
+}
+
+func (x *Stage) GetSlots() uint32 {
+	if x != nil {
+		return x.Slots
+	}
+	return 0
+}
+
+func (x *Stage) GetAwaited() uint32 {
+	if x != nil {
+		return x.Awaited
+	}
+	return 0
+}
+
+func (x *Stage) GetBytes() uint32 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Stage) GetSignalDigest() uint64 {
+	if x != nil {
+		return x.SignalDigest
+	}
+	return 0
+}
+
+// UnclaimedRow is a signal whose id has no submission. One with no digest says that the id's stage has ended without any.
+type UnclaimedRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Signal        *Signal                `protobuf:"bytes,1,opt,name=signal,proto3" json:"signal,omitempty"`
+	ExpiresUs     int64                  `protobuf:"varint,2,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnclaimedRow) Reset() {
+	*x = UnclaimedRow{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnclaimedRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnclaimedRow) ProtoMessage() {}
+
+func (x *UnclaimedRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnclaimedRow.ProtoReflect.Descriptor instead.
+func (*UnclaimedRow) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *UnclaimedRow) GetSignal() *Signal {
+	if x != nil {
+		return x.Signal
+	}
+	return nil
+}
+
+func (x *UnclaimedRow) GetExpiresUs() int64 {
+	if x != nil {
+		return x.ExpiresUs
+	}
+	return 0
+}
+
+// Unclaimed sums up the UnclaimedRows.
+type Unclaimed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bytes         int64                  `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Signals       int64                  `protobuf:"varint,2,opt,name=signals,proto3" json:"signals,omitempty"`                                 // those that have a digest, and
+	Dropped       uint64                 `protobuf:"varint,3,opt,name=dropped,proto3" json:"dropped,omitempty"`                                 // how many such have gone without a stage
+	NoneBeforeUs  int64                  `protobuf:"varint,4,opt,name=none_before_us,json=noneBeforeUs,proto3" json:"none_before_us,omitempty"` // no row expires before this
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unclaimed) Reset() {
+	*x = Unclaimed{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unclaimed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unclaimed) ProtoMessage() {}
+
+func (x *Unclaimed) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unclaimed.ProtoReflect.Descriptor instead.
+func (*Unclaimed) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Unclaimed) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Unclaimed) GetSignals() int64 {
+	if x != nil {
+		return x.Signals
+	}
+	return 0
+}
+
+func (x *Unclaimed) GetDropped() uint64 {
+	if x != nil {
+		return x.Dropped
+	}
+	return 0
+}
+
+func (x *Unclaimed) GetNoneBeforeUs() int64 {
+	if x != nil {
+		return x.NoneBeforeUs
+	}
+	return 0
+}
+
+// Listener is a slot of a stage, which may have ended.
+type Listener struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Workflow      string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	Born          uint64                 `protobuf:"varint,2,opt,name=born,proto3" json:"born,omitempty"`
+	Slot          uint32                 `protobuf:"varint,3,opt,name=slot,proto3" json:"slot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Listener) Reset() {
+	*x = Listener{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Listener) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Listener) ProtoMessage() {}
+
+func (x *Listener) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Listener.ProtoReflect.Descriptor instead.
+func (*Listener) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Listener) GetWorkflow() string {
+	if x != nil {
+		return x.Workflow
+	}
+	return ""
+}
+
+func (x *Listener) GetBorn() uint64 {
+	if x != nil {
+		return x.Born
+	}
+	return 0
+}
+
+func (x *Listener) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
 // Waiter is a command that has no reply yet, and belongs to no attempt.
 type Waiter struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1410,7 +1702,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[9]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1714,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[9]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1727,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Waiter) GetGateway() uint64 {
@@ -1470,7 +1762,7 @@ type TakerRow struct {
 
 func (x *TakerRow) Reset() {
 	*x = TakerRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[10]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1774,7 @@ func (x *TakerRow) String() string {
 func (*TakerRow) ProtoMessage() {}
 
 func (x *TakerRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[10]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1787,7 @@ func (x *TakerRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakerRow.ProtoReflect.Descriptor instead.
 func (*TakerRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TakerRow) GetLease() uint64 {
@@ -1571,7 +1863,7 @@ type WorkflowNameRow struct {
 
 func (x *WorkflowNameRow) Reset() {
 	*x = WorkflowNameRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[11]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1875,7 @@ func (x *WorkflowNameRow) String() string {
 func (*WorkflowNameRow) ProtoMessage() {}
 
 func (x *WorkflowNameRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[11]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1888,7 @@ func (x *WorkflowNameRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkflowNameRow.ProtoReflect.Descriptor instead.
 func (*WorkflowNameRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WorkflowNameRow) GetName() string {
@@ -1622,7 +1914,7 @@ type TraceRow struct {
 
 func (x *TraceRow) Reset() {
 	*x = TraceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[12]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1926,7 @@ func (x *TraceRow) String() string {
 func (*TraceRow) ProtoMessage() {}
 
 func (x *TraceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[12]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1939,7 @@ func (x *TraceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceRow.ProtoReflect.Descriptor instead.
 func (*TraceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TraceRow) GetWorkflow() string {
@@ -1710,7 +2002,7 @@ type UndoCountRow struct {
 
 func (x *UndoCountRow) Reset() {
 	*x = UndoCountRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[13]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +2014,7 @@ func (x *UndoCountRow) String() string {
 func (*UndoCountRow) ProtoMessage() {}
 
 func (x *UndoCountRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[13]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +2027,7 @@ func (x *UndoCountRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoCountRow.ProtoReflect.Descriptor instead.
 func (*UndoCountRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UndoCountRow) GetCount() uint32 {
@@ -1756,13 +2048,15 @@ type BlobRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Text          string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
 	BuriedReads   []*BuriedRead          `protobuf:"bytes,410,rep,name=buried_reads,json=buriedReads,proto3" json:"buried_reads,omitempty"`
+	Ending        *api.Ending            `protobuf:"bytes,1370,opt,name=ending,proto3" json:"ending,omitempty"`
+	Listener      *Listener              `protobuf:"bytes,1371,opt,name=listener,proto3" json:"listener,omitempty"` // of an effect, under whose id it is kept
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BlobRow) Reset() {
 	*x = BlobRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[14]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +2068,7 @@ func (x *BlobRow) String() string {
 func (*BlobRow) ProtoMessage() {}
 
 func (x *BlobRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[14]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +2081,7 @@ func (x *BlobRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobRow.ProtoReflect.Descriptor instead.
 func (*BlobRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BlobRow) GetText() string {
@@ -1800,6 +2094,20 @@ func (x *BlobRow) GetText() string {
 func (x *BlobRow) GetBuriedReads() []*BuriedRead {
 	if x != nil {
 		return x.BuriedReads
+	}
+	return nil
+}
+
+func (x *BlobRow) GetEnding() *api.Ending {
+	if x != nil {
+		return x.Ending
+	}
+	return nil
+}
+
+func (x *BlobRow) GetListener() *Listener {
+	if x != nil {
+		return x.Listener
 	}
 	return nil
 }
@@ -1822,7 +2130,7 @@ type ClaimsRow struct {
 
 func (x *ClaimsRow) Reset() {
 	*x = ClaimsRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[15]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +2142,7 @@ func (x *ClaimsRow) String() string {
 func (*ClaimsRow) ProtoMessage() {}
 
 func (x *ClaimsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[15]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +2155,7 @@ func (x *ClaimsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimsRow.ProtoReflect.Descriptor instead.
 func (*ClaimsRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ClaimsRow) GetAttempt() uint64 {
@@ -1923,7 +2231,7 @@ type ReadQueueRow struct {
 
 func (x *ReadQueueRow) Reset() {
 	*x = ReadQueueRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[16]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2243,7 @@ func (x *ReadQueueRow) String() string {
 func (*ReadQueueRow) ProtoMessage() {}
 
 func (x *ReadQueueRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[16]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2256,7 @@ func (x *ReadQueueRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadQueueRow.ProtoReflect.Descriptor instead.
 func (*ReadQueueRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadQueueRow) GetReaders() uint32 {
@@ -1977,7 +2285,7 @@ type ApprovalRow struct {
 
 func (x *ApprovalRow) Reset() {
 	*x = ApprovalRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[17]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2297,7 @@ func (x *ApprovalRow) String() string {
 func (*ApprovalRow) ProtoMessage() {}
 
 func (x *ApprovalRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[17]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2310,7 @@ func (x *ApprovalRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalRow.ProtoReflect.Descriptor instead.
 func (*ApprovalRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ApprovalRow) GetAttempt() uint64 {
@@ -2088,7 +2396,7 @@ type Turn struct {
 
 func (x *Turn) Reset() {
 	*x = Turn{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[18]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2408,7 @@ func (x *Turn) String() string {
 func (*Turn) ProtoMessage() {}
 
 func (x *Turn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[18]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +2421,7 @@ func (x *Turn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turn.ProtoReflect.Descriptor instead.
 func (*Turn) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Turn) GetPhase() Turn_Phase {
@@ -2156,7 +2464,7 @@ type RestRow struct {
 
 func (x *RestRow) Reset() {
 	*x = RestRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[19]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2168,7 +2476,7 @@ func (x *RestRow) String() string {
 func (*RestRow) ProtoMessage() {}
 
 func (x *RestRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[19]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2181,7 +2489,7 @@ func (x *RestRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestRow.ProtoReflect.Descriptor instead.
 func (*RestRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RestRow) GetResource() string {
@@ -2216,7 +2524,7 @@ type ExpiredRow struct {
 
 func (x *ExpiredRow) Reset() {
 	*x = ExpiredRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[20]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2536,7 @@ func (x *ExpiredRow) String() string {
 func (*ExpiredRow) ProtoMessage() {}
 
 func (x *ExpiredRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[20]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2549,7 @@ func (x *ExpiredRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiredRow.ProtoReflect.Descriptor instead.
 func (*ExpiredRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ExpiredRow) GetWorkflow() string {
@@ -2271,7 +2579,7 @@ type ExpiredRequest struct {
 
 func (x *ExpiredRequest) Reset() {
 	*x = ExpiredRequest{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[21]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2591,7 @@ func (x *ExpiredRequest) String() string {
 func (*ExpiredRequest) ProtoMessage() {}
 
 func (x *ExpiredRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[21]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2604,7 @@ func (x *ExpiredRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiredRequest.ProtoReflect.Descriptor instead.
 func (*ExpiredRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExpiredRequest) GetDigest() string {
@@ -2346,7 +2654,7 @@ type Obstacle struct {
 
 func (x *Obstacle) Reset() {
 	*x = Obstacle{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[22]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2666,7 @@ func (x *Obstacle) String() string {
 func (*Obstacle) ProtoMessage() {}
 
 func (x *Obstacle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[22]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +2679,7 @@ func (x *Obstacle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Obstacle.ProtoReflect.Descriptor instead.
 func (*Obstacle) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Obstacle) GetRead() *Payload {
@@ -2407,7 +2715,7 @@ type DecisionsRow struct {
 
 func (x *DecisionsRow) Reset() {
 	*x = DecisionsRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[23]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2419,7 +2727,7 @@ func (x *DecisionsRow) String() string {
 func (*DecisionsRow) ProtoMessage() {}
 
 func (x *DecisionsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[23]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2432,7 +2740,7 @@ func (x *DecisionsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionsRow.ProtoReflect.Descriptor instead.
 func (*DecisionsRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DecisionsRow) GetDecisions() []*api.ApprovalDecision {
@@ -2471,7 +2779,7 @@ type BalanceUseRow struct {
 
 func (x *BalanceUseRow) Reset() {
 	*x = BalanceUseRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[24]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2791,7 @@ func (x *BalanceUseRow) String() string {
 func (*BalanceUseRow) ProtoMessage() {}
 
 func (x *BalanceUseRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[24]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2804,7 @@ func (x *BalanceUseRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceUseRow.ProtoReflect.Descriptor instead.
 func (*BalanceUseRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *BalanceUseRow) GetReadings() []*Reading {
@@ -2552,7 +2860,7 @@ type ContradictionsRow struct {
 
 func (x *ContradictionsRow) Reset() {
 	*x = ContradictionsRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[25]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2564,7 +2872,7 @@ func (x *ContradictionsRow) String() string {
 func (*ContradictionsRow) ProtoMessage() {}
 
 func (x *ContradictionsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[25]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2577,7 +2885,7 @@ func (x *ContradictionsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContradictionsRow.ProtoReflect.Descriptor instead.
 func (*ContradictionsRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ContradictionsRow) GetOtherWriters() []string {
@@ -2613,7 +2921,7 @@ type PendingIntent struct {
 
 func (x *PendingIntent) Reset() {
 	*x = PendingIntent{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2625,7 +2933,7 @@ func (x *PendingIntent) String() string {
 func (*PendingIntent) ProtoMessage() {}
 
 func (x *PendingIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2638,7 +2946,7 @@ func (x *PendingIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingIntent.ProtoReflect.Descriptor instead.
 func (*PendingIntent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PendingIntent) GetAttempt() uint64 {
@@ -2726,7 +3034,7 @@ type Promise struct {
 
 func (x *Promise) Reset() {
 	*x = Promise{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2738,7 +3046,7 @@ func (x *Promise) String() string {
 func (*Promise) ProtoMessage() {}
 
 func (x *Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2751,7 +3059,7 @@ func (x *Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promise.ProtoReflect.Descriptor instead.
 func (*Promise) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Promise) GetStage() Promise_Stage {
@@ -2810,7 +3118,7 @@ type PhaseRow struct {
 
 func (x *PhaseRow) Reset() {
 	*x = PhaseRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2822,7 +3130,7 @@ func (x *PhaseRow) String() string {
 func (*PhaseRow) ProtoMessage() {}
 
 func (x *PhaseRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2835,7 +3143,7 @@ func (x *PhaseRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PhaseRow.ProtoReflect.Descriptor instead.
 func (*PhaseRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PhaseRow) GetAttempt() uint64 {
@@ -2885,7 +3193,7 @@ type CalleeRow struct {
 
 func (x *CalleeRow) Reset() {
 	*x = CalleeRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2897,7 +3205,7 @@ func (x *CalleeRow) String() string {
 func (*CalleeRow) ProtoMessage() {}
 
 func (x *CalleeRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2910,7 +3218,7 @@ func (x *CalleeRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalleeRow.ProtoReflect.Descriptor instead.
 func (*CalleeRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CalleeRow) GetService() string {
@@ -2972,7 +3280,7 @@ type LaneRow struct {
 
 func (x *LaneRow) Reset() {
 	*x = LaneRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2984,7 +3292,7 @@ func (x *LaneRow) String() string {
 func (*LaneRow) ProtoMessage() {}
 
 func (x *LaneRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2997,7 +3305,7 @@ func (x *LaneRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneRow.ProtoReflect.Descriptor instead.
 func (*LaneRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{30}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LaneRow) GetService() string {
@@ -3210,7 +3518,7 @@ type AwaitedParticipant struct {
 
 func (x *AwaitedParticipant) Reset() {
 	*x = AwaitedParticipant{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3222,7 +3530,7 @@ func (x *AwaitedParticipant) String() string {
 func (*AwaitedParticipant) ProtoMessage() {}
 
 func (x *AwaitedParticipant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3235,7 +3543,7 @@ func (x *AwaitedParticipant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitedParticipant.ProtoReflect.Descriptor instead.
 func (*AwaitedParticipant) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{31}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AwaitedParticipant) GetService() string {
@@ -3288,7 +3596,7 @@ type RetryState struct {
 
 func (x *RetryState) Reset() {
 	*x = RetryState{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3300,7 +3608,7 @@ func (x *RetryState) String() string {
 func (*RetryState) ProtoMessage() {}
 
 func (x *RetryState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3313,7 +3621,7 @@ func (x *RetryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryState.ProtoReflect.Descriptor instead.
 func (*RetryState) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{32}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RetryState) GetSince() uint64 {
@@ -3357,7 +3665,7 @@ type ApprovalRequest struct {
 
 func (x *ApprovalRequest) Reset() {
 	*x = ApprovalRequest{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3369,7 +3677,7 @@ func (x *ApprovalRequest) String() string {
 func (*ApprovalRequest) ProtoMessage() {}
 
 func (x *ApprovalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3382,7 +3690,7 @@ func (x *ApprovalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalRequest.ProtoReflect.Descriptor instead.
 func (*ApprovalRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{33}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ApprovalRequest) GetAsk() *Ask {
@@ -3424,7 +3732,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3436,7 +3744,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3449,7 +3757,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{34}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Claim) GetResource() string {
@@ -3498,7 +3806,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3510,7 +3818,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3523,7 +3831,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{35}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Wait) GetGateway() uint64 {
@@ -3663,7 +3971,7 @@ type ResourceRow struct {
 
 func (x *ResourceRow) Reset() {
 	*x = ResourceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3675,7 +3983,7 @@ func (x *ResourceRow) String() string {
 func (*ResourceRow) ProtoMessage() {}
 
 func (x *ResourceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3688,7 +3996,7 @@ func (x *ResourceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceRow.ProtoReflect.Descriptor instead.
 func (*ResourceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{36}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ResourceRow) GetName() string {
@@ -3823,7 +4131,7 @@ type ResourcesRow struct {
 
 func (x *ResourcesRow) Reset() {
 	*x = ResourcesRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3835,7 +4143,7 @@ func (x *ResourcesRow) String() string {
 func (*ResourcesRow) ProtoMessage() {}
 
 func (x *ResourcesRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3848,7 +4156,7 @@ func (x *ResourcesRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourcesRow.ProtoReflect.Descriptor instead.
 func (*ResourcesRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{37}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ResourcesRow) GetHorizon() uint64 {
@@ -3889,7 +4197,7 @@ type NarrowedRow struct {
 
 func (x *NarrowedRow) Reset() {
 	*x = NarrowedRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3901,7 +4209,7 @@ func (x *NarrowedRow) String() string {
 func (*NarrowedRow) ProtoMessage() {}
 
 func (x *NarrowedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3914,7 +4222,7 @@ func (x *NarrowedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NarrowedRow.ProtoReflect.Descriptor instead.
 func (*NarrowedRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{38}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *NarrowedRow) GetResources() []string {
@@ -3937,7 +4245,7 @@ type IndexRow struct {
 
 func (x *IndexRow) Reset() {
 	*x = IndexRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3949,7 +4257,7 @@ func (x *IndexRow) String() string {
 func (*IndexRow) ProtoMessage() {}
 
 func (x *IndexRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3962,7 +4270,7 @@ func (x *IndexRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRow.ProtoReflect.Descriptor instead.
 func (*IndexRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{39}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *IndexRow) GetCollection() string {
@@ -4006,7 +4314,7 @@ type OrderingKeyRow struct {
 
 func (x *OrderingKeyRow) Reset() {
 	*x = OrderingKeyRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4018,7 +4326,7 @@ func (x *OrderingKeyRow) String() string {
 func (*OrderingKeyRow) ProtoMessage() {}
 
 func (x *OrderingKeyRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4031,7 +4339,7 @@ func (x *OrderingKeyRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderingKeyRow.ProtoReflect.Descriptor instead.
 func (*OrderingKeyRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{40}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *OrderingKeyRow) GetKey() string {
@@ -4094,7 +4402,7 @@ type BalanceTracker struct {
 
 func (x *BalanceTracker) Reset() {
 	*x = BalanceTracker{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4106,7 +4414,7 @@ func (x *BalanceTracker) String() string {
 func (*BalanceTracker) ProtoMessage() {}
 
 func (x *BalanceTracker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4119,7 +4427,7 @@ func (x *BalanceTracker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceTracker.ProtoReflect.Descriptor instead.
 func (*BalanceTracker) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{41}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *BalanceTracker) GetUncommitted() int64 {
@@ -4290,7 +4598,7 @@ type Reconciliation struct {
 
 func (x *Reconciliation) Reset() {
 	*x = Reconciliation{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4302,7 +4610,7 @@ func (x *Reconciliation) String() string {
 func (*Reconciliation) ProtoMessage() {}
 
 func (x *Reconciliation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4315,7 +4623,7 @@ func (x *Reconciliation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconciliation.ProtoReflect.Descriptor instead.
 func (*Reconciliation) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{42}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Reconciliation) GetStartedAt() uint64 {
@@ -4365,7 +4673,7 @@ type Unchanged struct {
 
 func (x *Unchanged) Reset() {
 	*x = Unchanged{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4377,7 +4685,7 @@ func (x *Unchanged) String() string {
 func (*Unchanged) ProtoMessage() {}
 
 func (x *Unchanged) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4390,7 +4698,7 @@ func (x *Unchanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unchanged.ProtoReflect.Descriptor instead.
 func (*Unchanged) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{43}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Unchanged) GetResource() string {
@@ -4426,7 +4734,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4438,7 +4746,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4451,7 +4759,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{44}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Reading) GetAccount() string {
@@ -4495,7 +4803,7 @@ type OutcomeRow struct {
 
 func (x *OutcomeRow) Reset() {
 	*x = OutcomeRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4507,7 +4815,7 @@ func (x *OutcomeRow) String() string {
 func (*OutcomeRow) ProtoMessage() {}
 
 func (x *OutcomeRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4520,7 +4828,7 @@ func (x *OutcomeRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRow.ProtoReflect.Descriptor instead.
 func (*OutcomeRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{45}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *OutcomeRow) GetOutcome() *api.Outcome {
@@ -4611,7 +4919,7 @@ type Pointer struct {
 
 func (x *Pointer) Reset() {
 	*x = Pointer{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4623,7 +4931,7 @@ func (x *Pointer) String() string {
 func (*Pointer) ProtoMessage() {}
 
 func (x *Pointer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4636,7 +4944,7 @@ func (x *Pointer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pointer.ProtoReflect.Descriptor instead.
 func (*Pointer) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{46}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Pointer) GetEffect() uint64 {
@@ -4674,7 +4982,7 @@ type ServiceRow struct {
 
 func (x *ServiceRow) Reset() {
 	*x = ServiceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4686,7 +4994,7 @@ func (x *ServiceRow) String() string {
 func (*ServiceRow) ProtoMessage() {}
 
 func (x *ServiceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4699,7 +5007,7 @@ func (x *ServiceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRow.ProtoReflect.Descriptor instead.
 func (*ServiceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{47}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ServiceRow) GetWithholding() bool {
@@ -4808,7 +5116,7 @@ type JobRow struct {
 
 func (x *JobRow) Reset() {
 	*x = JobRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4820,7 +5128,7 @@ func (x *JobRow) String() string {
 func (*JobRow) ProtoMessage() {}
 
 func (x *JobRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4833,7 +5141,7 @@ func (x *JobRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRow.ProtoReflect.Descriptor instead.
 func (*JobRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{48}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *JobRow) GetEffect() uint64 {
@@ -4896,7 +5204,7 @@ type PostponedRow struct {
 
 func (x *PostponedRow) Reset() {
 	*x = PostponedRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4908,7 +5216,7 @@ func (x *PostponedRow) String() string {
 func (*PostponedRow) ProtoMessage() {}
 
 func (x *PostponedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4921,7 +5229,7 @@ func (x *PostponedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostponedRow.ProtoReflect.Descriptor instead.
 func (*PostponedRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{49}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *PostponedRow) GetEffect() uint64 {
@@ -4956,7 +5264,7 @@ type LingeringRow struct {
 
 func (x *LingeringRow) Reset() {
 	*x = LingeringRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4968,7 +5276,7 @@ func (x *LingeringRow) String() string {
 func (*LingeringRow) ProtoMessage() {}
 
 func (x *LingeringRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4981,7 +5289,7 @@ func (x *LingeringRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LingeringRow.ProtoReflect.Descriptor instead.
 func (*LingeringRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{50}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *LingeringRow) GetPurchase() *Effect {
@@ -5010,7 +5318,7 @@ type SpanRow struct {
 
 func (x *SpanRow) Reset() {
 	*x = SpanRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5022,7 +5330,7 @@ func (x *SpanRow) String() string {
 func (*SpanRow) ProtoMessage() {}
 
 func (x *SpanRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5035,7 +5343,7 @@ func (x *SpanRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanRow.ProtoReflect.Descriptor instead.
 func (*SpanRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{51}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SpanRow) GetSpan() uint64 {
@@ -5073,7 +5381,7 @@ type RelayRow struct {
 
 func (x *RelayRow) Reset() {
 	*x = RelayRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5085,7 +5393,7 @@ func (x *RelayRow) String() string {
 func (*RelayRow) ProtoMessage() {}
 
 func (x *RelayRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5098,7 +5406,7 @@ func (x *RelayRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRow.ProtoReflect.Descriptor instead.
 func (*RelayRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{52}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RelayRow) GetGateway() uint64 {
@@ -5154,7 +5462,7 @@ type Detour struct {
 
 func (x *Detour) Reset() {
 	*x = Detour{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5166,7 +5474,7 @@ func (x *Detour) String() string {
 func (*Detour) ProtoMessage() {}
 
 func (x *Detour) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5179,7 +5487,7 @@ func (x *Detour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detour.ProtoReflect.Descriptor instead.
 func (*Detour) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{53}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Detour) GetService() string {
@@ -5208,7 +5516,7 @@ type GivenUpRow struct {
 
 func (x *GivenUpRow) Reset() {
 	*x = GivenUpRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5220,7 +5528,7 @@ func (x *GivenUpRow) String() string {
 func (*GivenUpRow) ProtoMessage() {}
 
 func (x *GivenUpRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5233,7 +5541,7 @@ func (x *GivenUpRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GivenUpRow.ProtoReflect.Descriptor instead.
 func (*GivenUpRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{54}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GivenUpRow) GetWorkflow() string {
@@ -5282,7 +5590,7 @@ type RateRow struct {
 
 func (x *RateRow) Reset() {
 	*x = RateRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5294,7 +5602,7 @@ func (x *RateRow) String() string {
 func (*RateRow) ProtoMessage() {}
 
 func (x *RateRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5307,7 +5615,7 @@ func (x *RateRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RateRow.ProtoReflect.Descriptor instead.
 func (*RateRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{55}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *RateRow) GetService() string {
@@ -5436,7 +5744,7 @@ type ShelfRow struct {
 
 func (x *ShelfRow) Reset() {
 	*x = ShelfRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5448,7 +5756,7 @@ func (x *ShelfRow) String() string {
 func (*ShelfRow) ProtoMessage() {}
 
 func (x *ShelfRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5461,7 +5769,7 @@ func (x *ShelfRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShelfRow.ProtoReflect.Descriptor instead.
 func (*ShelfRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{56}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ShelfRow) GetName() string {
@@ -5510,7 +5818,7 @@ type ShelfPlaceRow struct {
 
 func (x *ShelfPlaceRow) Reset() {
 	*x = ShelfPlaceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5522,7 +5830,7 @@ func (x *ShelfPlaceRow) String() string {
 func (*ShelfPlaceRow) ProtoMessage() {}
 
 func (x *ShelfPlaceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5535,7 +5843,7 @@ func (x *ShelfPlaceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShelfPlaceRow.ProtoReflect.Descriptor instead.
 func (*ShelfPlaceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{57}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ShelfPlaceRow) GetState() int32 {
@@ -5565,7 +5873,7 @@ type Watermark struct {
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5577,7 +5885,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5590,7 +5898,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{58}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Watermark) GetPosition() uint64 {
@@ -5631,7 +5939,7 @@ type PhaseRow_Use struct {
 
 func (x *PhaseRow_Use) Reset() {
 	*x = PhaseRow_Use{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5643,7 +5951,7 @@ func (x *PhaseRow_Use) String() string {
 func (*PhaseRow_Use) ProtoMessage() {}
 
 func (x *PhaseRow_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5656,7 +5964,7 @@ func (x *PhaseRow_Use) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PhaseRow_Use.ProtoReflect.Descriptor instead.
 func (*PhaseRow_Use) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{28, 0}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{32, 0}
 }
 
 func (x *PhaseRow_Use) GetResource() string {
@@ -5677,7 +5985,7 @@ var File_internal_transport_wire_state_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\n" +
-	"#internal/transport/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\"\xad\a\n" +
+	"#internal/transport/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\"\xe4\a\n" +
 	"\n" +
 	"ClusterRow\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.sluice.wire.IdentityR\bidentity\x12!\n" +
@@ -5710,7 +6018,9 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x18traces_archived_until_us\x18\xe8\a \x01(\x03R\x15tracesArchivedUntilUs\x12?\n" +
 	"\rerasing_tools\x18\xd8\t \x01(\v2\x19.sluice.wire.ErasingToolsR\ferasingTools\x12\x1d\n" +
 	"\tdecisions\x18\xbc\x05 \x01(\x06R\tdecisions\x12,\n" +
-	"\x06digest\x18\xbd\x05 \x01(\v2\x13.sluice.wire.DigestR\x06digest\"A\n" +
+	"\x06digest\x18\xbd\x05 \x01(\v2\x13.sluice.wire.DigestR\x06digest\x125\n" +
+	"\tunclaimed\x18\xda\n" +
+	" \x01(\v2\x16.sluice.wire.UnclaimedR\tunclaimed\"A\n" +
 	"\x0fWaitingListsRow\x12.\n" +
 	"\x05lists\x18\x01 \x03(\v2\x18.sluice.wire.WaitingListR\x05lists\"e\n" +
 	"\vWaitingList\x12\x14\n" +
@@ -5767,7 +6077,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\x122\n" +
 	"\bstanding\x18\xdf\x16 \x01(\v2\x15.sluice.wire.StandingR\bstanding\x12\x19\n" +
 	"\ayielded\x18\xae\x03 \x01(\tR\ayielded\x120\n" +
-	"\x14stands_back_until_us\x18\xaf\x03 \x01(\x03R\x11standsBackUntilUs\"\xca\f\n" +
+	"\x14stands_back_until_us\x18\xaf\x03 \x01(\x03R\x11standsBackUntilUs\"\xc3\r\n" +
 	"\rSubmissionRow\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x1e\n" +
 	"\n" +
@@ -5835,7 +6145,33 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\vlost_branch\x18\x93\b \x01(\tR\n" +
 	"lostBranch\x12\x17\n" +
 	"\x06winner\x18\x96\b \x01(\rR\x06winner\x12%\n" +
-	"\x0edrops_steps_of\x18\x94\b \x01(\x04R\fdropsStepsOf\"<\n" +
+	"\x0edrops_steps_of\x18\x94\b \x01(\x04R\fdropsStepsOf\x12)\n" +
+	"\x05stage\x18\xda\n" +
+	" \x01(\v2\x12.sluice.wire.StageR\x05stage\x12,\n" +
+	"\x05joins\x18\xdb\n" +
+	" \x03(\v2\x15.sluice.wire.ListenerR\x05joins\x12\x1e\n" +
+	"\n" +
+	"on_failure\x18\xdc\n" +
+	" \x01(\tR\tonFailure\"\x9a\x01\n" +
+	"\x05Stage\x12&\n" +
+	"\x05after\x18\x01 \x01(\x0e2\x10.sluice.v1.AfterR\x05after\x12\x14\n" +
+	"\x05slots\x18\x02 \x01(\rR\x05slots\x12\x18\n" +
+	"\aawaited\x18\x03 \x01(\rR\aawaited\x12\x14\n" +
+	"\x05bytes\x18\x04 \x01(\rR\x05bytes\x12#\n" +
+	"\rsignal_digest\x18\x05 \x01(\x06R\fsignalDigest\"Z\n" +
+	"\fUnclaimedRow\x12+\n" +
+	"\x06signal\x18\x01 \x01(\v2\x13.sluice.wire.SignalR\x06signal\x12\x1d\n" +
+	"\n" +
+	"expires_us\x18\x02 \x01(\x03R\texpiresUs\"{\n" +
+	"\tUnclaimed\x12\x14\n" +
+	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\x12\x18\n" +
+	"\asignals\x18\x02 \x01(\x03R\asignals\x12\x18\n" +
+	"\adropped\x18\x03 \x01(\x04R\adropped\x12$\n" +
+	"\x0enone_before_us\x18\x04 \x01(\x03R\fnoneBeforeUs\"N\n" +
+	"\bListener\x12\x1a\n" +
+	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x12\n" +
+	"\x04born\x18\x02 \x01(\x04R\x04born\x12\x12\n" +
+	"\x04slot\x18\x03 \x01(\rR\x04slot\"<\n" +
 	"\x06Waiter\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\x04R\acommand\"\x8d\x02\n" +
@@ -5863,10 +6199,14 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x05known\x18\xeb\a \x03(\v2\x11.sluice.wire.ToldR\x05known\"<\n" +
 	"\fUndoCountRow\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x16\n" +
-	"\x06parked\x18\x02 \x03(\x04R\x06parked\"Z\n" +
+	"\x06parked\x18\x02 \x03(\x04R\x06parked\"\xba\x01\n" +
 	"\aBlobRow\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12;\n" +
-	"\fburied_reads\x18\x9a\x03 \x03(\v2\x17.sluice.wire.BuriedReadR\vburiedReads\"\xd1\x02\n" +
+	"\fburied_reads\x18\x9a\x03 \x03(\v2\x17.sluice.wire.BuriedReadR\vburiedReads\x12*\n" +
+	"\x06ending\x18\xda\n" +
+	" \x01(\v2\x11.sluice.v1.EndingR\x06ending\x122\n" +
+	"\blistener\x18\xdb\n" +
+	" \x01(\v2\x15.sluice.wire.ListenerR\blistener\"\xd1\x02\n" +
 	"\tClaimsRow\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12(\n" +
 	"\x05scope\x18\x02 \x03(\v2\x12.sluice.wire.ClaimR\x05scope\x12*\n" +
@@ -6272,7 +6612,7 @@ func file_internal_transport_wire_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_internal_transport_wire_state_proto_goTypes = []any{
 	(Turn_Phase)(0),              // 0: sluice.wire.Turn.Phase
 	(Promise_Stage)(0),           // 1: sluice.wire.Promise.Stage
@@ -6285,146 +6625,160 @@ var file_internal_transport_wire_state_proto_goTypes = []any{
 	(*LeaseRow)(nil),             // 8: sluice.wire.LeaseRow
 	(*AttemptRow)(nil),           // 9: sluice.wire.AttemptRow
 	(*SubmissionRow)(nil),        // 10: sluice.wire.SubmissionRow
-	(*Waiter)(nil),               // 11: sluice.wire.Waiter
-	(*TakerRow)(nil),             // 12: sluice.wire.TakerRow
-	(*WorkflowNameRow)(nil),      // 13: sluice.wire.WorkflowNameRow
-	(*TraceRow)(nil),             // 14: sluice.wire.TraceRow
-	(*UndoCountRow)(nil),         // 15: sluice.wire.UndoCountRow
-	(*BlobRow)(nil),              // 16: sluice.wire.BlobRow
-	(*ClaimsRow)(nil),            // 17: sluice.wire.ClaimsRow
-	(*ReadQueueRow)(nil),         // 18: sluice.wire.ReadQueueRow
-	(*ApprovalRow)(nil),          // 19: sluice.wire.ApprovalRow
-	(*Turn)(nil),                 // 20: sluice.wire.Turn
-	(*RestRow)(nil),              // 21: sluice.wire.RestRow
-	(*ExpiredRow)(nil),           // 22: sluice.wire.ExpiredRow
-	(*ExpiredRequest)(nil),       // 23: sluice.wire.ExpiredRequest
-	(*Obstacle)(nil),             // 24: sluice.wire.Obstacle
-	(*DecisionsRow)(nil),         // 25: sluice.wire.DecisionsRow
-	(*BalanceUseRow)(nil),        // 26: sluice.wire.BalanceUseRow
-	(*ContradictionsRow)(nil),    // 27: sluice.wire.ContradictionsRow
-	(*PendingIntent)(nil),        // 28: sluice.wire.PendingIntent
-	(*Promise)(nil),              // 29: sluice.wire.Promise
-	(*PhaseRow)(nil),             // 30: sluice.wire.PhaseRow
-	(*CalleeRow)(nil),            // 31: sluice.wire.CalleeRow
-	(*LaneRow)(nil),              // 32: sluice.wire.LaneRow
-	(*AwaitedParticipant)(nil),   // 33: sluice.wire.AwaitedParticipant
-	(*RetryState)(nil),           // 34: sluice.wire.RetryState
-	(*ApprovalRequest)(nil),      // 35: sluice.wire.ApprovalRequest
-	(*Claim)(nil),                // 36: sluice.wire.Claim
-	(*Wait)(nil),                 // 37: sluice.wire.Wait
-	(*ResourceRow)(nil),          // 38: sluice.wire.ResourceRow
-	(*ResourcesRow)(nil),         // 39: sluice.wire.ResourcesRow
-	(*NarrowedRow)(nil),          // 40: sluice.wire.NarrowedRow
-	(*IndexRow)(nil),             // 41: sluice.wire.IndexRow
-	(*OrderingKeyRow)(nil),       // 42: sluice.wire.OrderingKeyRow
-	(*BalanceTracker)(nil),       // 43: sluice.wire.BalanceTracker
-	(*Reconciliation)(nil),       // 44: sluice.wire.Reconciliation
-	(*Unchanged)(nil),            // 45: sluice.wire.Unchanged
-	(*Reading)(nil),              // 46: sluice.wire.Reading
-	(*OutcomeRow)(nil),           // 47: sluice.wire.OutcomeRow
-	(*Pointer)(nil),              // 48: sluice.wire.Pointer
-	(*ServiceRow)(nil),           // 49: sluice.wire.ServiceRow
-	(*JobRow)(nil),               // 50: sluice.wire.JobRow
-	(*PostponedRow)(nil),         // 51: sluice.wire.PostponedRow
-	(*LingeringRow)(nil),         // 52: sluice.wire.LingeringRow
-	(*SpanRow)(nil),              // 53: sluice.wire.SpanRow
-	(*RelayRow)(nil),             // 54: sluice.wire.RelayRow
-	(*Detour)(nil),               // 55: sluice.wire.Detour
-	(*GivenUpRow)(nil),           // 56: sluice.wire.GivenUpRow
-	(*RateRow)(nil),              // 57: sluice.wire.RateRow
-	(*ShelfRow)(nil),             // 58: sluice.wire.ShelfRow
-	(*ShelfPlaceRow)(nil),        // 59: sluice.wire.ShelfPlaceRow
-	(*Watermark)(nil),            // 60: sluice.wire.Watermark
-	(*PhaseRow_Use)(nil),         // 61: sluice.wire.PhaseRow.Use
-	(*Identity)(nil),             // 62: sluice.wire.Identity
-	(*Settings)(nil),             // 63: sluice.wire.Settings
-	(*Mark)(nil),                 // 64: sluice.wire.Mark
-	(*api.Resolution)(nil),       // 65: sluice.v1.Resolution
-	(*ErasingTools)(nil),         // 66: sluice.wire.ErasingTools
-	(*Digest)(nil),               // 67: sluice.wire.Digest
-	(*Attempt)(nil),              // 68: sluice.wire.Attempt
-	(*Standing)(nil),             // 69: sluice.wire.Standing
-	(api.Priority)(0),            // 70: sluice.v1.Priority
-	(api.Submission_State)(0),    // 71: sluice.v1.Submission.State
-	(*api.Question)(nil),         // 72: sluice.v1.Question
-	(*api.Offer)(nil),            // 73: sluice.v1.Offer
-	(*Told)(nil),                 // 74: sluice.wire.Told
-	(*BuriedRead)(nil),           // 75: sluice.wire.BuriedRead
-	(*api.ApprovalDecision)(nil), // 76: sluice.v1.ApprovalDecision
-	(*Payload)(nil),              // 77: sluice.wire.Payload
-	(*Base)(nil),                 // 78: sluice.wire.Base
-	(*Watched)(nil),              // 79: sluice.wire.Watched
-	(*api.Error)(nil),            // 80: sluice.v1.Error
-	(*Verdict)(nil),              // 81: sluice.wire.Verdict
-	(*Ask)(nil),                  // 82: sluice.wire.Ask
-	(*Op)(nil),                   // 83: sluice.wire.Op
-	(*Command)(nil),              // 84: sluice.wire.Command
-	(*api.Outcome)(nil),          // 85: sluice.v1.Outcome
-	(*Effect)(nil),               // 86: sluice.wire.Effect
-	(Result_Kind)(0),             // 87: sluice.wire.Result.Kind
-	(*Offers)(nil),               // 88: sluice.wire.Offers
+	(*Stage)(nil),                // 11: sluice.wire.Stage
+	(*UnclaimedRow)(nil),         // 12: sluice.wire.UnclaimedRow
+	(*Unclaimed)(nil),            // 13: sluice.wire.Unclaimed
+	(*Listener)(nil),             // 14: sluice.wire.Listener
+	(*Waiter)(nil),               // 15: sluice.wire.Waiter
+	(*TakerRow)(nil),             // 16: sluice.wire.TakerRow
+	(*WorkflowNameRow)(nil),      // 17: sluice.wire.WorkflowNameRow
+	(*TraceRow)(nil),             // 18: sluice.wire.TraceRow
+	(*UndoCountRow)(nil),         // 19: sluice.wire.UndoCountRow
+	(*BlobRow)(nil),              // 20: sluice.wire.BlobRow
+	(*ClaimsRow)(nil),            // 21: sluice.wire.ClaimsRow
+	(*ReadQueueRow)(nil),         // 22: sluice.wire.ReadQueueRow
+	(*ApprovalRow)(nil),          // 23: sluice.wire.ApprovalRow
+	(*Turn)(nil),                 // 24: sluice.wire.Turn
+	(*RestRow)(nil),              // 25: sluice.wire.RestRow
+	(*ExpiredRow)(nil),           // 26: sluice.wire.ExpiredRow
+	(*ExpiredRequest)(nil),       // 27: sluice.wire.ExpiredRequest
+	(*Obstacle)(nil),             // 28: sluice.wire.Obstacle
+	(*DecisionsRow)(nil),         // 29: sluice.wire.DecisionsRow
+	(*BalanceUseRow)(nil),        // 30: sluice.wire.BalanceUseRow
+	(*ContradictionsRow)(nil),    // 31: sluice.wire.ContradictionsRow
+	(*PendingIntent)(nil),        // 32: sluice.wire.PendingIntent
+	(*Promise)(nil),              // 33: sluice.wire.Promise
+	(*PhaseRow)(nil),             // 34: sluice.wire.PhaseRow
+	(*CalleeRow)(nil),            // 35: sluice.wire.CalleeRow
+	(*LaneRow)(nil),              // 36: sluice.wire.LaneRow
+	(*AwaitedParticipant)(nil),   // 37: sluice.wire.AwaitedParticipant
+	(*RetryState)(nil),           // 38: sluice.wire.RetryState
+	(*ApprovalRequest)(nil),      // 39: sluice.wire.ApprovalRequest
+	(*Claim)(nil),                // 40: sluice.wire.Claim
+	(*Wait)(nil),                 // 41: sluice.wire.Wait
+	(*ResourceRow)(nil),          // 42: sluice.wire.ResourceRow
+	(*ResourcesRow)(nil),         // 43: sluice.wire.ResourcesRow
+	(*NarrowedRow)(nil),          // 44: sluice.wire.NarrowedRow
+	(*IndexRow)(nil),             // 45: sluice.wire.IndexRow
+	(*OrderingKeyRow)(nil),       // 46: sluice.wire.OrderingKeyRow
+	(*BalanceTracker)(nil),       // 47: sluice.wire.BalanceTracker
+	(*Reconciliation)(nil),       // 48: sluice.wire.Reconciliation
+	(*Unchanged)(nil),            // 49: sluice.wire.Unchanged
+	(*Reading)(nil),              // 50: sluice.wire.Reading
+	(*OutcomeRow)(nil),           // 51: sluice.wire.OutcomeRow
+	(*Pointer)(nil),              // 52: sluice.wire.Pointer
+	(*ServiceRow)(nil),           // 53: sluice.wire.ServiceRow
+	(*JobRow)(nil),               // 54: sluice.wire.JobRow
+	(*PostponedRow)(nil),         // 55: sluice.wire.PostponedRow
+	(*LingeringRow)(nil),         // 56: sluice.wire.LingeringRow
+	(*SpanRow)(nil),              // 57: sluice.wire.SpanRow
+	(*RelayRow)(nil),             // 58: sluice.wire.RelayRow
+	(*Detour)(nil),               // 59: sluice.wire.Detour
+	(*GivenUpRow)(nil),           // 60: sluice.wire.GivenUpRow
+	(*RateRow)(nil),              // 61: sluice.wire.RateRow
+	(*ShelfRow)(nil),             // 62: sluice.wire.ShelfRow
+	(*ShelfPlaceRow)(nil),        // 63: sluice.wire.ShelfPlaceRow
+	(*Watermark)(nil),            // 64: sluice.wire.Watermark
+	(*PhaseRow_Use)(nil),         // 65: sluice.wire.PhaseRow.Use
+	(*Identity)(nil),             // 66: sluice.wire.Identity
+	(*Settings)(nil),             // 67: sluice.wire.Settings
+	(*Mark)(nil),                 // 68: sluice.wire.Mark
+	(*api.Resolution)(nil),       // 69: sluice.v1.Resolution
+	(*ErasingTools)(nil),         // 70: sluice.wire.ErasingTools
+	(*Digest)(nil),               // 71: sluice.wire.Digest
+	(*Attempt)(nil),              // 72: sluice.wire.Attempt
+	(*Standing)(nil),             // 73: sluice.wire.Standing
+	(api.Priority)(0),            // 74: sluice.v1.Priority
+	(api.Submission_State)(0),    // 75: sluice.v1.Submission.State
+	(*api.Question)(nil),         // 76: sluice.v1.Question
+	(api.After)(0),               // 77: sluice.v1.After
+	(*Signal)(nil),               // 78: sluice.wire.Signal
+	(*api.Offer)(nil),            // 79: sluice.v1.Offer
+	(*Told)(nil),                 // 80: sluice.wire.Told
+	(*BuriedRead)(nil),           // 81: sluice.wire.BuriedRead
+	(*api.Ending)(nil),           // 82: sluice.v1.Ending
+	(*api.ApprovalDecision)(nil), // 83: sluice.v1.ApprovalDecision
+	(*Payload)(nil),              // 84: sluice.wire.Payload
+	(*Base)(nil),                 // 85: sluice.wire.Base
+	(*Watched)(nil),              // 86: sluice.wire.Watched
+	(*api.Error)(nil),            // 87: sluice.v1.Error
+	(*Verdict)(nil),              // 88: sluice.wire.Verdict
+	(*Ask)(nil),                  // 89: sluice.wire.Ask
+	(*Op)(nil),                   // 90: sluice.wire.Op
+	(*Command)(nil),              // 91: sluice.wire.Command
+	(*api.Outcome)(nil),          // 92: sluice.v1.Outcome
+	(*Effect)(nil),               // 93: sluice.wire.Effect
+	(Result_Kind)(0),             // 94: sluice.wire.Result.Kind
+	(*Offers)(nil),               // 95: sluice.wire.Offers
 }
 var file_internal_transport_wire_state_proto_depIdxs = []int32{
-	62, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
-	60, // 1: sluice.wire.ClusterRow.restored:type_name -> sluice.wire.Watermark
-	63, // 2: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
-	64, // 3: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
-	65, // 4: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
-	66, // 5: sluice.wire.ClusterRow.erasing_tools:type_name -> sluice.wire.ErasingTools
-	67, // 6: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
-	4,  // 7: sluice.wire.WaitingListsRow.lists:type_name -> sluice.wire.WaitingList
-	5,  // 8: sluice.wire.WaitingList.places:type_name -> sluice.wire.Place
-	68, // 9: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
-	37, // 10: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
-	69, // 11: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
-	70, // 12: sluice.wire.SubmissionRow.priority:type_name -> sluice.v1.Priority
-	71, // 13: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
-	24, // 14: sluice.wire.SubmissionRow.obstacle:type_name -> sluice.wire.Obstacle
-	72, // 15: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
-	11, // 16: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
-	11, // 17: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
-	73, // 18: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
-	74, // 19: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
-	75, // 20: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
-	36, // 21: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
-	36, // 22: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
-	45, // 23: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
-	35, // 24: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
-	76, // 25: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
-	45, // 26: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
-	20, // 27: sluice.wire.ApprovalRow.turn:type_name -> sluice.wire.Turn
-	0,  // 28: sluice.wire.Turn.phase:type_name -> sluice.wire.Turn.Phase
-	23, // 29: sluice.wire.ExpiredRow.requests:type_name -> sluice.wire.ExpiredRequest
-	76, // 30: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
-	77, // 31: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
-	76, // 32: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
-	46, // 33: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
-	78, // 34: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
-	79, // 35: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
-	80, // 36: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
-	37, // 37: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
-	81, // 38: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
-	29, // 39: sluice.wire.PendingIntent.promise:type_name -> sluice.wire.Promise
-	1,  // 40: sluice.wire.Promise.stage:type_name -> sluice.wire.Promise.Stage
-	81, // 41: sluice.wire.Promise.verdict:type_name -> sluice.wire.Verdict
-	61, // 42: sluice.wire.PhaseRow.uses:type_name -> sluice.wire.PhaseRow.Use
-	33, // 43: sluice.wire.LaneRow.awaited:type_name -> sluice.wire.AwaitedParticipant
-	82, // 44: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
-	83, // 45: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	84, // 46: sluice.wire.Wait.command:type_name -> sluice.wire.Command
-	44, // 47: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
-	85, // 48: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
-	34, // 49: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
-	14, // 50: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
-	86, // 51: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
-	87, // 52: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
-	88, // 53: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
-	55, // 54: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	66, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
+	64, // 1: sluice.wire.ClusterRow.restored:type_name -> sluice.wire.Watermark
+	67, // 2: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
+	68, // 3: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
+	69, // 4: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
+	70, // 5: sluice.wire.ClusterRow.erasing_tools:type_name -> sluice.wire.ErasingTools
+	71, // 6: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
+	13, // 7: sluice.wire.ClusterRow.unclaimed:type_name -> sluice.wire.Unclaimed
+	4,  // 8: sluice.wire.WaitingListsRow.lists:type_name -> sluice.wire.WaitingList
+	5,  // 9: sluice.wire.WaitingList.places:type_name -> sluice.wire.Place
+	72, // 10: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
+	41, // 11: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
+	73, // 12: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
+	74, // 13: sluice.wire.SubmissionRow.priority:type_name -> sluice.v1.Priority
+	75, // 14: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
+	28, // 15: sluice.wire.SubmissionRow.obstacle:type_name -> sluice.wire.Obstacle
+	76, // 16: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
+	15, // 17: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
+	11, // 18: sluice.wire.SubmissionRow.stage:type_name -> sluice.wire.Stage
+	14, // 19: sluice.wire.SubmissionRow.joins:type_name -> sluice.wire.Listener
+	77, // 20: sluice.wire.Stage.after:type_name -> sluice.v1.After
+	78, // 21: sluice.wire.UnclaimedRow.signal:type_name -> sluice.wire.Signal
+	15, // 22: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
+	79, // 23: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
+	80, // 24: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
+	81, // 25: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
+	82, // 26: sluice.wire.BlobRow.ending:type_name -> sluice.v1.Ending
+	14, // 27: sluice.wire.BlobRow.listener:type_name -> sluice.wire.Listener
+	40, // 28: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
+	40, // 29: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
+	49, // 30: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
+	39, // 31: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
+	83, // 32: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
+	49, // 33: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
+	24, // 34: sluice.wire.ApprovalRow.turn:type_name -> sluice.wire.Turn
+	0,  // 35: sluice.wire.Turn.phase:type_name -> sluice.wire.Turn.Phase
+	27, // 36: sluice.wire.ExpiredRow.requests:type_name -> sluice.wire.ExpiredRequest
+	83, // 37: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
+	84, // 38: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
+	83, // 39: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
+	50, // 40: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
+	85, // 41: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
+	86, // 42: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
+	87, // 43: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
+	41, // 44: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
+	88, // 45: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
+	33, // 46: sluice.wire.PendingIntent.promise:type_name -> sluice.wire.Promise
+	1,  // 47: sluice.wire.Promise.stage:type_name -> sluice.wire.Promise.Stage
+	88, // 48: sluice.wire.Promise.verdict:type_name -> sluice.wire.Verdict
+	65, // 49: sluice.wire.PhaseRow.uses:type_name -> sluice.wire.PhaseRow.Use
+	37, // 50: sluice.wire.LaneRow.awaited:type_name -> sluice.wire.AwaitedParticipant
+	89, // 51: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
+	90, // 52: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	91, // 53: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	48, // 54: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
+	92, // 55: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	38, // 56: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
+	18, // 57: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
+	93, // 58: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
+	94, // 59: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
+	95, // 60: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	59, // 61: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_state_proto_init() }
@@ -6433,15 +6787,15 @@ func file_internal_transport_wire_state_proto_init() {
 		return
 	}
 	file_internal_transport_wire_log_proto_init()
-	file_internal_transport_wire_state_proto_msgTypes[35].OneofWrappers = []any{}
-	file_internal_transport_wire_state_proto_msgTypes[41].OneofWrappers = []any{}
+	file_internal_transport_wire_state_proto_msgTypes[39].OneofWrappers = []any{}
+	file_internal_transport_wire_state_proto_msgTypes[45].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_state_proto_rawDesc), len(file_internal_transport_wire_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   60,
+			NumMessages:   64,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

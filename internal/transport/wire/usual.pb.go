@@ -1184,6 +1184,7 @@ func _(m *Links) {
 		m.Intent,
 		m.Refusable,
 		m.Irreversible,
+		m.Heard,
 		m.Orphaned,
 		m.BalanceWhenSent,
 		m.VersionWhenSent,
@@ -1249,6 +1250,7 @@ func (m *Links) Append(b []byte) []byte {
 		m.Reissued ||
 		m.Intent != 0 ||
 		m.Refusable ||
+		m.Heard ||
 		m.Orphaned ||
 		m.BalanceWhenSent != 0 ||
 		m.VersionWhenSent != 0 ||
@@ -1472,6 +1474,7 @@ func _(m *Reply) {
 		m.DueSchedules,
 		m.Skip,
 		m.Assignments,
+		m.SignalDigest,
 		m.Resolutions,
 		m.JobsLeft,
 		m.Queued,
@@ -1534,6 +1537,7 @@ func (m *Reply) Append(b []byte) []byte {
 		m.DueSchedules != nil ||
 		m.Skip != nil ||
 		len(m.Assignments) > 0 ||
+		m.SignalDigest != 0 ||
 		m.Resolutions != nil ||
 		m.JobsLeft != 0 ||
 		m.Queued != 0 ||

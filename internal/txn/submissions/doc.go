@@ -7,8 +7,9 @@
 //   - A grant ends with its lease, with a release, or when its attempt starts to wait for a person. Its number is never
 //     used again, so Holds fences a worker that has not noticed.
 //   - A worker hears of each of its grants however many replies are lost, because a Take says what it has heard.
-//   - Whatever the cluster gives up on is parked, and so stays listed. Only somebody's no fails a submission.
 //   - A submission that is asleep or parked lies on disk, on the shelf. A *Row is good only until the end of its entry (rows.go).
+//   - Whatever the cluster gives up on is parked, and so stays listed, unless code listens for its failure (told.go).
+//   - Every run of a stage sees the same (stages.go), and that includes the one signal that was accepted (signals.go).
 //   - Steps are a cache. Any may be missing, and none is needed for a right answer.
 //
 // transitions.go has a submission's states, and the table of the ways between them.

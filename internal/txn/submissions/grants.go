@@ -391,6 +391,7 @@ func (s *Table) grant(r *batch, row *Row, taker *wire.TakerRow) {
 	s.transition(row, granted, func() {
 		row.Grant, row.Lease, row.LastUndo = s.log.Next(), taker.Lease, 0
 		row.Starts++
+		row.OnFailure = offerOf(taker, row.Name).GetOnFailure()
 		row.Schema = offerOf(taker, row.Name).GetSchema()
 		if row.Attempt == 0 && winnerOf(row) == nil { // an attempt that is adopted runs alone too
 			row.Branches = offerOf(taker, row.Name).GetBranches()

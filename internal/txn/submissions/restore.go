@@ -54,7 +54,7 @@ func (s *Table) parkRestored(row *Row) {
 
 // reason warns whoever would retry a submission that was parked before a restore.
 func (s *Table) reason(row *Row) string {
-	if mayHaveRun(s.log.Restored, row) {
+	if mayHaveRun(s.log.Restored, row) || outlivedRestore(s.log.Restored, row) {
 		return restoredReason
 	}
 	return row.Reason

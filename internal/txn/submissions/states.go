@@ -46,7 +46,7 @@ var pausesBetweenTriesMs = [...]int64{1000, 10_000, 100_000}
 func (s *Table) Raise(row *Row, reason string) {
 	s.rows.Edit(row.Workflow).Raised++
 	if tries := cmp.Or(offerOf(s.takers.Get(row.Lease), row.Name).GetTries(), defaultTries); row.Raised >= tries {
-		s.Park(row, fmt.Sprintf("it raised in try %d of %d: %s", row.Raised, tries, reason))
+		s.GiveUp(row, fmt.Sprintf("it raised in try %d of %d: %s", row.Raised, tries, reason))
 		return
 	}
 	pauseMs := pausesBetweenTriesMs[min(int(row.Raised), len(pausesBetweenTriesMs))-1]
@@ -125,7 +125,7 @@ func (s *Table) lose(row *Row, reason, suspicion string) {
 	switch {
 	case lost >= parkAfter:
 		reason = fmt.Sprintf("it has lost %d attempts, and %s. The last: %s", lost, suspicion, reason)
-		s.transition(row, gaveUp, change)
+		s.giveUp(row, change)
 	case lost >= suspectAfter:
 		s.requeue(row, interrupted, max(firstLossMs<<(lost-suspectAfter), slowPauseMs(row)), change)
 	default:
@@ -138,7 +138,7 @@ func (s *Table) lose(row *Row, reason, suspicion string) {
 func (s *Table) Outrun(row *Row, reason string) {
 	s.rows.Edit(row.Workflow).Outrun++
 	if row.Outrun >= parkAfter {
-		s.Park(row, fmt.Sprintf("it has lost %d attempts. The last: %s", row.Outrun, reason))
+		s.GiveUp(row, fmt.Sprintf("it has lost %d attempts. The last: %s", row.Outrun, reason))
 	}
 }
 

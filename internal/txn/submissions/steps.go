@@ -167,7 +167,7 @@ func (s *Table) BuriedReads(row *Row) []*wire.BuriedRead {
 func (s *Table) assignment(row *Row) *api.Assignment {
 	a := &api.Assignment{
 		Workflow: row.Workflow, Name: row.Name, InputJson: s.Input(row), Grant: row.Grant, Attempt: row.Attempt,
-		Start: row.Starts, InputDigest: row.Digest, Winner: winnerOf(row),
+		Start: row.Starts, InputDigest: row.Digest, Winner: winnerOf(row), Woke: s.woke(row),
 	}
 	for key := range slices.Chunk(row.StepKeys, KeyBytes) {
 		a.Steps = append(a.Steps, &api.RecordedStep{Key: key, ResultJson: s.blobs.Get(blobKey(row, key)).Text})

@@ -61,6 +61,9 @@ type Table struct {
 	names  *table.Table[string, wire.WorkflowNameRow, *wire.WorkflowNameRow]
 	blobs  *table.Table[string, wire.BlobRow, *wire.BlobRow]
 
+	unclaimed      *table.Sorted // see signals.go
+	unclaimedLimit int           // maxUnclaimedBytes, but for tests
+
 	shelf shelf
 	waker waker
 
@@ -69,6 +72,7 @@ type Table struct {
 	retold     map[string]int // by owner, in the present entry: see maxRetold
 	endedRaces []Race         // likewise
 	contenders contenders     // likewise
+	failing    []string       // in the present command: see NextFailing
 
 	// The rest are indexes, of the rows in memory.
 	queues   []*queue // by name
@@ -84,7 +88,7 @@ type Table struct {
 	nonePutBack bool // it is known that no row has a DueBeforeMs
 }
 
-// Load opens the tables, whose prefixes are 'B', 'D', 'F' and 'G', and those of the shelf.
+// Load opens the tables, whose prefixes are 'B', 'D', 'F', 'G' and '^', and those of the shelf.
 func Load(set *table.Set, log *cluster.State, owner Owner) *Table {
 	s := &Table{
 		log: log, owner: owner, limit: maxSubmissions, shares: wire.Shares{},
@@ -92,6 +96,7 @@ func Load(set *table.Set, log *cluster.State, owner Owner) *Table {
 		listed: newListing(), takers: table.Resident[uint64, wire.TakerRow](set, 'D'),
 		names: table.Resident[string, wire.WorkflowNameRow](set, 'F'), blobs: table.Spilling[string, wire.BlobRow](set, 'G', blobsInMemory),
 	}
+	s.unclaimed, s.unclaimedLimit = table.LoadSorted(set, '^'), maxUnclaimedBytes
 	s.blobs.SpillAbove(largeBlobBytes)
 	for row := range s.names.All() {
 		s.addQueue(row.Name)
@@ -165,6 +170,8 @@ func (s *Table) CheckChild(submit *wire.Submit) *api.Error {
 	switch old := s.Get(r.Workflow); {
 	case old != nil && (old.Digest != submit.Digest || old.Name != r.Name):
 		return api.Errorf(api.Error_ID_REUSED, "workflow id %q has been submitted with another name or other input", r.Workflow)
+	case old != nil && old.Stage.GetAfter() != r.After:
+		return api.Errorf(api.Error_ID_REUSED, "workflow id %q has been submitted to wait for %v", r.Workflow, old.Stage.GetAfter())
 	case old != nil:
 		return nil
 	case s.queue(r.Name) == nil:
@@ -182,7 +189,8 @@ func (s *Table) hasMemoryFor(name string) bool {
 }
 
 // Add takes a submission that has passed Check, unless its id is there already. It returns the id's row.
-func (s *Table) Add(submit *wire.Submit) *Row {
+// calls are for a stage after its parent's effects.
+func (s *Table) Add(submit *wire.Submit, calls ...Call) *Row {
 	r := submit.Request
 	if old := s.Get(r.Workflow); old != nil {
 		return old
@@ -202,7 +210,9 @@ func (s *Table) Add(submit *wire.Submit) *Row {
 		row.State = asleep
 	}
 	s.blobs.Insert(blobKey(row, nil)).Text = strings.Clone(r.InputJson)
+	s.makeStage(row, r)
 	s.index(row)
+	s.connect(row, r, calls)
 	return row
 }
 
@@ -214,6 +224,8 @@ func (s *Table) End(workflow string, outcome *api.Outcome) {
 		return
 	}
 	s.rows.Edit(workflow)
+	s.tellEnd(row, outcome)
+	s.endStage(row)
 	s.unindex(row)
 	s.deleteBlobs(row)
 	for _, w := range row.Watchers {
@@ -295,11 +307,11 @@ func same(a, b *wire.Waiter) bool { return a.Gateway == b.Gateway && a.Command =
 
 // Describe returns a submission as a caller sees it.
 func (s *Table) Describe(row *Row) *api.Submission {
-	return &api.Submission{
+	return describeStage(row, &api.Submission{
 		Workflow: row.Workflow, State: shown(row.State), Name: row.Name, Position: row.Born, DueMs: s.dueWallMs(row, s.log.LastTimeOfDayMs()), Worker: s.owner.Worker(row.Lease),
 		Starts: row.Starts, Lost: row.Lost, Steps: uint32(len(row.StepKeys) / KeyBytes), Reason: s.reason(row), Question: s.question(row),
 		Key: row.Key, Priority: row.Priority, Raised: row.Raised, Unfit: stateOf(row) == unfit, Asleep: row.State == asleep,
-	}
+	})
 }
 
 func bySince(a, b *wire.TakerRow) int { return cmp.Compare(a.Since, b.Since) }

@@ -11,6 +11,7 @@ import (
 type state = api.Submission_State
 
 // A submission is in one of these states from Add, which makes it asleep or waiting, until End, which may come in any.
+// Before Add its id may have an unclaimed signal. Until its first grant, a stage hears in whichever state it is.
 const (
 	asleep           = -waiting                         // on the shelf, until it is woken. It is shown as waiting
 	waiting          = api.Submission_WAITING           // for its due time and a worker
@@ -32,11 +33,12 @@ func stateOf(row *Row) state {
 type event int
 
 const (
-	granted event = iota
-	woke
-	rescheduled // its due time moves
-	interrupted // by an outage, an exception with a try to spare, a lost attempt, or an input that is handed back
-	asked       // a question
+	granted     event = iota
+	woke              // its delay or its timeout is over
+	completed         // a stage has heard from all that it waits for
+	rescheduled       // its due time moves
+	interrupted       // by an outage, an exception with a try to spare, a lost attempt, or an input that is handed back
+	asked             // a question
 	answered
 	askedForYes
 	gotYes        // or its turn to ask for one
@@ -44,6 +46,7 @@ const (
 	fitsNobody    // every live schema has handed it back
 	schemaOffered // one that has not
 	gaveUp        // it is out of tries, attempts or answers, its request has expired, or another attempt is unsafe
+	gaveUpAloud   // the same, with a listener. It fails before the next command, unless it has an intent
 	unparked      // by an operator, or because its last loss is excused
 )
 
@@ -53,6 +56,7 @@ var transitions = [...]struct {
 }{
 	granted:       {[]state{waiting}, running},
 	woke:          {[]state{asleep}, waiting},
+	completed:     {[]state{asleep}, waiting},
 	rescheduled:   {[]state{waiting}, waiting},
 	interrupted:   {[]state{running, awaitingApproval, approved}, waiting},
 	asked:         {[]state{running}, paused},
@@ -63,6 +67,7 @@ var transitions = [...]struct {
 	fitsNobody:    {[]state{waiting}, unfit},
 	schemaOffered: {[]state{unfit}, waiting},
 	gaveUp:        {[]state{asleep, waiting, running, awaitingApproval, approved, paused, parked, unfit}, parked},
+	gaveUpAloud:   {[]state{waiting, running, awaitingApproval, approved, paused, parked}, parked},
 	unparked:      {[]state{parked, unfit}, waiting},
 }
 
@@ -83,13 +88,13 @@ func (s *Table) transition(row *Row, e event, change func()) {
 	switch e {
 	case fitsNobody:
 		row.State = parked
-	case gaveUp, unparked:
+	case gaveUp, gaveUpAloud, unparked:
 		row.HandedBackBy = nil
 	}
 	row.Stalled, row.Excused, row.Branches, row.LostBranch = false, false, 0, ""
 	change()
 	s.index(row)
-	if needsPerson(row) {
+	if needsPerson(row) && e != gaveUpAloud {
 		for _, w := range row.Watchers {
 			s.owner.Tell(w, &wire.Reply{Submission: s.Describe(row)})
 		}

@@ -10,7 +10,7 @@ import (
 
 // sleeps reports whether a new submission starts asleep.
 func (s *Table) sleeps(r *api.SubmitRequest) bool {
-	return (r.DelayMs > 0 || r.AtMs > s.log.TimeOfDayMs()) && s.shelves()
+	return (r.DelayMs > 0 || r.AtMs > s.log.TimeOfDayMs() || r.After != api.After_NOTHING) && s.shelves()
 }
 
 // Wake ends the waits that a waker has found to be over. It may have read them long ago, so each is checked again (W16). Otherwise:
@@ -37,6 +37,8 @@ func (s *Table) comeDue(row *Row) {
 	case mayHaveRun(s.log.Restored, row):
 		s.parkRestored(row)
 	case row.DueMs > s.nowMs():
+	case outlivedRestore(s.log.Restored, row):
+		s.parkRestored(row)
 	case s.earlyByMs(row) > 0:
 		s.rows.Edit(row.Workflow).DueMs = s.nowMs() + s.earlyByMs(row)
 	default:

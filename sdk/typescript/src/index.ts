@@ -21,7 +21,8 @@ export { ParkedError, Refused, RefusedError, Retry, SluiceError, UnknownOutcomeE
 export type { StepContext } from "./handle/steps.js";
 export type { Config } from "./link/link.js";
 export type { TlsOptions } from "./link/stream.js";
-export type { Schedule, Status, SubmitOptions } from "./link/submissions.js";
+export { EFFECTS, type Schedule, SIGNAL, type Signalled, type Status, type SubmitOptions } from "./link/submissions.js";
+export type { Ending, Woke } from "./link/woke.js";
 export { afterCommit, bind, pause, provisional, step } from "./removed.js";
 export type { Result } from "./result.js";
 export { type Answer, Placeholder } from "./run/answer.js";

@@ -32,7 +32,8 @@ from ._errors import (
     SluiceError,
     UnknownOutcomeError,
 )
-from ._runs.submissions import Status
+from ._runs.submissions import EFFECTS, SIGNAL, Status, SubmitOptions
+from ._runs.woke import Ending, Woke
 from ._tx.handle import AsyncTx, Tx
 from ._tx.provisional import Retraction
 from ._tx.started import AsyncCall, Call
@@ -41,6 +42,8 @@ from ._worker.client import AsyncClient, Client
 from ._worker.server import Server
 
 __all__ = [
+    "EFFECTS",
+    "SIGNAL",
     "TLS",
     "AbortedError",
     "App",
@@ -55,6 +58,7 @@ __all__ = [
     "Code",
     "CommitRefusedError",
     "CommittedError",
+    "Ending",
     "Fail",
     "FailedError",
     "Function",
@@ -74,10 +78,12 @@ __all__ = [
     "ServiceWait",
     "SluiceError",
     "Status",
+    "SubmitOptions",
     "Tool",
     "Attempt",
     "Tx",
     "UnknownOutcomeError",
+    "Woke",
     "Workflow",
     "idempotency_key",
     "separate_tasks",

@@ -6,12 +6,23 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 
 DESCRIPTOR: _descriptor.FileDescriptor
 
+class After(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    NOTHING: _ClassVar[After]
+    SIGNAL: _ClassVar[After]
+    EFFECTS: _ClassVar[After]
+    CHILDREN: _ClassVar[After]
+
 class Priority(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
     PRIORITY_UNSPECIFIED: _ClassVar[Priority]
     HIGH: _ClassVar[Priority]
     NORMAL: _ClassVar[Priority]
     LOW: _ClassVar[Priority]
+NOTHING: After
+SIGNAL: After
+EFFECTS: After
+CHILDREN: After
 PRIORITY_UNSPECIFIED: Priority
 HIGH: Priority
 NORMAL: Priority
@@ -91,7 +102,7 @@ class WorkResponse(_message.Message):
     def __init__(self, responses: _Optional[_Iterable[_Union[Response, _Mapping]]] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ("id", "heartbeat", "begin", "call", "commit", "abort", "submit", "submission", "steer", "take", "record_steps", "release", "outcome", "note", "register")
+    __slots__ = ("id", "heartbeat", "begin", "call", "commit", "abort", "submit", "submission", "steer", "take", "record_steps", "release", "signal", "outcome", "note", "register")
     ID_FIELD_NUMBER: _ClassVar[int]
     HEARTBEAT_FIELD_NUMBER: _ClassVar[int]
     BEGIN_FIELD_NUMBER: _ClassVar[int]
@@ -104,6 +115,7 @@ class Request(_message.Message):
     TAKE_FIELD_NUMBER: _ClassVar[int]
     RECORD_STEPS_FIELD_NUMBER: _ClassVar[int]
     RELEASE_FIELD_NUMBER: _ClassVar[int]
+    SIGNAL_FIELD_NUMBER: _ClassVar[int]
     OUTCOME_FIELD_NUMBER: _ClassVar[int]
     NOTE_FIELD_NUMBER: _ClassVar[int]
     REGISTER_FIELD_NUMBER: _ClassVar[int]
@@ -120,13 +132,14 @@ class Request(_message.Message):
     take: Take
     record_steps: RecordSteps
     release: Release
+    signal: SignalRequest
     outcome: GetOutcomeRequest
     note: Note
     register: Register
-    def __init__(self, id: _Optional[int] = ..., heartbeat: _Optional[_Union[Heartbeat, _Mapping]] = ..., begin: _Optional[_Union[BeginRequest, _Mapping]] = ..., call: _Optional[_Union[CallRequest, _Mapping]] = ..., commit: _Optional[_Union[CommitRequest, _Mapping]] = ..., abort: _Optional[_Union[AbortRequest, _Mapping]] = ..., submit: _Optional[_Union[SubmitRequest, _Mapping]] = ..., submission: _Optional[_Union[GetSubmissionRequest, _Mapping]] = ..., steer: _Optional[_Union[SteerRequest, _Mapping]] = ..., take: _Optional[_Union[Take, _Mapping]] = ..., record_steps: _Optional[_Union[RecordSteps, _Mapping]] = ..., release: _Optional[_Union[Release, _Mapping]] = ..., outcome: _Optional[_Union[GetOutcomeRequest, _Mapping]] = ..., note: _Optional[_Union[Note, _Mapping]] = ..., register: _Optional[_Union[Register, _Mapping]] = ..., **kwargs) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., heartbeat: _Optional[_Union[Heartbeat, _Mapping]] = ..., begin: _Optional[_Union[BeginRequest, _Mapping]] = ..., call: _Optional[_Union[CallRequest, _Mapping]] = ..., commit: _Optional[_Union[CommitRequest, _Mapping]] = ..., abort: _Optional[_Union[AbortRequest, _Mapping]] = ..., submit: _Optional[_Union[SubmitRequest, _Mapping]] = ..., submission: _Optional[_Union[GetSubmissionRequest, _Mapping]] = ..., steer: _Optional[_Union[SteerRequest, _Mapping]] = ..., take: _Optional[_Union[Take, _Mapping]] = ..., record_steps: _Optional[_Union[RecordSteps, _Mapping]] = ..., release: _Optional[_Union[Release, _Mapping]] = ..., signal: _Optional[_Union[SignalRequest, _Mapping]] = ..., outcome: _Optional[_Union[GetOutcomeRequest, _Mapping]] = ..., note: _Optional[_Union[Note, _Mapping]] = ..., register: _Optional[_Union[Register, _Mapping]] = ..., **kwargs) -> None: ...
 
 class Response(_message.Message):
-    __slots__ = ("id", "lease", "begin", "call", "commit", "abort", "submission", "assignments", "acknowledgement", "error", "outcome", "registered", "returned", "invoke")
+    __slots__ = ("id", "lease", "begin", "call", "commit", "abort", "submission", "assignments", "acknowledgement", "signal", "error", "outcome", "registered", "returned", "invoke")
     ID_FIELD_NUMBER: _ClassVar[int]
     LEASE_FIELD_NUMBER: _ClassVar[int]
     BEGIN_FIELD_NUMBER: _ClassVar[int]
@@ -136,6 +149,7 @@ class Response(_message.Message):
     SUBMISSION_FIELD_NUMBER: _ClassVar[int]
     ASSIGNMENTS_FIELD_NUMBER: _ClassVar[int]
     ACKNOWLEDGEMENT_FIELD_NUMBER: _ClassVar[int]
+    SIGNAL_FIELD_NUMBER: _ClassVar[int]
     ERROR_FIELD_NUMBER: _ClassVar[int]
     OUTCOME_FIELD_NUMBER: _ClassVar[int]
     REGISTERED_FIELD_NUMBER: _ClassVar[int]
@@ -150,12 +164,13 @@ class Response(_message.Message):
     submission: Submission
     assignments: Assignments
     acknowledgement: Acknowledgement
+    signal: SignalResponse
     error: Error
     outcome: Outcome
     registered: Welcome
     returned: Returned
     invoke: Invocation
-    def __init__(self, id: _Optional[int] = ..., lease: _Optional[_Union[Lease, _Mapping]] = ..., begin: _Optional[_Union[BeginResponse, _Mapping]] = ..., call: _Optional[_Union[CallResponse, _Mapping]] = ..., commit: _Optional[_Union[CommitResponse, _Mapping]] = ..., abort: _Optional[_Union[Outcome, _Mapping]] = ..., submission: _Optional[_Union[Submission, _Mapping]] = ..., assignments: _Optional[_Union[Assignments, _Mapping]] = ..., acknowledgement: _Optional[_Union[Acknowledgement, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., outcome: _Optional[_Union[Outcome, _Mapping]] = ..., registered: _Optional[_Union[Welcome, _Mapping]] = ..., returned: _Optional[_Union[Returned, _Mapping]] = ..., invoke: _Optional[_Union[Invocation, _Mapping]] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., lease: _Optional[_Union[Lease, _Mapping]] = ..., begin: _Optional[_Union[BeginResponse, _Mapping]] = ..., call: _Optional[_Union[CallResponse, _Mapping]] = ..., commit: _Optional[_Union[CommitResponse, _Mapping]] = ..., abort: _Optional[_Union[Outcome, _Mapping]] = ..., submission: _Optional[_Union[Submission, _Mapping]] = ..., assignments: _Optional[_Union[Assignments, _Mapping]] = ..., acknowledgement: _Optional[_Union[Acknowledgement, _Mapping]] = ..., signal: _Optional[_Union[SignalResponse, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., outcome: _Optional[_Union[Outcome, _Mapping]] = ..., registered: _Optional[_Union[Welcome, _Mapping]] = ..., returned: _Optional[_Union[Returned, _Mapping]] = ..., invoke: _Optional[_Union[Invocation, _Mapping]] = ...) -> None: ...
 
 class Heartbeat(_message.Message):
     __slots__ = ("lease", "worker", "clock_us", "cluster", "level", "moved")
@@ -572,7 +587,7 @@ class GetOutcomeRequest(_message.Message):
     def __init__(self, workflow: _Optional[str] = ...) -> None: ...
 
 class Outcome(_message.Message):
-    __slots__ = ("state", "attempt", "epoch", "result_json", "error", "declined", "unchecked", "approved_by", "input_digest", "answer_digests")
+    __slots__ = ("state", "attempt", "epoch", "result_json", "error", "declined", "unchecked", "approved_by", "input_digest", "answer_digests", "signal_digest")
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         UNKNOWN: _ClassVar[Outcome.State]
@@ -593,6 +608,7 @@ class Outcome(_message.Message):
     APPROVED_BY_FIELD_NUMBER: _ClassVar[int]
     INPUT_DIGEST_FIELD_NUMBER: _ClassVar[int]
     ANSWER_DIGESTS_FIELD_NUMBER: _ClassVar[int]
+    SIGNAL_DIGEST_FIELD_NUMBER: _ClassVar[int]
     state: Outcome.State
     attempt: int
     epoch: int
@@ -603,10 +619,11 @@ class Outcome(_message.Message):
     approved_by: str
     input_digest: int
     answer_digests: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, state: _Optional[_Union[Outcome.State, str]] = ..., attempt: _Optional[int] = ..., epoch: _Optional[int] = ..., result_json: _Optional[str] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., declined: bool = ..., unchecked: _Optional[_Iterable[str]] = ..., approved_by: _Optional[str] = ..., input_digest: _Optional[int] = ..., answer_digests: _Optional[_Iterable[int]] = ...) -> None: ...
+    signal_digest: int
+    def __init__(self, state: _Optional[_Union[Outcome.State, str]] = ..., attempt: _Optional[int] = ..., epoch: _Optional[int] = ..., result_json: _Optional[str] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., declined: bool = ..., unchecked: _Optional[_Iterable[str]] = ..., approved_by: _Optional[str] = ..., input_digest: _Optional[int] = ..., answer_digests: _Optional[_Iterable[int]] = ..., signal_digest: _Optional[int] = ...) -> None: ...
 
 class SubmitRequest(_message.Message):
-    __slots__ = ("workflow", "name", "input_json", "at_ms", "delay_ms", "first_tried_ms", "key", "priority", "unset_json")
+    __slots__ = ("workflow", "name", "input_json", "at_ms", "delay_ms", "first_tried_ms", "key", "priority", "unset_json", "after", "children", "timeout_ms")
     WORKFLOW_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     INPUT_JSON_FIELD_NUMBER: _ClassVar[int]
@@ -616,6 +633,9 @@ class SubmitRequest(_message.Message):
     KEY_FIELD_NUMBER: _ClassVar[int]
     PRIORITY_FIELD_NUMBER: _ClassVar[int]
     UNSET_JSON_FIELD_NUMBER: _ClassVar[int]
+    AFTER_FIELD_NUMBER: _ClassVar[int]
+    CHILDREN_FIELD_NUMBER: _ClassVar[int]
+    TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
     workflow: str
     name: str
     input_json: str
@@ -625,7 +645,72 @@ class SubmitRequest(_message.Message):
     key: str
     priority: Priority
     unset_json: str
-    def __init__(self, workflow: _Optional[str] = ..., name: _Optional[str] = ..., input_json: _Optional[str] = ..., at_ms: _Optional[int] = ..., delay_ms: _Optional[int] = ..., first_tried_ms: _Optional[int] = ..., key: _Optional[str] = ..., priority: _Optional[_Union[Priority, str]] = ..., unset_json: _Optional[str] = ...) -> None: ...
+    after: After
+    children: _containers.RepeatedScalarFieldContainer[str]
+    timeout_ms: int
+    def __init__(self, workflow: _Optional[str] = ..., name: _Optional[str] = ..., input_json: _Optional[str] = ..., at_ms: _Optional[int] = ..., delay_ms: _Optional[int] = ..., first_tried_ms: _Optional[int] = ..., key: _Optional[str] = ..., priority: _Optional[_Union[Priority, str]] = ..., unset_json: _Optional[str] = ..., after: _Optional[_Union[After, str]] = ..., children: _Optional[_Iterable[str]] = ..., timeout_ms: _Optional[int] = ...) -> None: ...
+
+class SignalRequest(_message.Message):
+    __slots__ = ("workflow", "value_json")
+    WORKFLOW_FIELD_NUMBER: _ClassVar[int]
+    VALUE_JSON_FIELD_NUMBER: _ClassVar[int]
+    workflow: str
+    value_json: str
+    def __init__(self, workflow: _Optional[str] = ..., value_json: _Optional[str] = ...) -> None: ...
+
+class SignalResponse(_message.Message):
+    __slots__ = ("result",)
+    class Result(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        RESULT_UNSPECIFIED: _ClassVar[SignalResponse.Result]
+        ACCEPTED: _ClassVar[SignalResponse.Result]
+        LATE: _ClassVar[SignalResponse.Result]
+    RESULT_UNSPECIFIED: SignalResponse.Result
+    ACCEPTED: SignalResponse.Result
+    LATE: SignalResponse.Result
+    RESULT_FIELD_NUMBER: _ClassVar[int]
+    result: SignalResponse.Result
+    def __init__(self, result: _Optional[_Union[SignalResponse.Result, str]] = ...) -> None: ...
+
+class Woke(_message.Message):
+    __slots__ = ("timed_out", "signal_json", "effects", "children", "failure")
+    TIMED_OUT_FIELD_NUMBER: _ClassVar[int]
+    SIGNAL_JSON_FIELD_NUMBER: _ClassVar[int]
+    EFFECTS_FIELD_NUMBER: _ClassVar[int]
+    CHILDREN_FIELD_NUMBER: _ClassVar[int]
+    FAILURE_FIELD_NUMBER: _ClassVar[int]
+    timed_out: bool
+    signal_json: str
+    effects: _containers.RepeatedCompositeFieldContainer[Ending]
+    children: _containers.RepeatedCompositeFieldContainer[Ending]
+    failure: Ending
+    def __init__(self, timed_out: bool = ..., signal_json: _Optional[str] = ..., effects: _Optional[_Iterable[_Union[Ending, _Mapping]]] = ..., children: _Optional[_Iterable[_Union[Ending, _Mapping]]] = ..., failure: _Optional[_Union[Ending, _Mapping]] = ...) -> None: ...
+
+class Ending(_message.Message):
+    __slots__ = ("state", "name", "workflow", "result_json", "too_large", "reason")
+    class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        PENDING: _ClassVar[Ending.State]
+        DONE: _ClassVar[Ending.State]
+        FAILED: _ClassVar[Ending.State]
+        DROPPED: _ClassVar[Ending.State]
+    PENDING: Ending.State
+    DONE: Ending.State
+    FAILED: Ending.State
+    DROPPED: Ending.State
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    WORKFLOW_FIELD_NUMBER: _ClassVar[int]
+    RESULT_JSON_FIELD_NUMBER: _ClassVar[int]
+    TOO_LARGE_FIELD_NUMBER: _ClassVar[int]
+    REASON_FIELD_NUMBER: _ClassVar[int]
+    state: Ending.State
+    name: str
+    workflow: str
+    result_json: str
+    too_large: bool
+    reason: str
+    def __init__(self, state: _Optional[_Union[Ending.State, str]] = ..., name: _Optional[str] = ..., workflow: _Optional[str] = ..., result_json: _Optional[str] = ..., too_large: bool = ..., reason: _Optional[str] = ...) -> None: ...
 
 class GetSubmissionRequest(_message.Message):
     __slots__ = ("workflow", "wait_ms")
@@ -636,7 +721,7 @@ class GetSubmissionRequest(_message.Message):
     def __init__(self, workflow: _Optional[str] = ..., wait_ms: _Optional[int] = ...) -> None: ...
 
 class Submission(_message.Message):
-    __slots__ = ("workflow", "state", "outcome", "name", "position", "due_ms", "worker", "starts", "lost", "steps", "reason", "question", "key", "priority", "raised", "unfit", "asleep")
+    __slots__ = ("workflow", "state", "outcome", "name", "position", "due_ms", "worker", "starts", "lost", "steps", "reason", "question", "key", "priority", "raised", "unfit", "asleep", "after", "awaited")
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         STATE_UNSPECIFIED: _ClassVar[Submission.State]
@@ -674,6 +759,8 @@ class Submission(_message.Message):
     RAISED_FIELD_NUMBER: _ClassVar[int]
     UNFIT_FIELD_NUMBER: _ClassVar[int]
     ASLEEP_FIELD_NUMBER: _ClassVar[int]
+    AFTER_FIELD_NUMBER: _ClassVar[int]
+    AWAITED_FIELD_NUMBER: _ClassVar[int]
     workflow: str
     state: Submission.State
     outcome: Outcome
@@ -691,7 +778,9 @@ class Submission(_message.Message):
     raised: int
     unfit: bool
     asleep: bool
-    def __init__(self, workflow: _Optional[str] = ..., state: _Optional[_Union[Submission.State, str]] = ..., outcome: _Optional[_Union[Outcome, _Mapping]] = ..., name: _Optional[str] = ..., position: _Optional[int] = ..., due_ms: _Optional[int] = ..., worker: _Optional[str] = ..., starts: _Optional[int] = ..., lost: _Optional[int] = ..., steps: _Optional[int] = ..., reason: _Optional[str] = ..., question: _Optional[_Union[Question, _Mapping]] = ..., key: _Optional[str] = ..., priority: _Optional[_Union[Priority, str]] = ..., raised: _Optional[int] = ..., unfit: bool = ..., asleep: bool = ...) -> None: ...
+    after: After
+    awaited: int
+    def __init__(self, workflow: _Optional[str] = ..., state: _Optional[_Union[Submission.State, str]] = ..., outcome: _Optional[_Union[Outcome, _Mapping]] = ..., name: _Optional[str] = ..., position: _Optional[int] = ..., due_ms: _Optional[int] = ..., worker: _Optional[str] = ..., starts: _Optional[int] = ..., lost: _Optional[int] = ..., steps: _Optional[int] = ..., reason: _Optional[str] = ..., question: _Optional[_Union[Question, _Mapping]] = ..., key: _Optional[str] = ..., priority: _Optional[_Union[Priority, str]] = ..., raised: _Optional[int] = ..., unfit: bool = ..., asleep: bool = ..., after: _Optional[_Union[After, str]] = ..., awaited: _Optional[int] = ...) -> None: ...
 
 class Question(_message.Message):
     __slots__ = ("key", "value_json")
@@ -742,14 +831,16 @@ class Take(_message.Message):
     def __init__(self, lease: _Optional[int] = ..., names: _Optional[_Iterable[str]] = ..., slots: _Optional[int] = ..., after: _Optional[int] = ..., reads_unset: bool = ..., offers: _Optional[_Iterable[_Union[Offer, _Mapping]]] = ...) -> None: ...
 
 class Offer(_message.Message):
-    __slots__ = ("schema", "tries", "branches")
+    __slots__ = ("schema", "tries", "branches", "on_failure")
     SCHEMA_FIELD_NUMBER: _ClassVar[int]
     TRIES_FIELD_NUMBER: _ClassVar[int]
     BRANCHES_FIELD_NUMBER: _ClassVar[int]
+    ON_FAILURE_FIELD_NUMBER: _ClassVar[int]
     schema: int
     tries: int
     branches: int
-    def __init__(self, schema: _Optional[int] = ..., tries: _Optional[int] = ..., branches: _Optional[int] = ...) -> None: ...
+    on_failure: str
+    def __init__(self, schema: _Optional[int] = ..., tries: _Optional[int] = ..., branches: _Optional[int] = ..., on_failure: _Optional[str] = ...) -> None: ...
 
 class Assignments(_message.Message):
     __slots__ = ("assignments",)
@@ -758,7 +849,7 @@ class Assignments(_message.Message):
     def __init__(self, assignments: _Optional[_Iterable[_Union[Assignment, _Mapping]]] = ...) -> None: ...
 
 class Assignment(_message.Message):
-    __slots__ = ("workflow", "name", "input_json", "grant", "attempt", "steps", "start", "unset_json", "input_digest", "winner")
+    __slots__ = ("workflow", "name", "input_json", "grant", "attempt", "steps", "start", "unset_json", "input_digest", "winner", "woke")
     WORKFLOW_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     INPUT_JSON_FIELD_NUMBER: _ClassVar[int]
@@ -769,6 +860,7 @@ class Assignment(_message.Message):
     UNSET_JSON_FIELD_NUMBER: _ClassVar[int]
     INPUT_DIGEST_FIELD_NUMBER: _ClassVar[int]
     WINNER_FIELD_NUMBER: _ClassVar[int]
+    WOKE_FIELD_NUMBER: _ClassVar[int]
     workflow: str
     name: str
     input_json: str
@@ -779,7 +871,8 @@ class Assignment(_message.Message):
     unset_json: str
     input_digest: int
     winner: int
-    def __init__(self, workflow: _Optional[str] = ..., name: _Optional[str] = ..., input_json: _Optional[str] = ..., grant: _Optional[int] = ..., attempt: _Optional[int] = ..., steps: _Optional[_Iterable[_Union[RecordedStep, _Mapping]]] = ..., start: _Optional[int] = ..., unset_json: _Optional[str] = ..., input_digest: _Optional[int] = ..., winner: _Optional[int] = ...) -> None: ...
+    woke: Woke
+    def __init__(self, workflow: _Optional[str] = ..., name: _Optional[str] = ..., input_json: _Optional[str] = ..., grant: _Optional[int] = ..., attempt: _Optional[int] = ..., steps: _Optional[_Iterable[_Union[RecordedStep, _Mapping]]] = ..., start: _Optional[int] = ..., unset_json: _Optional[str] = ..., input_digest: _Optional[int] = ..., winner: _Optional[int] = ..., woke: _Optional[_Union[Woke, _Mapping]] = ...) -> None: ...
 
 class RecordedStep(_message.Message):
     __slots__ = ("key", "result_json")
@@ -990,7 +1083,7 @@ class GetStatusRequest(_message.Message):
     def __init__(self, members: bool = ..., may_be_owed: bool = ...) -> None: ...
 
 class Status(_message.Message):
-    __slots__ = ("leader", "epoch", "clock_us", "committed", "aborted", "repairs", "open", "waiting", "held_effects", "parked", "workers", "gateways", "services", "commands", "replicas", "connected", "approvals", "submissions", "parked_submissions", "unfit_submissions", "asleep_submissions", "shelf_bytes", "sole_writer_contradicted", "bounds_contradicted", "homes", "level", "finishing_upgrade", "outdated_workers", "prepared")
+    __slots__ = ("leader", "epoch", "clock_us", "committed", "aborted", "repairs", "open", "waiting", "held_effects", "parked", "workers", "gateways", "services", "commands", "replicas", "connected", "approvals", "submissions", "parked_submissions", "unfit_submissions", "asleep_submissions", "shelf_bytes", "early_signals", "dropped_signals", "sole_writer_contradicted", "bounds_contradicted", "homes", "level", "finishing_upgrade", "outdated_workers", "prepared")
     LEADER_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     CLOCK_US_FIELD_NUMBER: _ClassVar[int]
@@ -1013,6 +1106,8 @@ class Status(_message.Message):
     UNFIT_SUBMISSIONS_FIELD_NUMBER: _ClassVar[int]
     ASLEEP_SUBMISSIONS_FIELD_NUMBER: _ClassVar[int]
     SHELF_BYTES_FIELD_NUMBER: _ClassVar[int]
+    EARLY_SIGNALS_FIELD_NUMBER: _ClassVar[int]
+    DROPPED_SIGNALS_FIELD_NUMBER: _ClassVar[int]
     SOLE_WRITER_CONTRADICTED_FIELD_NUMBER: _ClassVar[int]
     BOUNDS_CONTRADICTED_FIELD_NUMBER: _ClassVar[int]
     HOMES_FIELD_NUMBER: _ClassVar[int]
@@ -1042,6 +1137,8 @@ class Status(_message.Message):
     unfit_submissions: int
     asleep_submissions: int
     shelf_bytes: int
+    early_signals: int
+    dropped_signals: int
     sole_writer_contradicted: _containers.RepeatedScalarFieldContainer[str]
     bounds_contradicted: _containers.RepeatedScalarFieldContainer[str]
     homes: _containers.RepeatedCompositeFieldContainer[Home]
@@ -1049,7 +1146,7 @@ class Status(_message.Message):
     finishing_upgrade: bool
     outdated_workers: _containers.RepeatedScalarFieldContainer[str]
     prepared: _containers.RepeatedCompositeFieldContainer[PreparedTransaction]
-    def __init__(self, leader: _Optional[int] = ..., epoch: _Optional[int] = ..., clock_us: _Optional[int] = ..., committed: _Optional[int] = ..., aborted: _Optional[int] = ..., repairs: _Optional[int] = ..., open: _Optional[int] = ..., waiting: _Optional[int] = ..., held_effects: _Optional[int] = ..., parked: _Optional[int] = ..., workers: _Optional[int] = ..., gateways: _Optional[int] = ..., services: _Optional[_Iterable[_Union[ServiceStatus, _Mapping]]] = ..., commands: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., connected: _Optional[_Iterable[_Union[Gateway, _Mapping]]] = ..., approvals: _Optional[int] = ..., submissions: _Optional[int] = ..., parked_submissions: _Optional[int] = ..., unfit_submissions: _Optional[int] = ..., asleep_submissions: _Optional[int] = ..., shelf_bytes: _Optional[int] = ..., sole_writer_contradicted: _Optional[_Iterable[str]] = ..., bounds_contradicted: _Optional[_Iterable[str]] = ..., homes: _Optional[_Iterable[_Union[Home, _Mapping]]] = ..., level: _Optional[int] = ..., finishing_upgrade: bool = ..., outdated_workers: _Optional[_Iterable[str]] = ..., prepared: _Optional[_Iterable[_Union[PreparedTransaction, _Mapping]]] = ...) -> None: ...
+    def __init__(self, leader: _Optional[int] = ..., epoch: _Optional[int] = ..., clock_us: _Optional[int] = ..., committed: _Optional[int] = ..., aborted: _Optional[int] = ..., repairs: _Optional[int] = ..., open: _Optional[int] = ..., waiting: _Optional[int] = ..., held_effects: _Optional[int] = ..., parked: _Optional[int] = ..., workers: _Optional[int] = ..., gateways: _Optional[int] = ..., services: _Optional[_Iterable[_Union[ServiceStatus, _Mapping]]] = ..., commands: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., connected: _Optional[_Iterable[_Union[Gateway, _Mapping]]] = ..., approvals: _Optional[int] = ..., submissions: _Optional[int] = ..., parked_submissions: _Optional[int] = ..., unfit_submissions: _Optional[int] = ..., asleep_submissions: _Optional[int] = ..., shelf_bytes: _Optional[int] = ..., early_signals: _Optional[int] = ..., dropped_signals: _Optional[int] = ..., sole_writer_contradicted: _Optional[_Iterable[str]] = ..., bounds_contradicted: _Optional[_Iterable[str]] = ..., homes: _Optional[_Iterable[_Union[Home, _Mapping]]] = ..., level: _Optional[int] = ..., finishing_upgrade: bool = ..., outdated_workers: _Optional[_Iterable[str]] = ..., prepared: _Optional[_Iterable[_Union[PreparedTransaction, _Mapping]]] = ...) -> None: ...
 
 class PreparedTransaction(_message.Message):
     __slots__ = ("service", "name", "coordinator", "age_ms", "trouble")

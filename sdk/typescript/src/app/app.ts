@@ -4,7 +4,7 @@ import { ClosedError } from "../errors.js";
 import { refuseInsideAWorkflow } from "../handle/handle.js";
 import type { StepContext } from "../handle/steps.js";
 import type { Config } from "../link/link.js";
-import type { Status } from "../link/submissions.js";
+import type { Signalled, Status } from "../link/submissions.js";
 import type { Result } from "../result.js";
 import type { Placeholder } from "../run/answer.js";
 import type { Workflow } from "../run/job.js";
@@ -78,7 +78,7 @@ export class App {
   }
 
   /** Makes a function a workflow that can be submitted, and offers to run it. */
-  workflow<In, Out, R>(name: string, input: Schema<In, Out>, fn: (tx: Tx, input: Out) => R, options?: WorkflowOptions): SubmittableWorkflow<In, Returned<R>> {
+  workflow<In, Out, R>(name: string, input: Schema<In, Out>, fn: (tx: Tx, input: Out) => R, options?: WorkflowOptions<NoInfer<In>>): SubmittableWorkflow<In, Returned<R>> {
     if (this.#started) throw new TypeError("declare everything before the app is started or used");
     if (this.#offers.some((offer) => offer.name === name)) throw new TypeError(`this app has a workflow named ${name} already`);
     const { offer, workflow } = defineWorkflow(() => this.client(), name, input, fn, options);
@@ -99,6 +99,12 @@ export class App {
   /** As Client.answer. */
   async answer(paused: Status, answer: unknown): Promise<void> {
     return (await this.client()).answer(paused, answer);
+  }
+
+  /** As Client.signal. */
+  async signal(id: string, value?: unknown): Promise<Signalled> {
+    refuseInsideAWorkflow("app.signal", "send it from an irreversible function");
+    return (await this.client()).signal(id, value);
   }
 
   /** As Client.cancel. */

@@ -16,7 +16,10 @@ import { requireBothParameters } from "./declared.js";
 const pausedInput = digest("the input, with its defaults"); // the key of a record
 
 /** The optional settings of a workflow. */
-export type WorkflowOptions = Pick<Offer, "scope" | "timeoutMs" | "tries" | "branches">;
+export interface WorkflowOptions<In = never> extends Pick<Offer, "scope" | "timeoutMs" | "tries" | "branches"> {
+  /** Another of this app's workflows. It is submitted with the same input if this one fails, or would be parked. */
+  onFailure?: SubmittableWorkflow<In, unknown>;
+}
 
 /** A function that App.workflow has offered. */
 export interface SubmittableWorkflow<In, R> {
@@ -43,9 +46,10 @@ export function defineWorkflow<In, Out, R>(
   name: string,
   schema: Schema<In, Out>,
   fn: (tx: Tx, input: Out) => R,
-  options?: WorkflowOptions,
+  options?: WorkflowOptions<In>,
 ): { offer: Offer; workflow: SubmittableWorkflow<In, Returned<R>> } {
   checkPersistence(options);
+  if (options?.onFailure && !options.onFailure.submit) throw new TypeError(`onFailure of ${name} must be another workflow of this app`);
   requireBothParameters(name, schema, fn);
   const path = `the input of ${name}`;
   const handle = (id: string): Handle<Returned<R>> => ({
@@ -69,10 +73,9 @@ export function defineWorkflow<In, Out, R>(
     return handle(await (await client()).submit(name, input, how));
   };
 
-  const submit = (tx: Tx, given: In, schedule: SubmitOptions = {}) => {
+  const submit = (tx: Tx, given: In, schedule?: Schedule) => {
     const parent = handleOf(tx, `await ${name}.submit(tx, input), or outside a workflow await ${name}.start(input)`);
     return parent.lend(`a submission of ${name}`, async () => {
-      if (schedule.id) throw new SluiceError("INVALID", "the id of a workflow that another submits cannot be chosen");
       const child = handle(parent.addSubmission(name, await checked(given), schedule));
       const tooSoon = () => Promise.reject(new SluiceError("INVALID", `${name} starts only after this workflow has committed, which cannot wait for it`));
       return { ...child, result: (signal?: AbortSignal) => (parent.state.sealed ? child.result(signal) : tooSoon()) };
@@ -97,5 +100,5 @@ export function defineWorkflow<In, Out, R>(
       }
     }
   };
-  return { offer: { ...options, name, schema, fn: run }, workflow: { name, start, submit, handle } };
+  return { offer: { ...options, name, schema, fn: run, onFailure: options?.onFailure?.name }, workflow: { name, start, submit, handle } };
 }

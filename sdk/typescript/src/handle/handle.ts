@@ -3,6 +3,7 @@
 import { MissingTx, SluiceError } from "../errors.js";
 import { digest } from "../link/assignment.js";
 import { type Schedule, submitRequest } from "../link/submissions.js";
+import { Woke } from "../link/woke.js";
 import { type Answer, valueIn } from "../run/answer.js";
 import type { Attempt } from "../run/job.js";
 import type { Run } from "../run/run.js";
@@ -102,6 +103,12 @@ export class TxHandle implements Tx {
 
   get submitted(): boolean {
     return this.state.submitted;
+  }
+
+  get woke(): Woke {
+    const woke = this.state.owner.job.assignment?.given.woke;
+    if (!woke) throw new SluiceError("INVALID", "tx.woke is only for a workflow that was submitted with after, or by onFailure");
+    return new Woke(woke);
   }
 
   #unfinished(): Task | undefined {
@@ -261,9 +268,9 @@ export class TxHandle implements Tx {
   }
 
   addSubmission(name: string, input?: unknown, schedule?: Schedule): string {
-    const [request, { owner, submissions }] = [submitRequest("", name, input, schedule), this.state];
+    const [request, { owner, submissions }] = [submitRequest(name, input, schedule), this.state];
     this.state.check();
-    request.workflow = `${name}/${digest(owner.job.id, request.inputJson, String(submissions.length))}`;
+    request.workflow ||= `${name}/${digest(owner.job.id, request.inputJson, String(submissions.length))}`;
     submissions.push(request);
     this.layer.addEffect({ repeat: false });
     return request.workflow;

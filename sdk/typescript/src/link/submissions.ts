@@ -11,20 +11,32 @@ const watchMs = 30_000; // how long one request waits
 const pollMs = 500; // how often a workflow that waits for a person is looked at
 const priorities = new Map([[undefined, pb.Priority.PRIORITY_UNSPECIFIED], ["high", pb.Priority.HIGH], ["normal", pb.Priority.NORMAL], ["low", pb.Priority.LOW]]);
 
-/** When a workflow may start: no sooner than `at`, nor than `delayMs` from now. */
+/** For `after`: the stage waits for a signal to its id. */
+export const SIGNAL = "SIGNAL";
+/** For `after`: the stage waits for the end of each held call of the run that submits it. */
+export const EFFECTS = "EFFECTS";
+
+/** Under which id a workflow starts, and when: no sooner than `at`, nor than `delayMs` from now. */
 export interface Schedule {
+  /** An id that is known is not submitted again. By default it is random, or follows from its parent's. */
+  id?: string;
   delayMs?: number;
   at?: Date | number;
   /** Whose work it is, such as a customer's id. When workers are busy, keys take turns. A child's default is its parent's. */
   key?: string;
   /** When workers are busy, the three get turns in the ratio 16:4:1. A child's default is its parent's. */
   priority?: "high" | "normal" | "low";
+  /** Makes it a stage, which sleeps until its signal, the end of this run's effects, or that of these children. */
+  after?: typeof SIGNAL | typeof EFFECTS | readonly (string | { id: string })[];
+  /** After this long a stage runs without what has not come. By default it waits for ever. */
+  timeoutMs?: number;
 }
+
+/** Whether a signal is the one that its stage sees. */
+export type Signalled = "ACCEPTED" | "LATE";
 
 /** How to submit a workflow. */
 export interface SubmitOptions extends Schedule {
-  /** An id that is known is not submitted again. The default is a random one. */
-  id?: string;
   /**
    * A time before which nobody submitted the id. Give it if you may try again for longer than outcomes are kept.
    * The submission is then refused as FORGOTTEN, and the workflow is not run a second time.
@@ -51,11 +63,26 @@ export interface Status {
   steps: number;
 }
 
-export function submitRequest(workflow: string, name: string, input: unknown, { delayMs, at, key = "", priority }: Schedule = {}): pb.SubmitRequest {
+/** The request has no id unless the schedule does. */
+export function submitRequest(name: string, input: unknown, { id, delayMs, at, key = "", priority, after, timeoutMs }: Schedule = {}): pb.SubmitRequest {
   if (typeof key !== "string") throw new SluiceError("INVALID", `key must be a string, and not ${String(key)}`);
   if (!priorities.has(priority)) throw new SluiceError("INVALID", `priority must be "high", "normal" or "low", and not ${String(priority)}`);
   const inputJson = input === undefined ? "" : encode(input, `the input of ${name}`);
-  return create(pb.SubmitRequestSchema, { workflow, name, inputJson, delayMs: milliseconds(delayMs), atMs: milliseconds(at), key, priority: priorities.get(priority) });
+  const request = create(pb.SubmitRequestSchema, { workflow: wellFormed(id ?? ""), name, inputJson, delayMs: milliseconds(delayMs), atMs: milliseconds(at), key, priority: priorities.get(priority) });
+  if (timeoutMs !== undefined) request.timeoutMs = milliseconds(Math.max(timeoutMs, 1)); // 0 would be no limit
+  if (after === SIGNAL || after === EFFECTS) {
+    request.after = pb.After[after];
+  } else if (Array.isArray(after)) {
+    request.after = pb.After.CHILDREN;
+    request.children = after.map((child) => (typeof child === "string" ? child : child?.id));
+  }
+  if ((after !== undefined && !request.after) || !request.children.every(Boolean)) throw new TypeError("after must be SIGNAL, EFFECTS or an array of children, each of them awaited");
+  return request;
+}
+
+function wellFormed(id: string): string {
+  if (/\p{Surrogate}/u.test(id)) throw new SluiceError("INVALID", "the workflow's id has half of a surrogate pair");
+  return id;
 }
 
 function milliseconds(time: Date | number = 0): bigint {
@@ -64,8 +91,8 @@ function milliseconds(time: Date | number = 0): bigint {
 }
 
 export async function submit(link: Link, name: string, input: unknown, options: SubmitOptions = {}): Promise<string> {
-  const value = submitRequest(options.id || `${name}/${randomUUID()}`, name, input, options);
-  if (/\p{Surrogate}/u.test(value.workflow)) throw new SluiceError("INVALID", "the workflow's id has half of a surrogate pair");
+  const value = submitRequest(name, input, options);
+  value.workflow ||= wellFormed(`${name}/${randomUUID()}`);
   value.firstTriedMs = milliseconds(options.firstTried);
   await link.ask("Submit", () => ({ case: "submit", value }), options.signal);
   return value.workflow;
@@ -99,6 +126,12 @@ export async function answer(link: Link, { id, state, questionKey }: Status, ans
   if (state !== "PAUSED") throw new SluiceError("INVALID", `workflow "${id}" is ${state}, and has no question`);
   const value = { workflow: id, action: pb.SteerRequest_Action.ANSWER, key: Buffer.from(questionKey, "hex"), answerJson: encode(answer, "the answer") };
   await link.ask("Steer", () => ({ case: "steer", value }));
+}
+
+export async function sendSignal(link: Link, id: string, given: unknown = null): Promise<Signalled> {
+  const value = { workflow: wellFormed(id), valueJson: encode(given, "the signal") };
+  const { result } = (await link.ask("Signal", () => ({ case: "signal", value }))) as pb.SignalResponse;
+  return pb.SignalResponse_Result[result] as Signalled;
 }
 
 export async function cancel(link: Link, workflow: string, reason: string): Promise<boolean> {

@@ -1,5 +1,6 @@
 // The handle that workflows and their functions are given. docs/contract.md has its rules, and handle.ts enforces them.
 import type { Schedule } from "../link/submissions.js";
+import type { Woke } from "../link/woke.js";
 import type { Returned } from "../values/values.js";
 import type { Answer } from "./answer.js";
 import type { Attempt } from "./job.js";
@@ -72,7 +73,10 @@ export interface Tx {
   /** Whether the workflow was submitted by name. Only then does it outlive its worker, and may pause. */
   readonly submitted: boolean;
 
-  /** Submits a workflow if, and only if, this run commits. It returns the id, which follows from the run's own. */
+  /** What has come of all that this stage waited for, or the failure that this workflow handles. In any other workflow it throws. */
+  readonly woke: Woke;
+
+  /** Submits a workflow if, and only if, this run commits. It returns the id. */
   submit(name: string, input?: unknown, schedule?: Schedule): string;
 
   /**

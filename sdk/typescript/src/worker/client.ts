@@ -117,6 +117,14 @@ export class Client {
     return submissions.answer(this.#link, paused, answer);
   }
 
+  /**
+   * Gives a value to the stage that waits for a SIGNAL under this id, or will. It is safe to repeat.
+   * The first value is ACCEPTED, and is the one that the stage sees. Any other is LATE, as is one after the timeout.
+   */
+  signal(id: string, value?: unknown): Promise<submissions.Signalled> {
+    return submissions.sendSignal(this.#link, id, value);
+  }
+
   /** Ends a submitted workflow, and resolves with false if it had committed first. */
   cancel(id: string, reason = ""): Promise<boolean> {
     return submissions.cancel(this.#link, id, reason);
@@ -127,7 +135,7 @@ export class Client {
     const { tries, branches, observe } = options;
     checkPersistence(options);
     const server = new Server(this.#link, this.#tools, options.slots);
-    await server.offer(Object.entries(workflows).map(([name, fn]) => ({ name, fn, tries, branches, observe })), options.signal ?? AbortSignal.timeout(defaultConnectMs));
+    await server.offer(Object.entries(workflows).map(([name, fn]) => ({ name, fn, tries, branches, observe, onFailure: options.onFailure?.[name] })), options.signal ?? AbortSignal.timeout(defaultConnectMs));
     return server;
   }
 

@@ -30,6 +30,8 @@ export interface Persistence {
 export interface ServeOptions extends Persistence, Pick<Options, "observe"> {
   /** How many may run at once, 100 by default. */
   slots?: number;
+  /** By a workflow's name, the name of the one that is submitted if it fails. */
+  onFailure?: Record<string, string>;
   /** Gives up offering them. The default fires after 15 seconds. */
   signal?: AbortSignal;
 }
@@ -39,6 +41,7 @@ export interface Offer extends Persistence, Pick<Options, "scope" | "timeoutMs" 
   name: string;
   /** An input that this cannot parse whole is handed back, for a worker of another release. */
   schema?: Schema<any, unknown>;
+  onFailure?: string;
   fn(tx: Tx, input: any, id: string): unknown;
 }
 
@@ -48,11 +51,11 @@ export function checkPersistence({ tries = 1, branches = 1 }: Persistence = {}):
   if (!Number.isInteger(branches) || branches < 1 || branches > maxBranches) throw new TypeError(`branches must be a whole number from 1 to ${maxBranches}, not ${branches}`);
 }
 
-function termsOf({ schema, tries, branches }: Offer): Persistence & { schema: bigint } {
+function termsOf({ schema, tries, branches, onFailure }: Offer): Persistence & { schema: bigint; onFailure?: string } {
   const outline = schema && outlineOf(schema);
   // A default may be the time, or a random id, and two processes of one build must agree.
   const text = JSON.stringify(outline, (name, member) => (name === "default" ? true : member));
-  return { tries, branches, schema: text ? createHash("sha256").update(text).digest().readBigUInt64BE() : 0n };
+  return { tries, branches, onFailure, schema: text ? createHash("sha256").update(text).digest().readBigUInt64BE() : 0n };
 }
 
 /** Asks the cluster for submitted workflows, and runs them. Client.serve makes it. */

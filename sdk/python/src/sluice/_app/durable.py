@@ -5,13 +5,13 @@ import functools
 import inspect
 from collections.abc import Callable, Coroutine, Sequence
 from dataclasses import dataclass, field, replace
-from typing import Any, Concatenate, Generic, NoReturn, ParamSpec, Self, TypeVar, overload
+from typing import Any, Concatenate, Generic, NoReturn, ParamSpec, Self, TypeVar, Unpack, cast, overload
 
 from .. import sluice_pb2 as pb
 from .._errors import Code, CommittedError, SluiceError
 from .._runs.assignment import digest
 from .._runs.run import Run
-from .._runs.submissions import Delay, Moment, Priority, Status, Submissions, SubmitOptions
+from .._runs.submissions import Signalled, Status, Submissions, SubmitOptions, check_options
 from .._tx.handle import AsyncTx, BaseTx, Tx, refuse_inside_a_workflow, require_tx
 from .._types import Options, Result
 from .._values.codec import DoesNotFit, plain
@@ -51,6 +51,7 @@ class Workflows(BaseApp):
         scope: Sequence[str] = (),
         tries: int = ...,
         branches: int = 1,
+        on_failure: "Workflow[..., Any] | None" = None,
     ) -> Callable[[Callable[Concatenate[Any, P], Any]], "Workflow[P, Any]"]: ...
     def workflow(
         self,
@@ -62,16 +63,24 @@ class Workflows(BaseApp):
         scope: Sequence[str] = (),
         tries: int = DEFAULT_TRIES,
         branches: int = 1,
+        on_failure: "Workflow[..., Any] | None" = None,
     ) -> Any:
         """Makes a function a workflow that can be submitted, and offers to run it. It takes a `tx`, and then its input.
 
         `timeout` limits each attempt, in seconds, and `scope` and `branches` are as for `Client.run`.
         It is parked once it has raised `tries` times. An outage costs no try, and `Fail` or a refusal ends it for good.
+        `on_failure` is another of this app's workflows, which is then submitted with the same input, in either case.
         A function whose body is only `...` stands for another program's workflow, and is never run here.
         """
         if function is None:
             return functools.partial(
-                self.workflow, name=name, timeout=timeout, scope=scope, tries=tries, branches=branches
+                self.workflow,
+                name=name,
+                timeout=timeout,
+                scope=scope,
+                tries=tries,
+                branches=branches,
+                on_failure=on_failure,
             )
         refuse_generator(function)
         signature = Signature(function.__name__, signature_of(function, [require_tx_parameter(function)]))
@@ -79,6 +88,8 @@ class Workflows(BaseApp):
         if is_stub(function):  # running it would commit, and spend the id, with nothing done
             return workflow
         offer = workflow._offer(Options(timeout=timeout, scope=scope, branches=branches), terms_of(tries, branches))
+        if on_failure is not None:
+            offer.terms.on_failure = self._handler_name(on_failure, function)
         with self._lock:
             if workflow.name in self._offers:
                 raise ValueError(f"this app has a workflow named {workflow.name} already: give one of them a name")
@@ -86,6 +97,16 @@ class Workflows(BaseApp):
             if self._started:
                 self._serve(self._started[0])
         return workflow
+
+    def _handler_name(self, handler: "Workflow[..., Any]", failing: Callable[..., Any]) -> str:
+        if not isinstance(handler, Workflow) or handler.name not in self._offers:
+            raise TypeError(f"on_failure of {failing.__name__} must be another workflow that this app runs")
+        if self._offers[handler.name].terms.on_failure:
+            raise TypeError(f"{handler.name} handles failures, so it cannot have an on_failure of its own")
+        taken = inspect.signature(handler.function).parameters
+        if missing := [name for name in list(inspect.signature(failing).parameters)[1:] if name not in taken]:
+            raise TypeError(f"{handler.name} gets the input of {failing.__name__}, so it must take {missing[0]} too")
+        return handler.name
 
     def result(self, id: str, timeout: float | None = None) -> Any:
         """As `Client.result`. The value is plain JSON, whereas a `Handle` restores its type."""
@@ -98,6 +119,10 @@ class Workflows(BaseApp):
     def answer(self, paused: Status, answer: Any) -> None:
         """As `Client.answer`."""
         self.client.answer(paused, plain(answer))
+
+    def signal(self, id: str, value: Any = None) -> Signalled:
+        """As `Client.signal`."""
+        return self.client.signal(id, plain(value))
 
     def cancel(self, id: str, reason: str = "") -> bool:
         """As `Client.cancel`."""
@@ -144,25 +169,16 @@ class Workflow(Generic[P, T]):
     function: Callable[Concatenate[Any, P], Any] = field(repr=False)
     """The original. Called with another workflow's `tx`, it is a part of that one."""
     _signature: Signature = field(repr=False)
-    _options: SubmitOptions = field(default_factory=SubmitOptions)
+    _options: SubmitOptions = field(default_factory=lambda: SubmitOptions(), hash=False)
 
-    def options(
-        self,
-        *,
-        id: str | None = None,
-        delay: Delay | None = None,
-        at: Moment | None = None,
-        first_tried: Moment | None = None,
-        key: str | None = None,
-        priority: Priority | None = None,
-    ) -> Self:
+    def options(self, **options: Unpack[SubmitOptions]) -> Self:
         """Returns this workflow with the options of `Client.submit`, for the next `start` or `submit`.
 
         An option that is not given stays as an earlier call has set it.
         """
-        named: dict[str, Any] = dict(id=id, delay=delay, at=at, first_tried=first_tried, key=key, priority=priority)
-        given = {name: value for name, value in named.items() if value is not None}
-        return replace(self, _options=replace(self._options, **given))
+        check_options(options)
+        given = {name: value for name, value in options.items() if value is not None}
+        return replace(self, _options=self._options | cast(SubmitOptions, given))
 
     def start(self, *args: P.args, **kwargs: P.kwargs) -> "Handle[T]":
         """Submits the workflow on its own, and returns once that is on a majority. Some worker then runs it.
@@ -182,8 +198,6 @@ class Workflow(Generic[P, T]):
     def submit(self, tx: Any = None, /, *args: Any, **kwargs: Any) -> Any:
         """Submits the workflow as a part of another: it takes effect only if that one commits."""
         tx = require_tx(tx, f"{self.function.__name__}.submit", ". Outside a workflow, use start")
-        if self._options.id is not None:
-            raise SluiceError("the id of a workflow that another submits cannot be chosen", Code.INVALID)
         input = self._input(args, kwargs)
         return tx._submit(self.name, input, self._options, lambda id: Handle(id, self, tx._run))
 
@@ -217,7 +231,7 @@ class Workflow(Generic[P, T]):
     async def _start(self, style: Style, args: Sequence[Any], kwargs: dict[str, Any]) -> "Handle[T]":
         input = self._input(args, kwargs)
         refuse_inside_a_workflow(f"{self.function.__name__}.start", f"use {self.function.__name__}.submit(tx, ...)")
-        if (outer := current_invocation.get(None)) and self._options.id is None:
+        if (outer := current_invocation.get(None)) and "id" not in self._options:
             message = f"{outer.name} would submit {self.name} each time that it is run: give an id, such as its key"
             raise SluiceError(message, Code.INVALID)
         submissions = Submissions(self._app.client._link, style)

@@ -1,11 +1,13 @@
 """The caller's side of a submitted workflow."""
 
+import enum
 import math
 import time
 import uuid
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from datetime import datetime, timedelta
-from typing import Any, Literal, cast, get_args
+from typing import Any, Literal, Protocol, TypedDict, cast, get_args
 
 from .. import sluice_pb2 as pb
 from .._errors import Code, FailedError, ParkedError, SluiceError, from_wire
@@ -22,10 +24,48 @@ Delay = float | timedelta
 Moment = float | datetime
 """As `time.time()` gives it."""
 Priority = Literal["high", "normal", "low"]
+Signalled = Literal["ACCEPTED", "LATE"]
 State = Literal["WAITING", "RUNNING", "AWAITING_APPROVAL", "APPROVED", "PAUSED", "PARKED", "COMMITTED", "FAILED"]
 
 WATCH_SECONDS = 30  # how long one request waits
 POLL_SECONDS = 0.5  # how often a workflow that waits for a person is looked at
+
+
+class After(enum.Enum):
+    """What a stage waits for, unless that is a list of children."""
+
+    SIGNAL = pb.SIGNAL
+    EFFECTS = pb.EFFECTS
+
+
+SIGNAL, EFFECTS = After.SIGNAL, After.EFFECTS
+
+
+class Child(Protocol):
+    @property
+    def id(self) -> str: ...
+
+
+class SubmitOptions(TypedDict, total=False):
+    """How to submit a workflow."""
+
+    id: str | None
+    """An id that is known is not submitted again. By default it is random, or follows from its parent's."""
+    delay: Delay | None
+    """It starts no sooner than this long from now,"""
+    at: Moment | None
+    """nor than this."""
+    first_tried: Moment | None
+    """A time before which nobody submitted the id. Give it if you may try again for longer than outcomes are kept.
+    The submission is then refused as FORGOTTEN, and the workflow is not run a second time."""
+    key: str | None
+    """Whose work it is, such as a customer's id. When workers are busy, each key gets its turn,"""
+    priority: Priority | None
+    """and a higher priority gets more. A child has its parent's by default."""
+    after: After | Sequence[Child | str] | None
+    """Makes it a stage, which sleeps until its SIGNAL, the end of this run's EFFECTS, or that of these children."""
+    timeout: Delay | None
+    """After this long a stage runs without what has not come. By default it waits for ever."""
 
 
 @dataclass(frozen=True)
@@ -47,36 +87,39 @@ class Status:
     question_key: bytes = field(repr=False)
 
 
-@dataclass(frozen=True, kw_only=True)
-class SubmitOptions:
-    """As `Client.submit` describes them."""
-
-    id: str | None = None
-    delay: Delay = 0
-    at: Moment | None = None
-    first_tried: Moment | None = None
-    key: str = ""
-    priority: Priority | None = None
-
-    def __post_init__(self) -> None:
-        if not isinstance(self.key, str):
-            raise TypeError(f"key must be a str, and not {self.key!r}")
-        if self.priority not in (None, *get_args(Priority)):
-            raise ValueError(f'priority must be "high", "normal" or "low", and not {self.priority!r}')
-
-
-def submit_request(id: str, name: str, input: Any, options: SubmitOptions) -> pb.SubmitRequest:
+def submit_request(name: str, input: Any, options: SubmitOptions) -> pb.SubmitRequest:
+    """The request has no id unless the options do."""
+    check_options(options)
     input, unset = input if isinstance(input, Sent) else (input, list_unset(input))
-    return pb.SubmitRequest(
-        workflow=id,
-        name=name,
-        input_json="" if input is None else encode(input),
-        unset_json=unset,
-        delay_ms=milliseconds(options.delay),
-        at_ms=_unix_ms(options.at),
-        key=options.key,
-        priority=options.priority and options.priority.upper(),
-    )
+    request = pb.SubmitRequest(workflow=options.get("id"), name=name, unset_json=unset)
+    request.input_json = "" if input is None else encode(input)
+    request.delay_ms, request.at_ms = milliseconds(options.get("delay") or 0), _unix_ms(options.get("at"))
+    request.first_tried_ms = _unix_ms(options.get("first_tried"))
+    request.key = options.get("key") or ""
+    if priority := options.get("priority"):
+        request.MergeFrom(pb.SubmitRequest(priority=priority.upper()))
+    if (timeout := options.get("timeout")) is not None:
+        request.timeout_ms = max(milliseconds(timeout), 1)  # 0 would be no limit
+    match options.get("after"):
+        case None:
+            pass
+        case After(value=kind):
+            request.after = kind
+        case [*children]:
+            request.after = pb.CHILDREN
+            request.children.extend(child if isinstance(child, str) else child.id for child in children)
+        case other:
+            raise TypeError(f"after must be sluice.SIGNAL, sluice.EFFECTS or a list of children, not {other!r:.80}")
+    return request
+
+
+def check_options(options: SubmitOptions) -> None:
+    if unknown := options.keys() - SubmitOptions.__optional_keys__:
+        raise TypeError(f"{min(unknown)} is not an option: there are {', '.join(SubmitOptions.__annotations__)}")
+    if not isinstance(options.get("key"), str | None):
+        raise TypeError(f"key must be a str, and not {options.get('key')!r}")
+    if options.get("priority") not in (None, *get_args(Priority)):
+        raise ValueError(f'priority must be "high", "normal" or "low", and not {options.get("priority")!r}')
 
 
 def milliseconds(delay: Delay) -> int:
@@ -94,8 +137,8 @@ class Submissions:
         self._link, self._style = link, style
 
     async def submit(self, name: str, input: Any, options: SubmitOptions) -> str:
-        request = submit_request(options.id or f"{name}/{uuid.uuid4().hex}", name, input, options)
-        request.first_tried_ms = _unix_ms(options.first_tried)
+        request = submit_request(name, input, options)
+        request.workflow = request.workflow or f"{name}/{uuid.uuid4().hex}"
         await ask(self._link, self._style, pb.Request(submit=request))
         return request.workflow
 
@@ -139,6 +182,11 @@ class Submissions:
             workflow=paused.id, action="ANSWER", key=paused.question_key, answer_json=encode(answer)
         )
         await ask(self._link, self._style, pb.Request(steer=steer))
+
+    async def signal(self, id: str, value: Any) -> Signalled:
+        request = pb.Request(signal=pb.SignalRequest(workflow=id, value_json=encode(value)))
+        result = (await ask(self._link, self._style, request)).signal.result
+        return cast(Signalled, pb.SignalResponse.Result.Name(result))
 
     async def cancel(self, id: str, reason: str) -> bool:
         request = pb.Request(steer=pb.SteerRequest(workflow=id, action="CANCEL", reason=reason))

@@ -7,14 +7,15 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextvars import ContextVar
 from functools import partial
 from itertools import chain
-from typing import Any, ClassVar, NoReturn, ParamSpec, Self, TypeVar
+from typing import Any, ClassVar, NoReturn, ParamSpec, Self, TypeVar, Unpack
 
 from .. import sluice_pb2 as pb
 from .._errors import AbortedError, Code, MissingTx, SluiceError
 from .._runs.assignment import digest
 from .._runs.attempt import AttemptState
 from .._runs.run import COLLECTION_TOOLS
-from .._runs.submissions import Delay, Moment, Priority, SubmitOptions, submit_request
+from .._runs.submissions import SubmitOptions, submit_request
+from .._runs.woke import Woke, woke_from_wire
 from .._types import Attempt, Change
 from .._values.codec import Codec, plain
 from .._values.json import decode, encode, encode_input, is_plain
@@ -72,6 +73,16 @@ class BaseTx:
     def submitted(self) -> bool:
         """Whether the workflow was submitted by name. Only then does it outlive its worker, and may pause."""
         return self._state.assignment is not None
+
+    @property
+    def woke(self) -> Woke:
+        """What has come of all that this stage waited for, or the failure that this workflow handles."""
+        assignment = self._state.assignment
+        if assignment is None or not assignment.given.HasField("woke"):
+            raise SluiceError(
+                "tx.woke is only for a workflow that was submitted with after, or by on_failure", Code.INVALID
+            )
+        return woke_from_wire(assignment.given.woke)
 
     def check(self) -> None:
         """Raises `AbortedError` if the attempt is over. Every call and step does this first."""
@@ -218,13 +229,14 @@ class BaseTx:
         return self._do(f"a call of {asked.tool}", partial(call.result, self._style, load), call.only_reads)
 
     def _submit(self, name: str, input: Any, options: SubmitOptions, wrap: Callable[[str], Any] = str) -> Any:
-        request = submit_request("", name, input, options)
+        request = submit_request(name, input, options)
 
         async def submit() -> Any:
             with self._frame.lock:
                 # Not its place among all the run's submissions, which the branches of `tx.all` make in any order.
                 twins = sum((s.name, s.input_json) == (name, request.input_json) for s in self._run.submissions)
-                request.workflow = f"{name}/{digest(self._state.workflow, request.input_json, str(twins)).hex()}"
+                derived = f"{name}/{digest(self._state.workflow, request.input_json, str(twins)).hex()}"
+                request.workflow = request.workflow or derived
                 self._run.submissions.append(request)
                 self._frame.defer()
             return wrap(request.workflow)
@@ -368,18 +380,9 @@ class Tx(BaseTx):
         value: T = self._step(name, input, body, pure)
         return value
 
-    def submit(
-        self,
-        name: str,
-        input: Any = None,
-        *,
-        delay: Delay = 0,
-        at: Moment | None = None,
-        key: str = "",
-        priority: Priority | None = None,
-    ) -> str:
-        """Submits a workflow if, and only if, this run commits. Returns its id, which follows from the run's own."""
-        id: str = self._submit(name, input, SubmitOptions(delay=delay, at=at, key=key, priority=priority))
+    def submit(self, name: str, input: Any = None, **options: Unpack[SubmitOptions]) -> str:
+        """Submits a workflow if, and only if, this run commits. Returns its id."""
+        id: str = self._submit(name, input, options)
         return id
 
     def pause(self, question: Any) -> Any:
@@ -415,18 +418,9 @@ class AsyncTx(BaseTx):
         job: Job[T] = self._step(name, input, body, pure)
         return job
 
-    def submit(
-        self,
-        name: str,
-        input: Any = None,
-        *,
-        delay: Delay = 0,
-        at: Moment | None = None,
-        key: str = "",
-        priority: Priority | None = None,
-    ) -> Job[str]:
+    def submit(self, name: str, input: Any = None, **options: Unpack[SubmitOptions]) -> Job[str]:
         """Like `Tx.submit`."""
-        job: Job[str] = self._submit(name, input, SubmitOptions(delay=delay, at=at, key=key, priority=priority))
+        job: Job[str] = self._submit(name, input, options)
         return job
 
     def pause(self, question: Any) -> Job[Any]:

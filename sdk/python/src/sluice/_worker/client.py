@@ -13,9 +13,9 @@ from typing import Any, Concatenate, ParamSpec, Self, TypeVar, Unpack
 from .. import sluice_pb2 as pb
 from .._errors import Code, SluiceError
 from .._runs.assignment import Assignment
-from .._runs.submissions import Delay, Moment, Priority, Status, Submissions, SubmitOptions
+from .._runs.submissions import Signalled, Status, Submissions, SubmitOptions
 from .._runs.workflow import Workflow
-from .._tx.handle import AsyncTx, BaseTx, Tx
+from .._tx.handle import AsyncTx, BaseTx, Tx, refuse_inside_a_workflow
 from .._types import TLS, Observer, Options, Outcome, Result, Tool, outcome_from_wire
 from .._values.json import decode
 from .._wire.event import Event
@@ -115,6 +115,10 @@ class BaseClient:
         request = pb.Request(outcome=pb.GetOutcomeRequest(workflow=id))
         return outcome_from_wire((await ask(self._link, style, request, timeout)).outcome)
 
+    async def _signal(self, style: Style, id: str, value: Any) -> Signalled:
+        refuse_inside_a_workflow("signal", "send it from an irreversible function")
+        return await Submissions(self._link, style).signal(id, value)
+
     def serve(
         self,
         workflows: Mapping[str, Callable[[Any, Any], Any]],
@@ -123,6 +127,7 @@ class BaseClient:
         loop: asyncio.AbstractEventLoop | None = None,
         tries: int = DEFAULT_TRIES,
         branches: int = 1,
+        on_failure: Mapping[str, str] | None = None,
         observer: Observer | None = None,
     ) -> Server:
         """Offers workflows by name, and runs up to `slots` of those that are submitted at once, in the background.
@@ -130,9 +135,12 @@ class BaseClient:
         Each function is given a `tx` and the input. A plain one runs on a thread, and a coroutine function on `loop`,
         or else on a loop of the server's own. This blocks until the names are known to the cluster.
         `tries` and `branches` are as for `App.workflow`, and `observer` as for `Client.run`.
+        `on_failure` has, by a workflow's name, the name of its handler.
         """
         observer = observer or Observer()
         offers = {name: Offer.of(function, tries, branches, observer) for name, function in workflows.items()}
+        for name, handler in (on_failure or {}).items():
+            offers[name].terms.on_failure = handler
         server = Server(self._link, self._run, slots, loop)
         server.offer(offers, self._connect_timeout)
         return server
@@ -194,27 +202,8 @@ class Client(BaseClient):
         """Says what became of a workflow id, whoever ran it. It is never stale, so it waits for a leader."""
         return finish(self._outcome(Blocking(), id, timeout))
 
-    def submit(
-        self,
-        name: str,
-        input: Any = None,
-        *,
-        id: str | None = None,
-        delay: Delay = 0,
-        at: Moment | None = None,
-        first_tried: Moment | None = None,
-        key: str = "",
-        priority: Priority | None = None,
-    ) -> str:
-        """Has some worker run a workflow, and returns its id once that is on a majority.
-
-        An `id` that is known is not submitted again. The workflow starts no sooner than `at`, nor than `delay` from
-        now. If you may try again for longer than outcomes are kept, give `first_tried`, a time before which nobody
-        submitted the id. The submission is then refused as FORGOTTEN, and the workflow is not run a second time.
-
-        When workers are busy, each `key`, such as a customer's id, gets its turn, and a higher `priority` gets more.
-        """
-        options = SubmitOptions(id=id, delay=delay, at=at, first_tried=first_tried, key=key, priority=priority)
+    def submit(self, name: str, input: Any = None, **options: Unpack[SubmitOptions]) -> str:
+        """Has some worker run a workflow, and returns its id once that is on a majority."""
         return finish(Submissions(self._link, Blocking()).submit(name, input, options))
 
     def result(self, id: str, timeout: float | None = None) -> Any:
@@ -231,6 +220,13 @@ class Client(BaseClient):
     def answer(self, paused: Status, answer: Any) -> None:
         """Answers the question that `status` showed. Some worker then runs the workflow again."""
         finish(Submissions(self._link, Blocking()).answer(paused, answer))
+
+    def signal(self, id: str, value: Any = None) -> Signalled:
+        """Gives a value to the stage that waits for a SIGNAL under this id, or will. It is safe to repeat.
+
+        The first value is ACCEPTED, and is the one that the stage sees. Any other is LATE, as is one after the timeout.
+        """
+        return finish(self._signal(Blocking(), id, value))
 
     def cancel(self, id: str, reason: str = "") -> bool:
         """Ends a submitted workflow, and returns False if it had committed first."""
@@ -256,20 +252,8 @@ class AsyncClient(BaseClient):
         """Like `Client.outcome`."""
         return await self._outcome(Awaiting(), id, timeout)
 
-    async def submit(
-        self,
-        name: str,
-        input: Any = None,
-        *,
-        id: str | None = None,
-        delay: Delay = 0,
-        at: Moment | None = None,
-        first_tried: Moment | None = None,
-        key: str = "",
-        priority: Priority | None = None,
-    ) -> str:
+    async def submit(self, name: str, input: Any = None, **options: Unpack[SubmitOptions]) -> str:
         """Like `Client.submit`."""
-        options = SubmitOptions(id=id, delay=delay, at=at, first_tried=first_tried, key=key, priority=priority)
         return await Submissions(self._link, Awaiting()).submit(name, input, options)
 
     async def result(self, id: str, timeout: float | None = None) -> Any:
@@ -283,6 +267,10 @@ class AsyncClient(BaseClient):
     async def answer(self, paused: Status, answer: Any) -> None:
         """Like `Client.answer`."""
         await Submissions(self._link, Awaiting()).answer(paused, answer)
+
+    async def signal(self, id: str, value: Any = None) -> Signalled:
+        """Like `Client.signal`."""
+        return await self._signal(Awaiting(), id, value)
 
     async def cancel(self, id: str, reason: str = "") -> bool:
         """Like `Client.cancel`."""

@@ -1,0 +1,15 @@
+package wire
+
+import (
+	"cmp"
+
+	"sluice/api"
+)
+
+// ResultIn reads the reply to a signal, which is the orderer's, or has an outcome from the id's home.
+func (s *Signal) ResultIn(reply *Reply) api.SignalResponse_Result {
+	if cmp.Or(reply.SignalDigest, reply.Outcome.GetSignalDigest()) == s.Digest {
+		return api.SignalResponse_ACCEPTED
+	}
+	return api.SignalResponse_LATE
+}

@@ -1,0 +1,88 @@
+# Stages: signals, effects, joins and handlers
+
+## The problem
+
+A shipment is booked, waits days for the carrier's webhook, and is then paid or refunded. A user who tried that on 0.2.0 had to build
+a state machine by hand, and the obvious code hung. A question cannot be answered before it is asked, has no timeout, and a child's id could not be chosen.
+A booking that was refused after the commit reached only an operator. No code could hear that a workflow had failed.
+
+## The shape
+
+| option | why not, or why |
+| --- | --- |
+| Sleep inside a workflow, and replay it, as Temporal, Restate and DBOS do | A workflow would be several transactions that look like one, and its code would have to be deterministic and versioned |
+| Answer a pause from the webhook | The attempt stays open for days, an early answer is `NOT_FOUND`, and a timer that cancels it is a second workflow to race with |
+| A mailbox of events for each id | It needs rules for order, for what is left over, and for what an abort puts back |
+| **A chain of stages, each submitted by the commit before it** | Chosen. A stage is a submission with a few slots, so retries, parking, keys and the shelf apply unchanged |
+
+Only the last was built. The others were reasoned about.
+
+The design was first checked by two Python searches. One had signals, timeouts, clock steps, crashes, a cancellation and a restore: 116,323 states held, and its eight mutants failed.
+One of those was the restore rule of the day, which parked only what was due, and **committed a signalled stage twice**. The other had a refusal against a timeout and an operator: 80 states held, and four mutants failed.
+[stages.pml](../models/stages.pml) has the rules as they were built: 1,656 and 128 states hold, and 13 mutants fail. It has no joins and no handlers. Scripts and the simulator have those.
+
+## Where the code differs from the design
+
+**A stage hears until its first grant, and not until its Wake.** Both are single steps of the log, so both are safe. The grant needs no new field, since the row counts its starts.
+And the design's advice after a restore, to resend the webhooks and then retry, did not work with the Wake: a stage whose timeout had passed was frozen as it was parked, so its resent webhook was late, and a delivered load was refunded.
+The price is that a signal may be accepted long after the timeout, if no worker is up. A timeout already meant "not before".
+
+**A stage that ends with no signal leaves an empty one for 30 days.** In the design, a signal after `outcome_memory` was early, "and runs nothing". But it was also `ACCEPTED`. With the defaults, a webhook that came a day after the refund
+would be told that it had won, which is the likeliest way to be late. The design's search had no expiry of outcomes. The mutant `TIMEOUT_IS_FORGOTTEN` is that run.
+The other way was to keep every stage's outcome for 30 days. That costs thirty times the disk for the common stage, which got its signal. What remains: a second, different value is accepted if it comes after the outcome has gone.
+
+**Every signal asks the id's home, even if the stage is there.** The first plan asked only for an unknown id. But a commit submits a chosen id without a logged lookup (W2), so a row can exist for an id that has ended. A signal to that row would be accepted, and never seen.
+The price is that signals wait while their home is down. Such a stage could not begin then either.
+
+**Early signals have a table of their own.** As nameless rows on the shelf they would have shared its waker and its bound. But the shelf's lines are by name, and every caller of `Get` would have had to pass over them. With a bound of their own, 1 GiB, a misdirected webhook also cannot crowd out sleepers.
+
+**A handler has no handler, and its own worker must offer it.** Otherwise two workflows could hand a failure back and forth for ever, and a worker could make names without bound.
+
+**A run has at most one stage after its effects.** With two, one may time out while the other listens, or both may refund.
+
+**A workflow that is given up while it has an intent is parked, though it has a listener.** It may yet commit, so it cannot be told as failed. To fail it later would be "both".
+
+## Two steps, and why
+
+The orderer gives up a refused effect, but a home ends it later. So the stage is *told* at the decision, and *counts* the effect as heard at its end.
+Told only at the end, it could time out in between, and nobody would hear of the refusal (`TOLD_BY_HOME`). Counted at the decision, it would wake before its followers were known to be dropped.
+
+The outbox parks an effect in the middle of its own work, and the table of submissions gives up in the middle of a lease's expiry. To abort or resolve from there would re-enter them.
+So both park as before, and note the id. The machine ends those after the command, before anybody can see them.
+
+## What the simulator found
+
+600 seeds beyond the 60 fixed ones found nothing in the runtime, and two mistakes in the new simulated world.
+
+- 22000000001215: a person leaves some requests waiting until all other workflows have ended, to show that they block nobody. A join waited for such a child, as it should. A joined child is now never left so.
+- 22000000001534: the seeds with refusals had only bookings and mails for tools, so their rivals, which come every 75 ms, built a backlog. The seed's `drain_rate` of 4, over three homes, let it go at one a second,
+  and 24 effects were left at the time limit. Those seeds now have no rivals.
+
+The first 60 seeds reached no refused effect at all, since the services refuse too seldom. `mustReach` showed that, and those seeds now refuse a fifth of the held calls.
+
+The example's test hung in two of five runs. A gateway died with a declined charge on its way, and the example's configuration had no sign for a refusal, so the resend's 422 was rightly parked in doubt. A sign with only that status still hung in two of sixteen, since a bare status may be a proxy's. The sign now names a member of the body.
+Its second release gave `ship` an argument that the handler lacked, and the SDK refused to start. Without that check, each handled failure would have been parked as unfit.
+TypeScript's types say the same. In Go only the parking does.
+
+## Where each meeting is tested
+
+| with | test |
+| --- | --- |
+| abort, repair | `signal_outlasts_an_abort` |
+| approval | `stage_times_out_from_the_commit`, `failure_has_a_handler`, `TestAPreviewShowsWhatAStageWaitsFor` |
+| cancel | `join_hears_of_failures`, `failure_has_a_handler`, `stage_leaves_doubt_to_an_operator` |
+| reused ids, `outcome_memory` | `signal_comes_early_or_twice`, `signal_races_the_timeout`, `stage_hears_of_a_refusal` |
+| restore | `stage_after_a_restore`, `failure_has_no_handler_before_the_upgrade`, `TestARestoreRepeatsNoStage` |
+| homes | `home_knows_which_signal_counted`, `home_tells_a_stage`, `TestSignalsRaceTheirTimeoutsWhileLeadersFail` |
+| upgrade | `failure_has_no_handler_before_the_upgrade`, `TestStagesAndSignalsWaitForTheUpgrade` |
+| clocks | `stage_under_stepped_clocks` |
+| keys | `failure_has_a_handler` |
+| tokens | `TestASignallerReachesOnlyItsOwnersStagesThatMatch`, `TestJoinsAndHandlersHearOfTheirOwnersWorkflows` |
+
+## Tests that changed
+
+- `TestEachRoleMayCallItsOwnMethodsAndNoOthers` has the method `Signal`, and the new role.
+- The simulator lets a workflow with a listener fail though nobody said no. In the seeds with refusals, it does not compare the final bookings and mails with a serial run, since some are never made. It still checks that each was owed and was made once, and that none is missing unless a stage was told.
+- The scripts' `restore-orderer` gives the waker the restored rows. It had read none.
+- The mutant `commit-submits-nothing` moved with its line.
+- Promise D40 has a new condition: a workflow with a listener fails where another is parked.

@@ -1,0 +1,75 @@
+"""What a stage is told of the things that it waited for. docs/stages.md is the guide."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any, Literal, cast
+
+from .. import sluice_pb2 as pb
+from .._errors import Code, SluiceError
+from .._values.json import decode
+
+EndingState = Literal["PENDING", "DONE", "FAILED", "DROPPED"]
+
+
+@dataclass(frozen=True)
+class Ending:
+    """What has become of a held call or a submitted workflow."""
+
+    state: EndingState
+    """What is FAILED never takes effect, nor does a call that is DROPPED since it had to follow that. PENDING may."""
+    name: str
+    """Of the tool or the workflow."""
+    id: str
+    """Of a workflow."""
+    result: Any
+    """As plain JSON, if it is DONE and not `too_large`."""
+    too_large: bool
+    reason: str
+    """Why it has FAILED."""
+
+
+@dataclass(frozen=True)
+class Woke:
+    """Why a stage, or the handler of a failure, is run. It is the same in every run."""
+
+    timed_out: bool
+    """Something that it waited for has not come."""
+    signal: Any
+    """The signal's value, as plain JSON."""
+    effects: list[Ending]
+    """The held calls of the run that submitted it, in order."""
+    children: list[Ending]
+    """In the order of `after`."""
+    failure: Ending | None
+    """The workflow whose `on_failure` this is."""
+
+    def refused(self, tool: str | Callable[..., Any] | None = None) -> bool:
+        """Whether a call of that tool, or of any, will never take effect: it was refused, given up or dropped."""
+        return any(call.state in ("FAILED", "DROPPED") for call in (self._calls(tool) if tool else self.effects))
+
+    def answer(self, tool: str | Callable[..., Any]) -> Any:
+        """Returns what the one call of a tool was answered, as plain JSON. It raises unless that is known."""
+        call, *others = self._calls(tool)
+        if others:
+            raise SluiceError(f"{call.name} was called {1 + len(others)} times: use tx.woke.effects", Code.INVALID)
+        if call.state != "DONE" or call.too_large:
+            why = "that is too large" if call.too_large else f"the call is {call.state}"
+            raise SluiceError(f"this stage has no answer of {call.name}, since {why}", Code.INVALID)
+        return call.result
+
+    def _calls(self, tool: Any) -> list[Ending]:
+        name = tool if isinstance(tool, str) else tool._sluice_declared.name
+        if calls := [call for call in self.effects if call.name == name]:
+            return calls
+        raise SluiceError(f"this stage has waited for no held call of {name}", Code.INVALID)
+
+
+def woke_from_wire(woke: pb.Woke) -> Woke:
+    effects, children = list(map(_ending, woke.effects)), list(map(_ending, woke.children))
+    failure = _ending(woke.failure) if woke.HasField("failure") else None
+    return Woke(woke.timed_out, decode(woke.signal_json), effects, children, failure)
+
+
+def _ending(e: pb.Ending) -> Ending:
+    state = cast(EndingState, pb.Ending.State.Name(e.state))
+    return Ending(state, e.name, e.workflow, decode(e.result_json), e.too_large, e.reason)

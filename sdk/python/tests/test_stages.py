@@ -1,0 +1,42 @@
+"""docs/stages.md shows what works. These are the mistakes."""
+
+import pytest
+
+import sluice
+from sluice._runs.submissions import submit_request
+from sluice._runs.woke import Ending, Woke
+
+
+def test_a_handler_must_be_a_workflow_that_takes_the_input_and_has_no_handler():
+    app = sluice.App()
+
+    def sell(tx, item: str):
+        return item
+
+    too_few = app.workflow(name="too_few")(lambda tx: 1)
+    handled = app.workflow(name="handled", on_failure=app.workflow(name="fits")(sell))(sell)
+    for handler, words in [(sell, "another workflow"), (too_few, "must take item"), (handled, "of its own")]:
+        with pytest.raises(TypeError, match=words):
+            app.workflow(on_failure=handler)(sell)
+
+
+def test_options_are_checked():
+    for options in [{"after": "SIGNAL"}, {"after": 5}, {"afterwards": sluice.SIGNAL}]:
+        with pytest.raises(TypeError, match="after"):
+            submit_request("job", None, options)
+
+
+def test_a_timeout_that_is_over_already_is_not_taken_for_none():
+    assert [submit_request("job", None, {"timeout": seconds}).timeout_ms for seconds in (None, 0, -5)] == [0, 1, 1]
+
+
+def test_an_answer_that_is_not_known_is_an_error():
+    def call(name, state, too_large=False):
+        return Ending(state, name, "", None, too_large, "")
+
+    effects = [call("twice", "DONE"), call("twice", "DONE"), call("slow", "PENDING"), call("big", "DONE", True)]
+    woke = Woke(True, None, effects, [], None)
+    assert not woke.refused()
+    for tool, words in [("twice", "2 times"), ("slow", "PENDING"), ("big", "too large"), ("typo", "no held call")]:
+        with pytest.raises(sluice.SluiceError, match=words):
+            woke.answer(tool)
