@@ -64,6 +64,12 @@ The example's test hung in two of five runs. A gateway died with a declined char
 Its second release gave `ship` an argument that the handler lacked, and the SDK refused to start. Without that check, each handled failure would have been parked as unfit.
 TypeScript's types say the same. In Go only the parking does.
 
+## What a second reading of the code found
+
+- **A panic in every replica.** A child's id could be run directly, with the same input, while its parent had an intent. The verdict then skipped that child, and connected the join to a row that was not there (`join_whose_child_ends_before_the_verdict`).
+- **Replicas that disagree in an upgrade.** Only new gateways refused `after` at level 3. An old one passes on fields that it does not know, so new replicas must ignore them there too (`level3_stage_is_a_plain_submission`).
+- **A lost answer.** A purchase that may have used either of two holds stays owed after it is made, and later ended with an empty result. Its stage would have taken that for the answer (`stage_hears_of_a_purchase_that_stays_owed`).
+
 ## Where each meeting is tested
 
 | with | test |

@@ -165,7 +165,7 @@ func (w *world) stepRelay(verb string, a arguments) bool {
 	case "refuse", "doubt":
 		w.report(w.sending(a.words[0]), &wire.Result{Kind: failures[verb], Reason: "the script says so", Keyed: a.named["keyed"] != ""})
 	case "find-hold-expired":
-		w.report(w.sending(a.words[0]), &wire.Result{Kind: wire.Result_REFUSED, HoldExpired: true, Reason: "its hold has expired"})
+		w.report(w.sending(a.words[0]), &wire.Result{Kind: failures[cmp.Or(a.named["is"], "refuse")], HoldExpired: true, Reason: "its hold has expired"})
 	case "postpone":
 		e := w.sending(a.words[0])
 		postponement := &wire.Postponement{

@@ -62,7 +62,7 @@ func (m *Machine) beingSubmitted(workflow string) *api.Error {
 
 // noteIfHeard takes each effect that a commit makes of a held call, before its home does.
 func (m *Machine) noteIfHeard(seal *wire.Seal, e *wire.Effect) {
-	if slices.ContainsFunc(seal.Submissions, func(s *wire.Submit) bool { return s.Request.After == api.After_EFFECTS }) {
+	if slices.ContainsFunc(seal.Submissions, func(s *wire.Submit) bool { return s.Request.After == api.After_EFFECTS }) && m.hasStages() {
 		e.Links.Heard = true
 		m.scratch.heard = append(m.scratch.heard, heardCall{e.Links.Index, submissions.Call{Tool: toolOf(e.Payload), Effect: e.Id}})
 	}

@@ -9102,6 +9102,7 @@ type Links struct {
 	Refusable         bool                   `protobuf:"varint,131,opt,name=refusable,proto3" json:"refusable,omitempty"`        // a buffered effect that its service may refuse
 	Irreversible      bool                   `protobuf:"varint,132,opt,name=irreversible,proto3" json:"irreversible,omitempty"`
 	Heard             bool                   `protobuf:"varint,1370,opt,name=heard,proto3" json:"heard,omitempty"`                                               // a stage waits for its end
+	Answer            []byte                 `protobuf:"bytes,1371,opt,name=answer,proto3" json:"answer,omitempty"`                                              // for that stage, while a purchase that has been made stays owed
 	Orphaned          bool                   `protobuf:"varint,133,opt,name=orphaned,proto3" json:"orphaned,omitempty"`                                          // it is irreversible, and a refusable effect that it followed was given up
 	BalanceWhenSent   int64                  `protobuf:"zigzag64,230,opt,name=balance_when_sent,json=balanceWhenSent,proto3" json:"balance_when_sent,omitempty"` // for an entry's undo, the newest answer when a relay last got it, with
 	VersionWhenSent   uint64                 `protobuf:"varint,231,opt,name=version_when_sent,json=versionWhenSent,proto3" json:"version_when_sent,omitempty"`
@@ -9520,6 +9521,13 @@ func (x *Links) GetHeard() bool {
 		return x.Heard
 	}
 	return false
+}
+
+func (x *Links) GetAnswer() []byte {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
 }
 
 func (x *Links) GetOrphaned() bool {
@@ -11894,7 +11902,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06record\x18\x11 \x01(\tR\x06record\x12!\n" +
 	"\x03ops\x18\x12 \x03(\v2\x0f.sluice.wire.OpR\x03opsB\x0f\n" +
 	"\r_renewed_holdB\x14\n" +
-	"\x12_version_at_commit\"\xca\x12\n" +
+	"\x12_version_at_commit\"\xe3\x12\n" +
 	"\x05Links\x12+\n" +
 	"\x04lost\x18\x92\t \x01(\v2\x16.sluice.wire.ConfirmedR\x04lost\x12\x1d\n" +
 	"\tinherited\x18\xb6\x02 \x01(\bR\tinherited\x12,\n" +
@@ -11958,7 +11966,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\trefusable\x18\x83\x01 \x01(\bR\trefusable\x12#\n" +
 	"\firreversible\x18\x84\x01 \x01(\bR\firreversible\x12\x15\n" +
 	"\x05heard\x18\xda\n" +
-	" \x01(\bR\x05heard\x12\x1b\n" +
+	" \x01(\bR\x05heard\x12\x17\n" +
+	"\x06answer\x18\xdb\n" +
+	" \x01(\fR\x06answer\x12\x1b\n" +
 	"\borphaned\x18\x85\x01 \x01(\bR\borphaned\x12+\n" +
 	"\x11balance_when_sent\x18\xe6\x01 \x01(\x12R\x0fbalanceWhenSent\x12+\n" +
 	"\x11version_when_sent\x18\xe7\x01 \x01(\x04R\x0fversionWhenSent\x124\n" +

@@ -1185,6 +1185,7 @@ func _(m *Links) {
 		m.Refusable,
 		m.Irreversible,
 		m.Heard,
+		m.Answer,
 		m.Orphaned,
 		m.BalanceWhenSent,
 		m.VersionWhenSent,
@@ -1251,6 +1252,7 @@ func (m *Links) Append(b []byte) []byte {
 		m.Intent != 0 ||
 		m.Refusable ||
 		m.Heard ||
+		len(m.Answer) > 0 ||
 		m.Orphaned ||
 		m.BalanceWhenSent != 0 ||
 		m.VersionWhenSent != 0 ||

@@ -361,9 +361,9 @@ func (m owner) Finished(e *wire.Effect, result *wire.Result) {
 	if result.Loaded {
 		m.item.Loaded = result
 	}
-	if e.Links.Heard { // one byte more shows that the answer is too large
+	if e.Links.Heard {
 		m.links.Heard = true
-		m.item.Loaded = &wire.Result{Kind: result.Kind, Value: result.Value[:min(len(result.Value), wire.MaxHeardBytes+1)]}
+		m.item.Loaded = &wire.Result{Kind: result.Kind, Value: result.HeardValue()}
 	}
 	m.orderer.Send(&m.item)
 }

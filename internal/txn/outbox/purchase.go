@@ -115,7 +115,7 @@ func (o *Outbox) ringAlarms() {
 			return
 		}
 		if e := o.edit(id); o.tell(e, hold.Alarm, nil, nil) == hold.Finish {
-			result := &wire.Result{Kind: wire.Result_DONE}
+			result := &wire.Result{Kind: wire.Result_DONE, Value: e.Links.Answer}
 			if phaseOf(e) == hold.Abandoned {
 				result.Kind = wire.Result_REFUSED
 			}
@@ -169,6 +169,9 @@ func (o *Outbox) staysOwed(e *wire.Effect, result *wire.Result) bool {
 	}
 	if !o.isPurchase(e) || o.tell(e, fact, nil, nil) == hold.Finish {
 		return false
+	}
+	if e.Links.Heard {
+		e.Links.Answer = result.HeardValue()
 	}
 	var waiting, free []uint64
 	for _, id := range e.Links.Followers {

@@ -19,7 +19,7 @@ func (s *Table) ParkDue(takenMs, skippedMs int64) {
 			s.Park(row, restoredReason)
 			leftMs := s.dueWallMs(row, s.log.LastWallMs) - s.log.WallMs // takenMs errs early, so some may be left
 			row.DueMs = min(row.DueMs, s.nowMs()+max(leftMs, 0))
-		} else if row.Starts > 0 {
+		} else if row.Starts > 0 || row.Stage != nil {
 			s.Park(row, restoredReason)
 		}
 	}

@@ -30,7 +30,7 @@ func slotKey(row *Row, slot uint32) string {
 
 // makeStage takes a new submission that is not yet indexed.
 func (s *Table) makeStage(row *Row, r *api.SubmitRequest) {
-	if r.After == api.After_NOTHING {
+	if s.afterOf(r) == api.After_NOTHING {
 		return
 	}
 	row.Stage, row.DueMs = &wire.Stage{After: r.After}, never
@@ -50,15 +50,14 @@ type Call struct {
 // connect gives a new submission its slots, and what has come for them already.
 func (s *Table) connect(row *Row, r *api.SubmitRequest, calls []Call) {
 	early := s.takeEarly(row)
-	switch r.After {
+	switch row.Stage.GetAfter() {
 	case api.After_NOTHING:
 		return
 	case api.After_SIGNAL:
 		s.addSlot(row, &api.Ending{})
 	case api.After_CHILDREN:
 		for _, id := range r.Children {
-			child := s.rows.Edit(id)
-			child.Joins = append(child.Joins, s.addSlot(row, &api.Ending{Name: child.Name, Workflow: child.Workflow}))
+			s.join(row, id)
 		}
 	case api.After_EFFECTS:
 		for _, call := range calls {
@@ -74,6 +73,17 @@ func (s *Table) connect(row *Row, r *api.SubmitRequest, calls []Call) {
 	} else {
 		s.wakeIfComplete(row)
 	}
+}
+
+// join leaves a child pending if that has ended already, as one may that was run directly while its parent had an intent.
+func (s *Table) join(row *Row, id string) {
+	child := s.Get(id)
+	slot := s.addSlot(row, &api.Ending{Name: child.GetName(), Workflow: strings.Clone(id)})
+	if child == nil {
+		row.Stage.Awaited--
+		return
+	}
+	s.rows.Edit(id).Joins = append(child.Joins, slot)
 }
 
 func (s *Table) addSlot(row *Row, e *api.Ending) *wire.Listener {

@@ -170,7 +170,7 @@ func (s *Table) CheckChild(submit *wire.Submit) *api.Error {
 	switch old := s.Get(r.Workflow); {
 	case old != nil && (old.Digest != submit.Digest || old.Name != r.Name):
 		return api.Errorf(api.Error_ID_REUSED, "workflow id %q has been submitted with another name or other input", r.Workflow)
-	case old != nil && old.Stage.GetAfter() != r.After:
+	case old != nil && old.Stage.GetAfter() != s.afterOf(r):
 		return api.Errorf(api.Error_ID_REUSED, "workflow id %q has been submitted to wait for %v", r.Workflow, old.Stage.GetAfter())
 	case old != nil:
 		return nil

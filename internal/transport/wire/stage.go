@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"cmp"
 
 	"sluice/api"
@@ -12,4 +13,9 @@ func (s *Signal) ResultIn(reply *Reply) api.SignalResponse_Result {
 		return api.SignalResponse_ACCEPTED
 	}
 	return api.SignalResponse_LATE
+}
+
+// HeardValue copies as much of an answer as a stage is told, and one byte more to show that it is too large.
+func (r *Result) HeardValue() []byte {
+	return bytes.Clone(r.Value[:min(len(r.Value), MaxHeardBytes+1)])
 }
