@@ -43,6 +43,7 @@ nav:
       - Use an agent framework: frameworks.md
       - Outlive a worker: durable.md
       - Last for days: stages.md
+      - Write a report: reports.md
       - Schedules and fair turns: scheduling.md
       - Test your workflows: testing.md
       - Connect a service: services.md

@@ -2599,7 +2599,8 @@ type ToolDeclaration struct {
 	// Whether a later read or call can tell that a reversible function was called and undone, as when a cancelled order
 	// is still listed, or its number is refused. An SDK requires it of a reversible function, and sends it for no other.
 	// It is no part of the contract, so a worker may add or change it. Where no worker has stated it, it is true.
-	UndoLeavesTrace *bool `protobuf:"varint,1000,opt,name=undo_leaves_trace,json=undoLeavesTrace,proto3,oneof" json:"undo_leaves_trace,omitempty"`
+	UndoLeavesTrace *bool  `protobuf:"varint,1000,opt,name=undo_leaves_trace,json=undoLeavesTrace,proto3,oneof" json:"undo_leaves_trace,omitempty"`
+	Isolation       string `protobuf:"bytes,1300,opt,name=isolation,proto3" json:"isolation,omitempty"` // of a read: "snapshot", which is a part of the contract, or "claim", which is the same as none
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2751,6 +2752,13 @@ func (x *ToolDeclaration) GetUndoLeavesTrace() bool {
 		return *x.UndoLeavesTrace
 	}
 	return false
+}
+
+func (x *ToolDeclaration) GetIsolation() string {
+	if x != nil {
+		return x.Isolation
+	}
+	return ""
 }
 
 // Invocation asks a worker to run one of its functions, once.
@@ -3041,6 +3049,12 @@ type BeginRequest struct {
 	Grant         uint64 `protobuf:"varint,400,opt,name=grant,proto3" json:"grant,omitempty"`   // for a submitted workflow, Assignment.grant
 	Name          string `protobuf:"bytes,402,opt,name=name,proto3" json:"name,omitempty"`      // and Assignment.name, which counts as a part of its input
 	Adopts        bool   `protobuf:"varint,401,opt,name=adopts,proto3" json:"adopts,omitempty"` // the attempt is Assignment.attempt, which was begun under an earlier grant
+	// It may only read, all as of one moment, and conflicts with nobody. Its commit takes no result. The outcome's result lists the
+	// resources that it has covered, which the workflow that uses it passes on in CommitRequest.covered. It needs Lease.level 4.
+	Snapshot bool `protobuf:"varint,1300,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// The open attempt, if any, that waits for the snapshot. A read then fails if it would have to wait for that one.
+	Caller        string `protobuf:"bytes,1301,opt,name=caller,proto3" json:"caller,omitempty"`
+	CallerAttempt uint32 `protobuf:"varint,1302,opt,name=caller_attempt,json=callerAttempt,proto3" json:"caller_attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3171,6 +3185,27 @@ func (x *BeginRequest) GetAdopts() bool {
 		return x.Adopts
 	}
 	return false
+}
+
+func (x *BeginRequest) GetSnapshot() bool {
+	if x != nil {
+		return x.Snapshot
+	}
+	return false
+}
+
+func (x *BeginRequest) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
+}
+
+func (x *BeginRequest) GetCallerAttempt() uint32 {
+	if x != nil {
+		return x.CallerAttempt
+	}
+	return 0
 }
 
 type BeginResponse struct {
@@ -3850,7 +3885,9 @@ type CommitRequest struct {
 	// A client that keeps records or delays their writes relies on its list of tools: see Tool.collection. It puts here the name,
 	// the tier and the collection that the run went by, for each tool that it called, or only the name if the tool was not on its list.
 	// If a tool that now uses a collection is described otherwise, the run is repaired.
-	ReliedOn      []*Tool `protobuf:"bytes,702,rep,name=relied_on,json=reliedOn,proto3" json:"relied_on,omitempty"`
+	ReliedOn []*Tool `protobuf:"bytes,702,rep,name=relied_on,json=reliedOn,proto3" json:"relied_on,omitempty"`
+	// What the attempt's snapshots have covered. A put or a delete of such a record fails, unless the run has read that record itself.
+	Covered       []string `protobuf:"bytes,1300,rep,name=covered,proto3" json:"covered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3965,6 +4002,13 @@ func (x *CommitRequest) GetNeedsWorker() bool {
 func (x *CommitRequest) GetReliedOn() []*Tool {
 	if x != nil {
 		return x.ReliedOn
+	}
+	return nil
+}
+
+func (x *CommitRequest) GetCovered() []string {
+	if x != nil {
+		return x.Covered
 	}
 	return nil
 }
@@ -6247,7 +6291,8 @@ type Tool struct {
 	// The collection of documents whose records a call reads or changes, in its order among the run's calls. It is "*" for a statement
 	// that commits with those records, and may touch any. A client that keeps records or delays their writes must allow for such a call.
 	Collection    string `protobuf:"bytes,8,opt,name=collection,proto3" json:"collection,omitempty"`
-	Hosted        bool   `protobuf:"varint,4250,opt,name=hosted,proto3" json:"hosted,omitempty"` // it is a worker's function, so a call may have unset_json
+	Hosted        bool   `protobuf:"varint,4250,opt,name=hosted,proto3" json:"hosted,omitempty"`     // it is a worker's function, so a call may have unset_json
+	Snapshot      bool   `protobuf:"varint,1300,opt,name=snapshot,proto3" json:"snapshot,omitempty"` // each call of it is a snapshot, whose answer no commit checks
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6348,6 +6393,13 @@ func (x *Tool) GetCollection() string {
 func (x *Tool) GetHosted() bool {
 	if x != nil {
 		return x.Hosted
+	}
+	return false
+}
+
+func (x *Tool) GetSnapshot() bool {
+	if x != nil {
+		return x.Snapshot
 	}
 	return false
 }
@@ -10711,7 +10763,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"approvalMs\x12$\n" +
 	"\vqueue_reads\x18\x04 \x01(\bH\x00R\n" +
 	"queueReads\x88\x01\x01B\x0e\n" +
-	"\f_queue_reads\"\xc3\x04\n" +
+	"\f_queue_reads\"\xe2\x04\n" +
 	"\x0fToolDeclaration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12 \n" +
@@ -10734,7 +10786,9 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\rnever_refuses\x18\x0e \x01(\bR\fneverRefuses\x12\x1d\n" +
 	"\n" +
 	"may_refuse\x18\x0f \x01(\bR\tmayRefuse\x120\n" +
-	"\x11undo_leaves_trace\x18\xe8\a \x01(\bH\x00R\x0fundoLeavesTrace\x88\x01\x01B\x14\n" +
+	"\x11undo_leaves_trace\x18\xe8\a \x01(\bH\x00R\x0fundoLeavesTrace\x88\x01\x01\x12\x1d\n" +
+	"\tisolation\x18\x94\n" +
+	" \x01(\tR\tisolationB\x14\n" +
 	"\x12_undo_leaves_trace\"\x8e\x02\n" +
 	"\n" +
 	"Invocation\x12\x0e\n" +
@@ -10768,7 +10822,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\aREFUSED\x10\x02\x12\t\n" +
 	"\x05RETRY\x10\x03\"\n" +
 	"\n" +
-	"\bReturned\"\x96\x03\n" +
+	"\bReturned\"\xf4\x03\n" +
 	"\fBeginRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1d\n" +
@@ -10786,7 +10840,13 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x0fanswer_may_wait\x18\xa0\v \x01(\bR\ranswerMayWait\x12\x15\n" +
 	"\x05grant\x18\x90\x03 \x01(\x04R\x05grant\x12\x13\n" +
 	"\x04name\x18\x92\x03 \x01(\tR\x04name\x12\x17\n" +
-	"\x06adopts\x18\x91\x03 \x01(\bR\x06adopts\"\xc4\x01\n" +
+	"\x06adopts\x18\x91\x03 \x01(\bR\x06adopts\x12\x1b\n" +
+	"\bsnapshot\x18\x94\n" +
+	" \x01(\bR\bsnapshot\x12\x17\n" +
+	"\x06caller\x18\x95\n" +
+	" \x01(\tR\x06caller\x12&\n" +
+	"\x0ecaller_attempt\x18\x96\n" +
+	" \x01(\rR\rcallerAttempt\"\xc4\x01\n" +
 	"\rBeginResponse\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\x12-\n" +
@@ -10856,7 +10916,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_us\x18\x02 \x01(\rR\telapsedUs\x12\x1d\n" +
 	"\n" +
-	"service_us\x18\x03 \x01(\rR\tserviceUs\"\xc7\x03\n" +
+	"service_us\x18\x03 \x01(\rR\tserviceUs\"\xe2\x03\n" +
 	"\rCommitRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1f\n" +
@@ -10870,7 +10930,9 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\vsubmissions\x18\x90\x03 \x03(\v2\x18.sluice.v1.SubmitRequestR\vsubmissions\x12-\n" +
 	"\x05steps\x18\xbc\x05 \x03(\v2\x16.sluice.v1.HistoryStepR\x05steps\x12\"\n" +
 	"\fneeds_worker\x18\xbd\x05 \x01(\bR\vneedsWorker\x12-\n" +
-	"\trelied_on\x18\xbe\x05 \x03(\v2\x0f.sluice.v1.ToolR\breliedOnB\b\n" +
+	"\trelied_on\x18\xbe\x05 \x03(\v2\x0f.sluice.v1.ToolR\breliedOn\x12\x19\n" +
+	"\acovered\x18\x94\n" +
+	" \x03(\tR\acoveredB\b\n" +
 	"\x06_calls\"i\n" +
 	"\x0eCommitResponse\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\x12)\n" +
@@ -11148,7 +11210,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\a_raised\"\x12\n" +
 	"\x10ListToolsRequest\":\n" +
 	"\x11ListToolsResponse\x12%\n" +
-	"\x05tools\x18\x01 \x03(\v2\x0f.sluice.v1.ToolR\x05tools\"\x94\x02\n" +
+	"\x05tools\x18\x01 \x03(\v2\x0f.sluice.v1.ToolR\x05tools\"\xb1\x02\n" +
 	"\x04Tool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\x12\x12\n" +
@@ -11162,7 +11224,9 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\n" +
 	"collection\x18\b \x01(\tR\n" +
 	"collection\x12\x17\n" +
-	"\x06hosted\x18\x9a! \x01(\bR\x06hosted\"M\n" +
+	"\x06hosted\x18\x9a! \x01(\bR\x06hosted\x12\x1b\n" +
+	"\bsnapshot\x18\x94\n" +
+	" \x01(\bR\bsnapshot\"M\n" +
 	"\x10GetStatusRequest\x12\x18\n" +
 	"\amembers\x18\x01 \x01(\bR\amembers\x12\x1f\n" +
 	"\vmay_be_owed\x18\x8e\a \x01(\bR\tmayBeOwed\"\xfa\b\n" +

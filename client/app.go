@@ -77,6 +77,8 @@ type Tool struct {
 	// UndoLeavesTrace says whether a later read or call can tell that a reversible function was called and undone, as when a
 	// cancelled order is still listed. Write new(true) or new(false). With true, a workflow cannot commit once its call has been undone.
 	UndoLeavesTrace *bool
+	// Isolation is for a read. With "snapshot" each call is as in [Snapshot]. By default, or with "claim", a stale answer gets a repair.
+	Isolation string
 	// Repeat is [Repeat] for every call of the function, also by a model.
 	Repeat bool
 	// KeyLifetime is how long a key is remembered. The default is a day.
@@ -154,7 +156,7 @@ func declare[In, Out any](app *App, t Tool, tier string, fn func(context.Context
 		Name: t.Name, Version: uint32(t.Version), Description: t.Description, Tier: tier, SchemaJson: schema, Resources: t.Resources,
 		Keyed: t.Keyed, Unkeyed: t.Unkeyed, RemembersRefusals: t.RemembersRefusals,
 		NoResources: t.Resources != nil && len(t.Resources) == 0, NeverRefuses: t.NeverRefuses, MayRefuse: t.MayRefuse,
-		UndoLeavesTrace: t.UndoLeavesTrace, Repeat: t.Repeat,
+		UndoLeavesTrace: t.UndoLeavesTrace, Repeat: t.Repeat, Isolation: t.Isolation,
 		ApprovalMs: t.Approval.Milliseconds(), TimeoutMs: t.Timeout.Milliseconds(), KeyLifetimeMs: t.KeyLifetime.Milliseconds(),
 	}}})
 	if (t.UndoLeavesTrace != nil) != (tier == "reversible") {

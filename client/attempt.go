@@ -49,6 +49,7 @@ type attempt struct {
 
 	steps       smallMap[stepKey, []byte]
 	slowestStep time.Duration
+	covered     []string // by its snapshots, in order
 }
 
 type phase int
@@ -193,6 +194,9 @@ func (t *attempt) sendBegin(l *link) {
 	if a := t.workflow.assignment; a != nil {
 		begin.Name, begin.Grant, begin.Adopts = a.Name, a.Grant, a.Attempt != 0
 	}
+	if caller := t.workflow.caller; caller != nil {
+		begin.Snapshot, begin.Caller, begin.CallerAttempt = true, caller.workflow.ID, caller.info.ID
+	}
 	if span := trace.SpanContextFromContext(t.ctx); span.IsSampled() {
 		begin.Traceparent = "00-" + span.TraceID().String() + "-" + span.SpanID().String() + "-01"
 	}
@@ -270,6 +274,7 @@ func (t *attempt) sendCommit() {
 		Workflow: t.workflow.ID, Attempt: t.info.ID, Run: t.run.number, Calls: new(uint32(len(t.run.calls))),
 		ResultJson: t.commit.result, Made: t.run.unseenBy(t.stream), SlowestStepMs: milliseconds(t.slowestStep),
 		Decline: t.commit.decline, Submissions: t.run.layer.submissions, ReliedOn: t.run.reliedOn(), Steps: t.stepsForHistory(),
+		Covered: t.covered,
 	}
 	t.send(&api.Request{Body: &api.Request_Commit{Commit: request}}, t.handleCommit)
 }

@@ -174,6 +174,9 @@ func runStep[T any](ctx context.Context, tx *Tx, s declaredStep, input any, prod
 	}
 	defer tx.release()
 	t, key := tx.run.attempt, stepKey{name: s.name, pure: s.pure}
+	if t.workflow.caller != nil {
+		return value, t.refuse("step %s was called in a snapshot, which may only read: return what it needs, and call it afterwards", s.name)
+	}
 	if err := s.check(t.client); err != nil {
 		return value, err
 	}

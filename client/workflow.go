@@ -53,6 +53,7 @@ type Workflow struct {
 	Observe Observer
 
 	assignment *assignment // set for a submitted workflow
+	caller     *attempt    // set for a snapshot
 }
 
 // Attempt identifies one attempt of a workflow.

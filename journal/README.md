@@ -20,6 +20,7 @@ Entries keep the words of their time. [words](words.md) translates them.
 | [deadlocks](deadlocks.md) | why a retry keeps its age, and queues for what it lost; taking turns on an account; a seed that is still late |
 | [accounts](accounts.md) | exact balances while entries are always pending, and other programs make entries too |
 | [declines](declines.md) | validating a workflow that ends itself |
+| [reports](reports.md) | snapshots, and why a claim on a whole table is followed by a rest |
 | [names](names.md) | keyed hashes for calls, answers and inputs, and the order of a repair's undos |
 | [deciding-writes](deciding-writes.md) | the database has the last word on a commit |
 | [folded-lane](folded-lane.md) | a batch is judged in the driver, and each row is written once |
@@ -98,6 +99,7 @@ Entries keep the words of their time. [words](words.md) translates them.
 | [hosted-tools](hosted-tools.md) | a worker's own functions as tools: the worker is a driver |
 | [own-functions-audit](own-functions-audit.md) | what an auditor and a new user found in functions, records and submitted workflows |
 | [declines](declines.md), [failed-reads](failed-reads.md), [undo-traces](undo-traces.md) | three rules in place of asking opaque services again |
+| [reports](reports.md) | snapshots, and why a claim on a whole table is followed by a rest |
 | [approval](approval.md), [attended-approvals](attended-approvals.md) | waiting for a person |
 | [durable-workflows](durable-workflows.md) | workflows that are submitted by name, and outlive their workers |
 | [schedules](schedules.md) | who reads a cron expression, and why no time runs twice |

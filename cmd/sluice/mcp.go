@@ -22,7 +22,7 @@ func mcpCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "mcp",
 		Short: "Give any MCP client transactions, over stdio or streamable HTTP",
-		Long: "Serve the catalog's tools, plus begin, preview, commit and abort, to MCP clients.\n" +
+		Long: "Serve the catalog's tools, plus begin, preview, snapshot, commit and abort, to MCP clients.\n" +
 			"Over stdio the bearer token is SLUICE_TOKEN, or in --token-file. Over HTTP it is each request's own.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return f.serve(cmd) },

@@ -228,6 +228,8 @@ type Tool struct {
 	Decides bool
 	// Rechecked says that a read is made again in its workflow's SQL transaction, and must get the same answer.
 	Rechecked bool
+	// Isolation says how an opaque read stands to its workflow. It is empty if the tool does not say, which means Claim.
+	Isolation Isolation
 	// Completes says that it is the tool of a Call.Completion, or with Checks of a Call.WorkerCheck.
 	Completes, Checks bool
 	// Retired says that workflows may no longer call it, though what is owed is delivered and undone.
@@ -346,6 +348,7 @@ func (t *Tool) Describe() *api.Tool {
 		Held:          t.Held(),
 		NeedsApproval: t.Approval > 0,
 		Repeat:        t.Repeat || t.overwrites(),
+		Snapshot:      t.Isolation == Snapshot,
 		Collection:    t.Collection(),
 		Hosted:        t.Request != nil && t.Request.Hosted,
 	}

@@ -117,7 +117,7 @@ func (c *Catalog) joinDatabases() {
 func (c *Catalog) Exclusions() (lines []string) {
 	var groups [][]*Tool
 	for _, tool := range inOrder(c.Tools) {
-		if tool.Decider() == "" {
+		if tool.Decider() == "" || tool.Isolation == Snapshot {
 			continue
 		}
 		i := slices.IndexFunc(groups, func(group []*Tool) bool { return group[0].Decider() == tool.Decider() || group[0].Joins(tool) })

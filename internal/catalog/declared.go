@@ -94,6 +94,9 @@ func describeTool(t *api.ToolDeclaration) Declared {
 	if t.GetApprovalMs() != 0 {
 		d.values["approval"] = milliseconds(t.ApprovalMs)
 	}
+	if isolation := t.GetIsolation(); isolation != "" && isolation != string(Claim) {
+		d.values["isolation"] = isolation
+	}
 	schema := cmp.Or(t.GetSchemaJson(), `{"type":"object"}`)
 	d.contract = maps.Clone(d.values)
 	maps.Copy(d.contract, d.service)

@@ -47,6 +47,9 @@ func (c *Catalog) findNewKeys(file *table) {
 		if request := c.Tools[name].Request; request != nil && request.ErrorsRefuse {
 			c.newKeys = append(c.newKeys, t.field("request.refused")+` = "error"`)
 		}
+		if t.has("isolation") {
+			c.newKeys = append(c.newKeys, t.field("isolation"))
+		}
 		if t.has("repeat") && c.Tools[name].Service.Driver != DriverWorker { // an old gateway passes over that field of a declaration
 			c.newKeys = append(c.newKeys, t.field("repeat"))
 		}

@@ -12,9 +12,12 @@ func (c *Catalog) EntriesStateTraces() bool {
 	return slices.ContainsFunc(inOrder(c.Tools), func(t *Tool) bool { return t.Records != nil && t.statesTrace })
 }
 
-// CheckStatedButTraces is CheckStated at level 3.
+// CheckStatedButTraces is CheckStated at level 3, which asks for no isolation either.
 func (c *Catalog) CheckStatedButTraces(name string) error {
-	return reportUnstated(name, slices.DeleteFunc(c.unstated(), func(line string) bool { return strings.HasSuffix(line, statesTrace) }))
+	isNew := func(line string) bool {
+		return strings.HasSuffix(line, statesTrace) || strings.HasSuffix(line, statesIsolation)
+	}
+	return reportUnstated(name, slices.DeleteFunc(c.unstated(), isNew))
 }
 
 // ErasingTools returns the reversible tools that say undo_leaves_trace = false.

@@ -61,7 +61,7 @@ func (c *Catalog) unstated() (missing []string) {
 	}
 	for _, tool := range inOrder(c.Tools) {
 		isFunction := tool.Service.Name == wire.HostedService(tool.Name)
-		if tool.Retired && !holds[tool] || tool.Unlisted || tool.Tier == Read || isFunction {
+		if tool.Retired && !holds[tool] || tool.Unlisted || isFunction {
 			continue
 		}
 		for _, line := range tool.unstated() {
@@ -116,6 +116,12 @@ func (t *Tool) unstated() (missing []string) {
 		missing = append(missing, path+": "+fmt.Sprintf(format, args...))
 	}
 	tool, service := "tools."+t.Name, "services."+t.Service.Name
+	if t.Tier == Read {
+		if whole := t.wholeResource(); whole != "" && t.Isolation == "" {
+			add(tool, "reads all of %q, %s", whole, statesIsolation)
+		}
+		return missing
+	}
 	if err := t.CheckKeys(); err != nil {
 		add(tool, "%v", err)
 	}

@@ -115,7 +115,7 @@ func (c *Catalog) parseOpaqueTool(tool *Tool, t *table) {
 	}
 	if tool.Tier == Read {
 		tool.Request = tool.parseRequest(t, "request", "@arguments")
-		tool.Rechecked = tool.Service.HasLane
+		tool.Rechecked, tool.Isolation = tool.Service.HasLane, parseIsolation(t)
 		if t.has("recheck") {
 			t.read["recheck"] = true
 			t.failf("recheck", "is no longer accepted, because a write that rests on an unchecked read can overwrite another "+

@@ -68,7 +68,7 @@ func (t *Attempt) evaluate(c *Call) (*api.Answer, need) {
 	if c.invalid != nil {
 		return c.failed(c.invalid), needNothing
 	}
-	if err := cmp.Or(t.checkDecider(c), t.checkRechecks(c)); err != nil {
+	if err := cmp.Or(t.checkDecider(c), t.checkRechecks(c), t.checkSnapshots(c)); err != nil {
 		return failed(err), needNothing
 	}
 	switch {

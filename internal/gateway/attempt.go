@@ -27,10 +27,13 @@ type Attempt struct {
 	permits func(tool string) bool // no call of another is made or sealed, whatever a transcript says
 
 	// Under the default time-out, the time that it waits for approval moves its deadline by graceUs.
-	patient bool
-	graceUs atomic.Int64
-	asked   atomic.Bool
-	timers  lateTimers
+	patient  bool
+	graceUs  atomic.Int64
+	asked    atomic.Bool
+	restedUs atomic.Int64 // likewise, the time that it has waited for a resource to rest, as last heard
+	timers   lateTimers
+
+	snapshot *snapshot // nil unless it is one
 
 	// mu is held except while waiting for the leader, a service or another call.
 	mu              sync.Mutex
@@ -58,6 +61,7 @@ type Attempt struct {
 	ending          ending
 	lostRace        lostRace
 	sealed          bool
+	covered         []string       // by the snapshots of the last run that was committed, in order
 	submissions     []*wire.Submit // those of the run that is being committed
 	approved        string         // the digest of the last seal that was sent back after a yes
 	races           bool           // it is a submitted workflow's branch, so only the log can tell whether a backlog refuses it
@@ -175,6 +179,10 @@ func (g *Gateway) newAttempt(r *api.BeginRequest) (t *Attempt, scope []string, e
 	t.origin = g.ID + g.begun.Add(1)
 	t.basesSince, t.id.Detailed = g.Catalog().Version, g.Catalog().History.HasDetails(r.Workflow, g.DetailsByDefault)
 	t.startCounting()
+	if r.Snapshot { // which takes no receipts, since their facts are of another moment than the one that it will read here
+		t.snapshot, err = g.newSnapshot(r)
+		return t, nil, err
+	}
 	for _, receipt := range r.Receipts {
 		if err := t.redeem(receipt); err != nil {
 			return nil, nil, err
@@ -289,11 +297,11 @@ func (t *Attempt) Overdue() bool { return t.Remaining() <= 0 }
 
 // Remaining is how far off the attempt's deadline is, by the log's clock as last heard.
 func (t *Attempt) Remaining() time.Duration {
-	return time.Duration(t.id.DeadlineUs+t.graceUs.Load()-t.gateway.clockUs.Load()) * time.Microsecond
+	return time.Duration(t.id.DeadlineUs+t.graceUs.Load()+t.restedUs.Load()-t.gateway.clockUs.Load()) * time.Microsecond
 }
 
 // Expire has the log decide an overdue attempt, which it may never have heard of.
-// It returns nil if the attempt is still open.
+// It returns nil if the attempt is still open, and that may then turn out not to be overdue.
 func (t *Attempt) Expire(ctx context.Context) *api.Outcome {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -302,12 +310,15 @@ func (t *Attempt) Expire(ctx context.Context) *api.Outcome {
 }
 
 func (t *Attempt) expire(ctx context.Context) {
-	_, _ = t.log(ctx, &wire.Command{Body: t.keepAliveBody()})
+	if reply, err := t.log(ctx, &wire.Command{Body: t.keepAliveBody()}); err == nil {
+		t.restedUs.Store(reply.RestedUs)
+	}
 }
 
 // log sends a command on the attempt's behalf, and waits for its reply.
 func (t *Attempt) log(ctx context.Context, command *wire.Command) (*wire.Reply, error) {
 	command.Attempt, command.Lookup = t.id, t.lookup
+	command.StopsClock = t.patient && command.MayClaimWidely() && t.gateway.logKnowsRests()
 	t.logged = true
 	t.heard()
 	t.inLog++

@@ -19,7 +19,9 @@ type Call struct {
 	*catalog.Call            // nil if it is invalid
 	invalid       *api.Error // and why
 	reversible    *catalog.Call
-	completed     []byte // the reversible call's arguments with its function's defaults, once a worker has been asked
+	apart         *catalog.Call // of a call that is a snapshot by itself: the read with its resources, which Call then lacks
+	moment        *moment       // at which it is being read, or nil
+	completed     []byte        // the reversible call's arguments with its function's defaults, once a worker has been asked
 	index         int
 	version       uint64 // of the catalog that it is bound to
 	asked         request
@@ -187,6 +189,7 @@ func (t *Attempt) bind(c *Call, tools *catalog.Catalog) {
 	if c.invalid != nil {
 		c.Call, c.reversible = nil, nil
 	}
+	t.bindSnapshot(c)
 }
 
 func (c *Call) bind(tool *catalog.Tool, name, arguments string) (err *api.Error) {

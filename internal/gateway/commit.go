@@ -95,6 +95,9 @@ func (t *Attempt) endRun(r *api.CommitRequest) *api.Error {
 	if err := t.noCallInFlight(); err != nil {
 		return err
 	}
+	if err := t.takeCovered(r); err != nil {
+		return err
+	}
 	return t.takeSubmissions(r.Submissions)
 }
 
@@ -215,7 +218,10 @@ func (c *Call) change(answer *api.Answer) *api.Change {
 
 // footprint returns the seal of a run that has just passed its review, and the names of the seal's opaque reads.
 func (t *Attempt) footprint() (seal *wire.Seal, opaqueReads []callName) {
-	seal = &wire.Seal{Ask: t.approval(), Submissions: t.submissions, Tools: t.tools()}
+	seal = &wire.Seal{Ask: t.approval(), Submissions: t.submissions, Tools: t.tools(), Snapshot: t.snapshot != nil}
+	if t.sawOneMoment() {
+		return seal, nil
+	}
 	for _, c := range t.calls {
 		if !c.counts() {
 			continue

@@ -216,7 +216,7 @@ func (t *Attempt) completeSeal(ctx context.Context, e *ending) error {
 	t.listDropped(seal)
 	t.seals++
 	seal.ConfigurationVersion = e.version
-	seal.Number, seal.Result, seal.BudgetMs = t.seals, []byte(r.ResultJson), 2*min(r.SlowestStepMs, 1<<30)
+	seal.Number, seal.Result, seal.BudgetMs = t.seals, t.resultOf(r), 2*min(r.SlowestStepMs, 1<<30)
 	if size := seal.SizeVT(); size > maxSealBytes {
 		return api.Errorf(api.Error_TOO_LARGE, "the workflow's effects take %d bytes, and the limit is %d", size, maxSealBytes)
 	}

@@ -18,8 +18,12 @@ const maxRounds = 64
 // for a call that needs a pending call, which only the workflow can ask for.
 func (t *Attempt) resolve(ctx context.Context, c *Call, mayLogCall bool) (*api.Answer, error) {
 	for range maxRounds {
-		var err error
-		switch answer, need := t.evaluate(c); need {
+		answer, need := t.evaluate(c)
+		err := t.joinMoment(ctx, c, need)
+		if err != nil {
+			return nil, err
+		}
+		switch need {
 		case needNothing:
 			answer.ToolKind = toolKind(c, answer)
 			if c.invalid == nil {
@@ -129,7 +133,7 @@ func (t *Attempt) adopt(ctx context.Context, c *Call, b *wire.Base, confirmed bo
 
 func (t *Attempt) loadFromService(ctx context.Context, c *Call, position uint64) (loaded *wire.Base, err error) {
 	if err := t.readService(ctx, c, func(ctx context.Context) (waits []*api.ServiceWait, err *api.Error) {
-		loaded, waits, err = t.gateway.Relay.Load(ctx, c.Tool.Records, c.Resources[0])
+		loaded, waits, err = t.readerOf(c).Load(ctx, c.Tool.Records, c.Resources[0])
 		return waits, err
 	}); err != nil {
 		return nil, err
@@ -162,18 +166,23 @@ func (t *Attempt) callService(ctx context.Context, c *Call, request func() ([]*a
 
 // opaqueRead makes an opaque read, once nobody else has an effect under way on its resources.
 func (t *Attempt) opaqueRead(ctx context.Context, c *Call) (err error) {
+	if c.apart != nil {
+		return t.readApart(ctx, c)
+	}
 	if stands, err := t.buriedReadStands(ctx, c); stands || err != nil {
 		return err
 	}
 	l := &opaqueRead{OpaqueRead: &wire.OpaqueRead{Resources: c.Resources}}
-	if len(c.Resources) > 0 {
+	if c.moment != nil {
+		l.Since, l.confirmed = c.moment.position, true
+	} else if len(c.Resources) > 0 {
 		if l.Since, err = t.awaitQuiet(ctx, c); err != nil {
 			return err
 		}
 	}
 	l.askedAt = t.rechecks.answers
 	if err := t.readService(ctx, c, func(ctx context.Context) (waits []*api.ServiceWait, err *api.Error) {
-		l.result, waits, err = t.gateway.Relay.Read(t.asCaller(ctx, c.Call), c.Call)
+		l.result, waits, err = t.readerOf(c).Read(t.asCaller(ctx, c.Call), c.Call)
 		return waits, err
 	}); err != nil {
 		return err
@@ -198,7 +207,8 @@ func (t *Attempt) awaitQuiet(ctx context.Context, c *Call) (position uint64, err
 		reply, err = t.ask(ctx, t.unlessDecided(t.quietQuery(&wire.OpaqueRead{Resources: c.Resources})))
 	}
 	if err == nil && reply.GetPosition() == 0 {
-		reply, err = t.log(ctx, &wire.Command{Body: &wire.Command_OpaqueRead{OpaqueRead: &wire.OpaqueRead{Resources: c.Resources}}})
+		read := &wire.OpaqueRead{Resources: c.Resources, Caller: t.snapshotsCaller()}
+		reply, err = t.log(ctx, &wire.Command{Body: &wire.Command_OpaqueRead{OpaqueRead: read}})
 	}
 	return reply.GetPosition(), err
 }

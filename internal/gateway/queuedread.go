@@ -49,7 +49,7 @@ type lostRace struct {
 // It leaves half of the attempt's time for the work itself.
 func (t *Attempt) queueUntil(c *Call) (untilUs int64) {
 	declared := c.Tool.Records.QueueReads
-	if c.Op.Kind != wire.Op_GET || t.sealed || declared != nil && !*declared || c.SkipsQueue() {
+	if c.Op.Kind != wire.Op_GET || t.sealed || t.snapshot != nil || declared != nil && !*declared || c.SkipsQueue() {
 		return 0
 	}
 	nowUs := t.gateway.clockUs.Load()

@@ -239,7 +239,7 @@ func (t *Attempt) shadowedReads() (reads []*Call) {
 // readAgain makes an opaque read without waiting for its resources to be quiet, and keeps nothing of it.
 func (t *Attempt) readAgain(ctx context.Context, c *Call) (result *wire.Result, err error) {
 	err = t.callService(ctx, c, func() (waits []*api.ServiceWait, err *api.Error) {
-		result, waits, err = t.gateway.Relay.Read(t.asCaller(ctx, c.Call), c.Call)
+		result, waits, err = t.readerOf(c).Read(t.asCaller(ctx, c.Call), c.Call)
 		return waits, err
 	})
 	return result, err

@@ -234,7 +234,7 @@ func (t *Attempt) listInDatabase(ctx context.Context, c *Call, query *wire.Searc
 		return api.Errorf(api.Error_INVALID, "tool %s: %v", c.Tool.Name, err)
 	}
 	if err := t.readService(ctx, c, func(ctx context.Context) (waits []*api.ServiceWait, err *api.Error) {
-		l.result, waits, err = t.gateway.Relay.Read(ctx, l.scan)
+		l.result, waits, err = t.readerOf(c).Read(ctx, l.scan)
 		return waits, err
 	}); err != nil {
 		return err

@@ -16,7 +16,7 @@ import (
 // startBeforeTheSwitch starts a cluster whose nodes have all been upgraded, and which is still at level 3.
 func startBeforeTheSwitch(t *testing.T, changes ...string) *cluster {
 	c := prepare(t)
-	c.configure(changes...)
+	c.configure(append(changes, `isolation = "claim"`, "")...) // which level 3 does not know
 	return c.launchBeforeTheSwitch()
 }
 

@@ -72,13 +72,16 @@ func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
 		if quiet := body.Query.GetQuiet(); m.tooOld(quiet.GetSince()) {
 			m.claims.KeepHorizons(t, quiet.Resources)
 		}
+		if quiet := body.Query.GetQuiet(); quiet.GetEndsClaims() {
+			m.claims.DropQuiet(t, quiet.Resources)
+		}
 		return m.Query(body.Query)
 	case *wire.Command_KeepAlive:
 		t.Absent = body.KeepAlive.Absent && !t.MultiGateway
 		if row := m.submissions.Holds(t.Id.Workflow, t.Id.Grant); row != nil {
 			m.submissions.SetStalled(row, body.KeepAlive.Stalled)
 		}
-		return &wire.Reply{}
+		return &wire.Reply{RestedUs: m.claims.RestedUs(t)}
 	}
 	w := m.scratch.waits.Next()
 	*w = wire.Wait{Gateway: gateway, Command: command, SinceUs: m.log.ClockUs}

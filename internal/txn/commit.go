@@ -39,6 +39,11 @@ func (m *Machine) decide(t *attempts.Attempt, gateway uint64, seal *wire.Seal, m
 	if seal.Decline != nil && seal.Decider == nil {
 		return m.decline(t, seal)
 	}
+	if seal.FoundStale {
+		if o := m.awaitRest(t, seal); o != nil {
+			return nil, o
+		}
+	}
 	if o := m.claims.Gate(t, seal); o != nil {
 		return nil, o
 	}
@@ -65,7 +70,10 @@ func (m *Machine) decide(t *attempts.Attempt, gateway uint64, seal *wire.Seal, m
 	}
 	switch {
 	case !valid && mayRepair:
-		return m.sendToRepair(t, seal, repair), nil
+		if o := m.awaitRest(t, seal); o != nil {
+			return nil, o
+		}
+		return m.sendToRepair(t, seal, withoutOldHints(seal, repair)), nil
 	case !valid:
 		return nil, nil
 	case !m.approvals.Approved(t, seal):

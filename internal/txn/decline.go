@@ -32,6 +32,11 @@ func (m *Machine) decline(t *attempts.Attempt, seal *wire.Seal) (*wire.Reply, *c
 			return nil, o
 		}
 		if reply, valid := m.validate(t, seal); !valid {
+			if t.SnapshotAt != 0 { // so its repair would claim
+				if o := m.awaitRest(t, seal); o != nil {
+					return nil, o
+				}
+			}
 			m.repairDecline(t, seal, reply)
 			return reply, nil
 		}

@@ -19,6 +19,7 @@ import (
 // flow is one attempt as a gateway keeps it. "a" is attempt 1 of workflow a, and "a.2"
 // attempt 2. "a'" is attempt 1 again, resumed on gateway 2.
 type flow struct {
+	firm bool // its clock does not stop for a rest
 	*world
 	name    string
 	gateway uint64
@@ -112,7 +113,11 @@ func (f *flow) step(verb string, a arguments) {
 			f.run.PendingCalls, f.run.Refusals = nil, f.run.PendingCalls
 		}
 	case "read-opaque":
-		f.do(&wire.Command{Body: &wire.Command_OpaqueRead{OpaqueRead: &wire.OpaqueRead{Resources: a.words}}}, func(r *wire.Reply) {
+		read := &wire.OpaqueRead{Resources: a.words}
+		if caller := a.named["caller"]; caller != "" {
+			read.Caller = &wire.Attempt{Workflow: caller, Attempt: 1}
+		}
+		f.do(&wire.Command{Body: &wire.Command_OpaqueRead{OpaqueRead: read}}, func(r *wire.Reply) {
 			f.run.OpaqueReads = append(f.run.OpaqueReads, &wire.OpaqueRead{Resources: a.words, Since: r.Position, Rechecked: a.named["is"] == "rechecked"})
 			f.say("may read %s", strings.Join(a.words, " "))
 		})
@@ -128,7 +133,7 @@ func (f *flow) step(verb string, a arguments) {
 			}
 		}
 	case "seal":
-		f.run.Ask = f.ask(a)
+		f.run.Ask, f.run.Snapshot, f.firm = f.ask(a), a.named["is"] == "snapshot", a.named["clock"] == "runs"
 		f.seal(f.duration(a.named["budget"]))
 	case "decline":
 		f.run.Decline = api.Errorf(api.Error_REQUESTED, "it declines")
@@ -428,7 +433,7 @@ func (f *flow) seal(budget time.Duration) {
 	f.run, seal.Number, seal.BudgetMs = &wire.Seal{}, f.seals, uint32(budget.Milliseconds())
 	seal.Decider = f.decider(seal)
 	seal.Result = fmt.Appendf(nil, "%s#%d", f.name, f.commands)
-	f.do(&wire.Command{Body: &wire.Command_Seal{Seal: seal}}, func(r *wire.Reply) {
+	f.do(&wire.Command{StopsClock: !f.firm && len(seal.OpaqueReads) > 0, Body: &wire.Command_Seal{Seal: seal}}, func(r *wire.Reply) {
 		news := map[string]bool{}
 		for _, b := range r.Bases {
 			if delete(f.bases, b.Resource); b.State == wire.Base_KNOWN {

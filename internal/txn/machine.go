@@ -287,6 +287,7 @@ func (m *Machine) passTime() {
 			m.approvals.SweepExpired()
 		}
 		m.tendTurns(m.log.ClockUs - m.log.SweptUs)
+		m.claims.TendRests()
 		m.tendOverflows()
 		m.submissions.DropOldSignals()
 		m.log.SweptUs = m.log.ClockUs

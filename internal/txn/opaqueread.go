@@ -12,12 +12,19 @@ import (
 func (m *Machine) opaqueRead(t *attempts.Attempt, opaqueRead *wire.OpaqueRead) (*wire.Reply, *claims.Blocker) {
 	for _, resource := range opaqueRead.Resources {
 		m.resources.Watch(resource)
+		if failure := m.waitsForCaller(opaqueRead.Caller, resource); failure != nil {
+			return failure, nil
+		}
+		if opaqueRead.ClaimMs != 0 && m.claims.Rests(t, resource) {
+			return nil, m.claims.AwaitRest(t, resource)
+		}
 		if o := cmp.Or(m.contestedReadBlocker(t, resource), m.busy(t, resource, nil)); o != nil {
 			m.claims.ClaimQuiet(t, opaqueRead.Resources)
 			return nil, o
 		}
 	}
 	m.claims.EndQuiet(t)
+	m.claimForRead(t, opaqueRead)
 	if m.claims.HasHorizons(t) {
 		m.claims.KeepHorizons(t, opaqueRead.Resources)
 	}

@@ -54,6 +54,8 @@ func (m *Machine) Query(q *wire.Query) *wire.Reply {
 		}
 	case *wire.Query_LaneGrant:
 		r.Position = m.intents.Grant(body.LaneGrant)
+	case *wire.Query_Lanes:
+		r.Lanes, r.Position, r.ConfigurationVersion = m.intents.LaneStates(), m.log.Position, m.configurationVersion()
 	case *wire.Query_Audit:
 		r.Audit = m.tail.Audit(body.Audit)
 	case *wire.Query_DueSchedules:

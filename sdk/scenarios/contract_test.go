@@ -31,9 +31,10 @@ const (
 	nested    = "would stand after an abort"
 	overwrite = "could undo a change"
 
-	chargeA = `["call","charge",{"order":"K","text":"a"}]`
-	chargeB = `["call","charge",{"order":"K","text":"b"}]`
-	takeSix = `["call","take",{"key":"K","qty":6}]`
+	chargeA     = `["call","charge",{"order":"K","text":"a"}]`
+	chargeB     = `["call","charge",{"order":"K","text":"b"}]`
+	takeSix     = `["call","take",{"key":"K","qty":6}]`
+	peekAtMoney = `["snapshot",[["get","money","K"]]]`
 	// stale is repaired once, if another workflow sets the money meanwhile.
 	stale = `["get","money","K"], ["show"], ["wait"], ["set","money","K",1]`
 )
@@ -311,6 +312,58 @@ var contract = []clause{
 	{
 		name:   "bytes travel as standard base64",
 		script: `[["call","label",{"order":"K"}]]`, value: `["+/8A"]`,
+	},
+
+	// Snapshots.
+	{
+		name:   "a snapshot is only input, so no change makes it stale",
+		script: `[["snapshot",[["get","money","K"], ["find","K"]]], ["wait"], ` + chargeA + `]`, meanwhile: meddle,
+		value: `[[10,["K"]],null,"?"]`, stored: records{"money/K": "4"}, effects: "charge(a)",
+	},
+	{
+		name:   "a repair keeps a snapshot",
+		script: `[` + peekAtMoney + `, ["get","money","K"], ["wait"], ["set","money","K",1]]`, meanwhile: meddle,
+		value: `[[10],4,null,null]`, repairs: 1, stored: records{"money/K": "1"},
+	},
+	{
+		name:   "but not one that follows an answer which has changed",
+		script: `[["get","money","K"], ` + peekAtMoney + `, ["wait"], ["set","money","K",1]]`, meanwhile: meddle,
+		value: `[4,[4],null,null]`, repairs: 1, stored: records{"money/K": "1"},
+	},
+	{
+		name:   "a snapshot that fails leaves the next its own result",
+		script: `[["try",["snapshot",[["raise"]]]], ` + peekAtMoney + `, ["get","money","K"], ["wait"], ["set","money","K",1]]`, meanwhile: meddle,
+		value: `["caught",[10],4,null,null]`, repairs: 1, stored: records{"money/K": "1"},
+	},
+	{
+		name:   "a snapshot writes no record",
+		script: `[["snapshot",[["set","money","K",1]]]]`, refused: "may only read",
+	},
+	{
+		name:   "a snapshot makes no call that changes something",
+		script: `[["snapshot",[` + chargeA + `]]]`, refused: "may only read",
+	},
+	{
+		name:   "a snapshot has no step",
+		script: `[["snapshot",[["try",["step","fresh","a"]]]]]`, refused: "may only read",
+	},
+	{
+		name:   "what a snapshot has read is not overwritten without a get",
+		script: `[` + peekAtMoney + `, ["set","money","K",9]]`, refused: "only in a snapshot",
+	},
+	{
+		name:   "nor is what its search has covered",
+		script: `[["snapshot",[["find","K"]]], ["function",[["delete","products","K"]]]]`, refused: "only in a snapshot",
+	},
+	{
+		name:   "nor after a pause",
+		script: `[` + peekAtMoney + `, ["pause","go on?"], ["set","money","K",9]]`, submitTo: "play", answers: []string{"true"},
+		refused: "only in a snapshot", errorType: "parked",
+	},
+	{
+		name:   "a snapshot outlasts a pause",
+		script: `[` + peekAtMoney + `, ["apart",["run",[["set","money","K",4]]]], ["pause","go on?"]]`, submitTo: "play", answers: []string{"true"},
+		value: `[[10],"?",true]`, stored: records{"money/K": "4"},
 	},
 
 	// Submitted workflows.

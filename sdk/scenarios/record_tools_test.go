@@ -36,6 +36,7 @@ request = { sql = "UPDATE records_products SET value = jsonb_set(value::jsonb, '
 service = "records"
 tier = "read"
 resources = ["products"]
+isolation = "claim"
 request = { sql = "SELECT count(*) AS n FROM records_products WHERE key = $1", params = ["{sku}"] }
 `
 

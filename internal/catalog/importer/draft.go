@@ -41,6 +41,7 @@ type tool struct {
 	Service     string   `toml:"service"`
 	Tier        string   `toml:"tier"`
 	Resources   []string `toml:"resources"`
+	Isolation   string   `toml:"isolation,omitempty"`
 	Dedupe      string   `toml:"dedupe,omitempty"`
 	Order       string   `toml:"order,omitempty"`
 	Request     *request `toml:"request,inline,omitempty"`
@@ -81,9 +82,9 @@ func (f *file) add(name, description string, readOnly bool, r *request, schema a
 		removed = prune(schema, "")
 	}
 	encoded, _ := json.Marshal(schema) // it came from JSON
-	t := tool{Description: description, Service: f.service, Tier: "read", Resources: []string{f.service}, Request: r, Schema: string(encoded)}
+	t := tool{Description: description, Service: f.service, Tier: "read", Resources: []string{f.service}, Isolation: "claim", Request: r, Schema: string(encoded)}
 	if !readOnly {
-		t.Tier, t.Dedupe, t.Order = "irreversible", "none", f.service
+		t.Tier, t.Isolation, t.Dedupe, t.Order = "irreversible", "", "none", f.service
 	} else if r != nil {
 		r.Done = f.done
 	}

@@ -67,6 +67,7 @@ func (s *server) newSession(ctx context.Context, c *caller) *session {
 func (d *session) admit(r *api.BeginRequest, decide func(begin func() (*api.BeginResponse, error), refusal error)) {
 	asked := d.Recorder.Now()
 	r.Workflow, r.Name = d.caller.Workflow(r.Workflow), d.caller.Workflow(r.Name)
+	r.Caller = d.caller.Workflow(r.Caller)
 	if r.Attempt == 0 {
 		r.Attempt = 1 + rand.Uint32N(math.MaxInt32)
 	}
@@ -175,9 +176,11 @@ func (d *session) add(key attemptKey, open *openAttempt) error {
 func (d *session) tend(key attemptKey, t *openAttempt) {
 	d.sched.Yield(scheduler.Refreshes)
 	if t.Overdue() {
-		t.seen.End(t.Expire(d.ctx))
-		d.remove(key, t)
-		return
+		if outcome := t.Expire(d.ctx); outcome != nil || t.Overdue() {
+			t.seen.End(outcome)
+			d.remove(key, t)
+			return
+		}
 	}
 	if !t.Refresh(d.ctx) {
 		d.remove(key, t)
@@ -214,6 +217,7 @@ func (d *session) removeLocked(key attemptKey) {
 		t.details.AbandonRun(nil, d.isUnary())
 		t.StopTimers()
 		t.kept.release(d.caller)
+		t.Close()
 		delete(d.attempts, key)
 		d.open.Add(-1)
 		d.caller.countAttempts(-1)
@@ -312,6 +316,9 @@ func (d *session) commit(r *api.CommitRequest) (*api.CommitResponse, error) {
 	if !t.kept.add(d.caller, sizeOfCalls(r.Made)) {
 		outcome, err := d.shed(key, t)
 		return &api.CommitResponse{Outcome: outcome}, err
+	}
+	if len(r.Covered) > 0 {
+		t.details.NoteSnapshot()
 	}
 	asked := d.Recorder.Now()
 	defer t.WatchForStall(nil)()

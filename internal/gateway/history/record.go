@@ -20,15 +20,26 @@ type Attempt struct {
 	workflow string
 	describe func(*api.Outcome) *api.HistoryRun
 
-	mu    sync.Mutex
-	input string
-	runs  int // that have been recorded
-	began time.Time
+	mu           sync.Mutex
+	input        string
+	runs         int // that have been recorded
+	began        time.Time
+	tookSnapshot bool
 }
 
 // Begin starts to record an attempt. describe is gateway.Attempt.DescribeRun.
 func (k *Keeper) Begin(r *api.BeginRequest, describe func(*api.Outcome) *api.HistoryRun) *Attempt {
 	return &Attempt{keeper: k, workflow: r.Workflow, describe: describe, input: r.InputJson, began: time.Now()}
+}
+
+// NoteSnapshot says that the attempt's runs may quote a snapshot's answers, whose secrets are not known here.
+func (t *Attempt) NoteSnapshot() {
+	if t == nil {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.tookSnapshot = true
 }
 
 // EndRun records the present run, unless that has been done. It keeps the steps, and outcome may be nil.
@@ -52,7 +63,7 @@ func (t *Attempt) endRun(outcome *api.Outcome, steps []*api.HistoryStep, stepsUn
 	run.BeganMs, run.EndedMs, run.Steps = t.began.UnixMilli(), now.UnixMilli(), slices.Clone(steps[:min(len(steps), maxSteps)])
 	q := queuedDetail{workflow: t.workflow, detail: &wire.Detail{Run: run}}
 	f := fieldsOfDetail(q.detail)
-	f.unknown = stepsUnknown
+	f.unknown = stepsUnknown || t.tookSnapshot
 	if t.runs == 0 {
 		run.InputJson = t.input
 	} else {

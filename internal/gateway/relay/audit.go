@@ -103,16 +103,21 @@ func (db databaseClient) errorOf(answer driver.Answer) error {
 }
 
 // reaches returns how far the database has got in each of this cluster's lanes.
-func (db databaseClient) reaches(ctx context.Context) (reaches []*wire.Reach, _ error) {
+func (db databaseClient) reaches(ctx context.Context) ([]*wire.Reach, error) {
 	lanes, answer := db.Progress(ctx, db.deadline())
+	return db.ownLanes(lanes), db.errorOf(answer)
+}
+
+// ownLanes picks this cluster's lanes out of a database's.
+func (e *retryLoop) ownLanes(lanes map[string]driver.Progress) (reaches []*wire.Reach) {
 	for _, name := range slices.Sorted(maps.Keys(lanes)) {
-		own, ours := strings.CutPrefix(name, db.config.Cluster+"/")
+		own, ours := strings.CutPrefix(name, e.config.Cluster+"/")
 		cut := strings.LastIndex(own, "/")
 		if incarnation, err := strconv.ParseUint(own[cut+1:], 10, 64); ours && cut > 0 && err == nil {
-			reaches = append(reaches, &wire.Reach{Database: db.service.Name, Lane: own[:cut], Incarnation: incarnation, Number: lanes[name].Number})
+			reaches = append(reaches, &wire.Reach{Database: e.service.Name, Lane: own[:cut], Incarnation: incarnation, Number: lanes[name].Number})
 		}
 	}
-	return reaches, db.errorOf(answer)
+	return reaches
 }
 
 // auditor is one audit, which goes from the tail's newest page to its oldest.

@@ -164,11 +164,14 @@ func (c *Relay) report(job *wire.Job, result *wire.Result) {
 
 // Read makes an opaque read. The result is DONE or REFUSED.
 func (c *Relay) Read(ctx context.Context, call *catalog.Call) (*wire.Result, []*api.ServiceWait, *api.Error) {
-	e := c.newRead(call.Tool.Service)
+	return c.newRead(call.Tool.Service).readCall(ctx, nil, call)
+}
+
+func (e *retryLoop) readCall(ctx context.Context, view driver.View, call *catalog.Call) (*wire.Result, []*api.ServiceWait, *api.Error) {
 	e.arguments = call.Arguments
-	request := &driver.Call{Tool: call.Tool, Arguments: call.Arguments, Strings: c.StringsFor(call.Tool)}
+	request := &driver.Call{Tool: call.Tool, Arguments: call.Arguments, Strings: e.StringsFor(call.Tool)}
 	answer, failure := e.read(ctx, func(deadline time.Time) driver.Answer {
-		return e.driver.Send(ctx, deadline, request)
+		return e.readerOr(view).Send(ctx, deadline, request)
 	})
 	switch {
 	case failure != nil:
@@ -187,10 +190,13 @@ func (c *Relay) Read(ctx context.Context, call *catalog.Call) (*wire.Result, []*
 
 // Load asks a service for a record. An account's value is its balance.
 func (c *Relay) Load(ctx context.Context, records *catalog.Records, resource string) (*wire.Base, []*api.ServiceWait, *api.Error) {
-	e := c.newRead(records.Service)
+	return c.newRead(records.Service).readRecord(ctx, nil, records, resource)
+}
+
+func (e *retryLoop) readRecord(ctx context.Context, view driver.View, records *catalog.Records, resource string) (*wire.Base, []*api.ServiceWait, *api.Error) {
 	key := strings.TrimPrefix(resource, records.Name+"/")
 	answer, failure := e.read(ctx, func(deadline time.Time) driver.Answer {
-		return e.driver.Load(ctx, deadline, records, key)
+		return e.readerOr(view).Load(ctx, deadline, records, key)
 	})
 	switch {
 	case failure != nil:

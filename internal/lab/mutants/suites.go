@@ -49,6 +49,7 @@ var suites = []suite{
 	{"simulator with searches", withBinary(simulator(sim.FirstSeedWithSearches))},
 	{"simulator with parallel calls", withBinary(simulator(sim.FirstSeedWithParallelCalls))},
 	{"simulator with two databases", withBinary(simulator(sim.FirstSeedWithTwoDatabases))},
+	{"simulator with snapshots", withBinary(simulator(sim.FirstSeedWithReports))},
 	{benchSuite, withBinary(bench)},
 }
 

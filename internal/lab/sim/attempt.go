@@ -243,6 +243,7 @@ func (t *attempt) call(m *made) (r response) {
 
 func (t *attempt) noteAnswer(m *made) {
 	t.world.trace(t.host, "run %d: %s %s = %v %s %v", t.run.number, m.tool.name, m.arguments, m.answer.Kind, m.answer.ValueJson, m.answer.Error.GetMessage())
+	t.world.promises.checkSnapshotCall(t, m)
 	if m.answer.Kind == api.Answer_FAILED {
 		t.world.count("call failed: " + m.answer.Error.GetCode().String())
 	}
@@ -268,6 +269,9 @@ func (t *attempt) commit(decline string) response {
 		request := &api.CommitRequest{
 			Workflow: t.flow.id, Attempt: t.number, Run: t.run.number, Calls: new(uint32(len(t.run.calls))), Made: unseen,
 			ResultJson: result, Decline: decline, SlowestStepMs: uint32(t.slowest.Milliseconds()), Submissions: t.flow.submissions(),
+		}
+		if t.flow.snapshot {
+			request.ResultJson = ""
 		}
 		return func(d *session) response { return d.commit(request) }
 	})
@@ -316,7 +320,7 @@ func (t *attempt) begin(s *stream) *response {
 	w := t.world
 	request := &api.BeginRequest{
 		Workflow: t.flow.id, Attempt: t.number, Scope: t.flow.scope, Lease: t.lease, Incarnation: t.incarnations, Receipts: slices.Clone(t.receipts),
-		Name: t.assignment.GetName(), Grant: t.assignment.GetGrant(), Adopts: t.assignment.GetAttempt() != 0,
+		Name: t.assignment.GetName(), Grant: t.assignment.GetGrant(), Adopts: t.assignment.GetAttempt() != 0, Snapshot: t.flow.snapshot,
 	}
 	if t.deadline != 0 {
 		request.TimeoutMs = uint32(max((t.deadline - w.now).Milliseconds(), 1))

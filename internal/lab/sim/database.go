@@ -83,12 +83,14 @@ type database struct {
 
 // lane is a database's side of its lane.
 type lane struct {
+	name string
 	// Its row, and the verdicts that it has stored. One that is missing stands for accepted.
 	applied, appliedID, grant uint64
 	stored                    map[uint64]*wire.Verdict
 
 	decision uint64 // the token of the last joint batch that it has committed
 	open     *part  // of the try that has its row
+	vote     uint64 // the last number of the other database's lane that it has committed
 	prepared *part  // of the other database's lane
 }
 
@@ -307,7 +309,7 @@ func (s *service) decideInLane(batch *driver.Batch, count int, decide func(drive
 	if db.applied > batch.After+uint64(len(batch.Intents)) && batch.Grant > db.grant {
 		w.fail("the database is at intent %d, which a new relay has not heard of", db.applied)
 	}
-	db.grant = batch.Grant
+	db.grant, db.name = batch.Grant, batch.Lane
 	maps.DeleteFunc(db.stored, func(number uint64, _ *wire.Verdict) bool { return number <= batch.Logged })
 	for _, intent := range batch.Intents[:count] {
 		v := &wire.Verdict{Kind: wire.Verdict_ACCEPTED, Number: intent.Number}
@@ -486,7 +488,9 @@ func (a *audit) noteIntents(data []byte) {
 	must(entry.UnmarshalVT(data))
 	for _, batch := range entry.Batches {
 		for _, c := range batch.Commands {
-			if number, err := strconv.Atoi(string(c.GetSeal().GetResult())); err == nil && c.GetSeal().Decider != nil {
+			if c.GetSeal().GetSnapshot() {
+				a.intents[batch.Gateway+c.Id], _ = a.world.sealOfSnapshot(c.Attempt.Attempt)
+			} else if number, err := strconv.Atoi(string(c.GetSeal().GetResult())); err == nil && c.GetSeal().Decider != nil {
 				for stage := range uint64(wire.Promise_BROKEN) {
 					a.intents[batch.Gateway+c.Id+stage<<56] = number
 				}

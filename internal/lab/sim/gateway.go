@@ -213,9 +213,7 @@ func (d *session) tend(number uint32, t *gateway.Attempt) {
 			return
 		}
 		d.world.spawn(d.process, func() {
-			if t.Overdue() {
-				t.Expire(d.ctx)
-			} else if t.Refresh(d.ctx) {
+			if expired := t.Overdue() && (t.Expire(d.ctx) != nil || t.Overdue()); !expired && t.Refresh(d.ctx) {
 				d.tend(number, t)
 				return
 			}

@@ -230,6 +230,9 @@ func (s *service) endPrepared(token uint64, commit bool) driver.Answer {
 		s.world.trace(s.host, "the prepared transaction %d ends, committed: %t", token, commit)
 		if commit {
 			s.commitPart(prepared)
+			for _, intent := range prepared.accepted {
+				s.lane.vote = intent.Number
+			}
 		} else {
 			s.world.count("joint: rolled a prepared transaction back")
 		}

@@ -39,6 +39,8 @@ type plan struct {
 	Holds    holdsPlan
 	Traces   tracesPlan
 
+	Reports reportsPlan
+
 	Crowd     bool // see crowd.go
 	Failovers bool // see failover.go
 
@@ -82,6 +84,9 @@ func FreshSeed() uint64 {
 	}
 	if rand.IntN(12) == 0 {
 		return FirstSeedWithStages + rand.Uint64N(1e12)
+	}
+	if rand.IntN(12) == 0 {
+		return FirstSeedWithReports + rand.Uint64N(1e12)
 	}
 	if rand.IntN(10) == 0 {
 		return FirstSeedWithFailovers + rand.Uint64N(1e12)

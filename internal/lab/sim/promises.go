@@ -61,14 +61,14 @@ func (r *run) String() string {
 
 func (p *promises) declared(c *call) *catalog.Tool { return p.world.catalog.Tools[c.tool.name] }
 
-// immediate returns the part of a call that is not held until the commit, or nil.
+// immediate returns the part of a call that is in its run's footprint and is not held until the commit, or nil.
 func (p *promises) immediate(c *call) *call {
 	switch declared := p.declared(c); {
 	case declared.Hold != nil:
 		hold := *c
 		hold.tool = toolNamed(declared.Hold.Name)
 		return &hold
-	case declared.Held():
+	case declared.Held(), declared.Isolation == catalog.Snapshot && !p.world.attemptOf(c).flow.snapshot:
 		return nil
 	}
 	return c
@@ -77,6 +77,10 @@ func (p *promises) immediate(c *call) *call {
 // committed takes a commit at the moment the log decides it.
 func (p *promises) committed(outcome *api.Outcome) {
 	w := p.world
+	if number, isSnapshot := w.sealOfSnapshot(outcome.Attempt); isSnapshot {
+		p.snapshotTaken(number)
+		return
+	}
 	number, err := strconv.Atoi(outcome.ResultJson)
 	must(err)
 	r, incarnation := w.sealed[number].run, w.sealed[number].incarnation
@@ -225,6 +229,9 @@ func (p *promises) footprint(r *run) (accesses []access) {
 func (p *promises) refused(r *run, index int) {
 	p.world.count("call refused")
 	earlier, last := r.calls[:index], r.calls[index]
+	if p.immediate(last.call) == nil {
+		return // checkSnapshotCall has seen to it
+	}
 	states := p.serial[r.attempt.commitsBefore:]
 	if p.world.plan.Deciding.Store != "" && last.tool.root == "stock" { // the database commits first
 		states = nil

@@ -261,6 +261,7 @@ func (p *plan) complete(c *catalog.Catalog) {
 	p.Approval.configure(c)
 	p.Hosted.configure(c)
 	p.Traces.configure(c)
+	p.Reports.configure(c)
 	p.configureRates(c)
 }
 

@@ -24,6 +24,7 @@ type workflow struct {
 	child     *workflow   // which its commit submits
 	join      *workflow   // likewise, to wait for the child
 
+	snapshot  bool // see reports.go
 	fickle    bool // its function does other things when it is run again
 	sloppy    bool // in its first repair it answers calls as the last run was told, against the rules
 	hanging   bool // its first attempts stop for good, in a live worker
@@ -61,6 +62,9 @@ func (w *world) drawWorkflow(rival bool) *workflow {
 		return w.drawCustomer()
 	}
 	flow := &workflow{id: fmt.Sprint("w", len(w.workflows)), worker: w.rand.IntN(p.Workers), branches: 1, rival: rival}
+	if p.Reports.Think > 0 {
+		return w.drawReportOrOrder(flow)
+	}
 	if rival && p.relentless() {
 		flow.steps = []step{{tool: toolNamed("restock"), n: 1}}
 		return flow
@@ -132,7 +136,9 @@ func (w *world) stepsOf(flow *workflow, run uint32) []step {
 func (w *world) arrive(rival bool) {
 	flow := w.drawWorkflow(rival)
 	w.workflows = append(w.workflows, flow)
-	w.drawSubmission(flow)
+	if !w.drawSnapshot(flow) {
+		w.drawSubmission(flow)
+	}
 	w.unfinished++
 	if k := w.workers[flow.worker]; !k.dead {
 		k.run(flow)

@@ -109,6 +109,9 @@ func (w *world) play() {
 	if len(w.plan.Approval.Guarded) > 0 {
 		w.every(nil, operateEvery, w.review)
 	}
+	if w.plan.Reports.Think > 0 {
+		w.every(nil, settleEvery, w.timeReports)
+	}
 	if len(w.plan.Homes) > 0 {
 		w.every(nil, settleEvery, w.addHome)
 	}
@@ -140,6 +143,7 @@ func (w *world) build() {
 	w.plan.drawCrowd(w.result.Seed)
 	w.plan.drawFailovers(w.result.Seed)
 	w.plan.drawPromises(w.result.Seed)
+	w.plan.drawReports(w.result.Seed)
 	if w.scenario != nil {
 		w.scenario(w.plan)
 	}

@@ -101,7 +101,7 @@ func TestFunctionsWithOddSchemasAreListedAndCalled(t *testing.T) {
 	m := connect(t, serveHTTP(t, config), "")
 	listed, err := m.session.ListTools(t.Context(), nil)
 	must(t, err)
-	equal(t, "the number of tools", len(listed.Tools), len(schemas)+4)
+	equal(t, "the number of tools", len(listed.Tools), len(schemas)+5)
 	m.call("begin", nil, statusOpen)
 	for _, tool := range listed.Tools {
 		schema := tool.InputSchema.(object)

@@ -52,7 +52,7 @@ func startCommand(t *testing.T, binary string, rig *scenarios.Rig) string {
 }
 
 // wantStatuses is what testdata's clients print. An error has a "!".
-const wantStatuses = `abort begin book charge commit email get preview put quote reserve
+const wantStatuses = `abort begin book charge commit email get preview put quote reserve snapshot
 begin open, charge ok, book held, get ok, put ok
 begin open, put ok, commit committed
 commit stale!, put ok, email held, preview open, commit committed

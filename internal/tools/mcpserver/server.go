@@ -88,6 +88,7 @@ func dial(ctx context.Context, config Config) (*server, error) {
 	s.add(previewTool, s.steer(doPreview))
 	s.add(commitTool(c.Tools()), s.steer(doCommit))
 	s.add(abortTool, s.steer(doAbort))
+	s.addSnapshot(c.Tools())
 	for _, tool := range c.Tools() {
 		s.addCatalogTool(tool, c.Tools())
 	}

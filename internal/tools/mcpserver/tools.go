@@ -115,6 +115,9 @@ func offer(tool *api.Tool, catalog []*api.Tool) (offered *mcp.Tool, handleName s
 		handleName = "sluice_" + handleName
 	}
 	note := tierNotes[tool.Tier]
+	if tool.Snapshot {
+		note = snapshotNote
+	}
 	if tool.NeedsApproval {
 		note += approvalNote
 	}

@@ -22,6 +22,7 @@ const (
 	doPreview
 	doCommit
 	doAbort
+	doSnapshot
 )
 
 // A request is one MCP tool call on its way to its workflow.
@@ -30,6 +31,7 @@ type request struct {
 	do     verb
 	run    int // that its handle names
 	call   call
+	reads  []call   // of a snapshot
 	named  manifest // of a commit
 	result json.RawMessage
 	reason string
@@ -67,6 +69,7 @@ type workflow struct {
 	handle     handle
 	deadline   time.Time
 	calls      []call   // of this run
+	snapshots  int      // that the model has asked for, in all runs
 	committing *request // the commit that has no answer yet
 	givenUp    error    // an abort, a time-out or a cancellation, which no repair takes back
 	stale      reply    // the news that came with this run's handle
@@ -166,6 +169,12 @@ func (w *workflow) serve(ctx context.Context, cluster *client.Client, tx *client
 			preview := previewed(w.handle, w.calls, time.Until(w.deadline))
 			preview.Message += doubt
 			r.reply <- preview
+		case r.do == doSnapshot:
+			answer := w.snapshot(r, tx)
+			if ctx.Err() != nil {
+				return nil, context.Cause(ctx)
+			}
+			r.reply <- answer
 		case r.do == doCommit && !r.named.describes(w.calls):
 			r.reply <- mismatched(w.handle, r.named, w.calls)
 		case r.do == doCommit:

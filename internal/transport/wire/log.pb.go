@@ -175,7 +175,7 @@ func (x Op_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Op_Kind.Descriptor instead.
 func (Op_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{35, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{36, 0}
 }
 
 type Decider_Kind int32
@@ -224,7 +224,7 @@ func (x Decider_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decider_Kind.Descriptor instead.
 func (Decider_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{49, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{50, 0}
 }
 
 type Verdict_Kind int32
@@ -282,7 +282,7 @@ func (x Verdict_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Verdict_Kind.Descriptor instead.
 func (Verdict_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58, 0}
 }
 
 // What a json or jsonb parameter of its statement, or of its undo, makes of a string.
@@ -332,7 +332,7 @@ func (x Payload_Strings) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Payload_Strings.Descriptor instead.
 func (Payload_Strings) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82, 0}
 }
 
 type Links_Followers int32
@@ -381,7 +381,7 @@ func (x Links_Followers) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Links_Followers.Descriptor instead.
 func (Links_Followers) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{83, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{84, 0}
 }
 
 type AskPermit_Need int32
@@ -433,7 +433,7 @@ func (x AskPermit_Need) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AskPermit_Need.Descriptor instead.
 func (AskPermit_Need) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{89, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{90, 0}
 }
 
 type Result_Kind int32
@@ -485,7 +485,7 @@ func (x Result_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Kind.Descriptor instead.
 func (Result_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{95, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{96, 0}
 }
 
 // Entry is the payload of one Raft entry, and the only way that time reaches
@@ -619,6 +619,7 @@ func (x *Batch) GetCommands() []*Command {
 // reply may come with a much later entry, and there may be more than one.
 type Command struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
+	StopsClock   bool                   `protobuf:"varint,1300,opt,name=stops_clock,json=stopsClock,proto3" json:"stops_clock,omitempty"`                                                                              // a wait for a resource to rest does not count towards its attempt's deadline
 	Id           uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`                                                                                                                   // unique for its gateway, and not 0
 	Attempt      *Attempt               `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"`                                                                                                          // for begin to abort
 	Lookup       *Lookup                `protobuf:"bytes,19,opt,name=lookup,proto3" json:"lookup,omitempty"`                                                                                                           // with attempt, unless the cluster has only its built-in home
@@ -705,6 +706,13 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
 	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Command) GetStopsClock() bool {
+	if x != nil {
+		return x.StopsClock
+	}
+	return false
 }
 
 func (x *Command) GetId() uint64 {
@@ -1472,6 +1480,7 @@ type Query struct {
 	//	*Query_Approvals
 	//	*Query_StoppedIntent
 	//	*Query_Audit
+	//	*Query_Lanes
 	//	*Query_LaneGrant
 	//	*Query_Answers
 	//	*Query_OfferedBy
@@ -1765,6 +1774,15 @@ func (x *Query) GetAudit() *Audit {
 	return nil
 }
 
+func (x *Query) GetLanes() bool {
+	if x != nil {
+		if x, ok := x.Body.(*Query_Lanes); ok {
+			return x.Lanes
+		}
+	}
+	return false
+}
+
 func (x *Query) GetLaneGrant() string {
 	if x != nil {
 		if x, ok := x.Body.(*Query_LaneGrant); ok {
@@ -1893,6 +1911,10 @@ type Query_Audit struct {
 	Audit *Audit `protobuf:"bytes,1170,opt,name=audit,proto3,oneof"`
 }
 
+type Query_Lanes struct {
+	Lanes bool `protobuf:"varint,1300,opt,name=lanes,proto3,oneof"` // Reply.lanes has them all, with the position and the configuration's version
+}
+
 type Query_LaneGrant struct {
 	LaneGrant string `protobuf:"bytes,1171,opt,name=lane_grant,json=laneGrant,proto3,oneof"` // a database. Reply.position is the grant of its lane, or 0 if that has stopped
 }
@@ -1952,6 +1974,8 @@ func (*Query_Approvals) isQuery_Body() {}
 func (*Query_StoppedIntent) isQuery_Body() {}
 
 func (*Query_Audit) isQuery_Body() {}
+
+func (*Query_Lanes) isQuery_Body() {}
 
 func (*Query_LaneGrant) isQuery_Body() {}
 
@@ -2018,15 +2042,17 @@ type Reply struct {
 	SeenPosition         uint64                       `protobuf:"varint,25,opt,name=seen_position,json=seenPosition,proto3" json:"seen_position,omitempty"`
 	// To a peek or an outcome query. From a home, how far it has applied its feed. From the orderer, the least
 	// that the homes' answers must cover for a workflow that it does not know to be undecided.
-	Lookup        *Lookup     `protobuf:"bytes,26,opt,name=lookup,proto3" json:"lookup,omitempty"`
-	LookupExpired bool        `protobuf:"varint,300,opt,name=lookup_expired,json=lookupExpired,proto3" json:"lookup_expired,omitempty"` // nothing was done: ask the homes about the workflow again, and send that lookup
-	Placement     *Placement  `protobuf:"bytes,301,opt,name=placement,proto3" json:"placement,omitempty"`                               // to a Join, a HeartbeatBatch, an add_home, a Pause or a status query, and with lookup_expired
-	Chunks        *Chunks     `protobuf:"bytes,302,opt,name=chunks,proto3" json:"chunks,omitempty"`                                     // to a Pull
-	Received      *Cursor     `protobuf:"bytes,303,opt,name=received,proto3" json:"received,omitempty"`                                 // to Chunks
-	Digest        *Digest     `protobuf:"bytes,701,opt,name=digest,proto3" json:"digest,omitempty"`                                     // to a HeartbeatBatch
-	MayCallAgain  bool        `protobuf:"varint,1020,opt,name=may_call_again,json=mayCallAgain,proto3" json:"may_call_again,omitempty"` // to a RETRY: the id was refused calls because one had been given up, and is no longer
-	Permit        *Permit     `protobuf:"bytes,1190,opt,name=permit,proto3" json:"permit,omitempty"`
-	Owed          []*api.Owed `protobuf:"bytes,1191,rep,name=owed,proto3" json:"owed,omitempty"`
+	Lookup        *Lookup      `protobuf:"bytes,26,opt,name=lookup,proto3" json:"lookup,omitempty"`
+	LookupExpired bool         `protobuf:"varint,300,opt,name=lookup_expired,json=lookupExpired,proto3" json:"lookup_expired,omitempty"` // nothing was done: ask the homes about the workflow again, and send that lookup
+	Placement     *Placement   `protobuf:"bytes,301,opt,name=placement,proto3" json:"placement,omitempty"`                               // to a Join, a HeartbeatBatch, an add_home, a Pause or a status query, and with lookup_expired
+	Chunks        *Chunks      `protobuf:"bytes,302,opt,name=chunks,proto3" json:"chunks,omitempty"`                                     // to a Pull
+	Received      *Cursor      `protobuf:"bytes,303,opt,name=received,proto3" json:"received,omitempty"`                                 // to Chunks
+	Digest        *Digest      `protobuf:"bytes,701,opt,name=digest,proto3" json:"digest,omitempty"`                                     // to a HeartbeatBatch
+	MayCallAgain  bool         `protobuf:"varint,1020,opt,name=may_call_again,json=mayCallAgain,proto3" json:"may_call_again,omitempty"` // to a RETRY: the id was refused calls because one had been given up, and is no longer
+	Permit        *Permit      `protobuf:"bytes,1190,opt,name=permit,proto3" json:"permit,omitempty"`
+	Owed          []*api.Owed  `protobuf:"bytes,1191,rep,name=owed,proto3" json:"owed,omitempty"`
+	Lanes         []*LaneState `protobuf:"bytes,1300,rep,name=lanes,proto3" json:"lanes,omitempty"`
+	RestedUs      int64        `protobuf:"varint,1301,opt,name=rested_us,json=restedUs,proto3" json:"rested_us,omitempty"` // to a KeepAlive: as in ClaimsRow
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2493,6 +2519,20 @@ func (x *Reply) GetOwed() []*api.Owed {
 		return x.Owed
 	}
 	return nil
+}
+
+func (x *Reply) GetLanes() []*LaneState {
+	if x != nil {
+		return x.Lanes
+	}
+	return nil
+}
+
+func (x *Reply) GetRestedUs() int64 {
+	if x != nil {
+		return x.RestedUs
+	}
+	return 0
 }
 
 // Mark is a point in one history of the log. A copy that has gone its own way has another leadership there.
@@ -3705,9 +3745,12 @@ func (x *Watched) GetSearch() *Search {
 type OpaqueRead struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Resources     []string               `protobuf:"bytes,1,rep,name=resources,proto3" json:"resources,omitempty"`
-	Since         uint64                 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`           // as a query: also busy if they changed after this position
-	Attempt       *Attempt               `protobuf:"bytes,3,opt,name=attempt,proto3" json:"attempt,omitempty"`        // as a query: whose own pending calls do not count
-	Rechecked     bool                   `protobuf:"varint,130,opt,name=rechecked,proto3" json:"rechecked,omitempty"` // in a seal: the decider makes the read again
+	Since         uint64                 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`                                // as a query: also busy if they changed after this position
+	Attempt       *Attempt               `protobuf:"bytes,3,opt,name=attempt,proto3" json:"attempt,omitempty"`                             // as a query: whose own pending calls do not count
+	Rechecked     bool                   `protobuf:"varint,130,opt,name=rechecked,proto3" json:"rechecked,omitempty"`                      // in a seal: the decider makes the read again
+	Caller        *Attempt               `protobuf:"bytes,1300,opt,name=caller,proto3" json:"caller,omitempty"`                            // which waits for this snapshot, so the read must not wait for its pending calls
+	ClaimMs       uint32                 `protobuf:"varint,1301,opt,name=claim_ms,json=claimMs,proto3" json:"claim_ms,omitempty"`          // unless 0, the resources stay claimed for a read that may take this long
+	EndsClaims    bool                   `protobuf:"varint,1302,opt,name=ends_claims,json=endsClaims,proto3" json:"ends_claims,omitempty"` // as a logged query: that read is over
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3770,6 +3813,120 @@ func (x *OpaqueRead) GetRechecked() bool {
 	return false
 }
 
+func (x *OpaqueRead) GetCaller() *Attempt {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
+func (x *OpaqueRead) GetClaimMs() uint32 {
+	if x != nil {
+		return x.ClaimMs
+	}
+	return 0
+}
+
+func (x *OpaqueRead) GetEndsClaims() bool {
+	if x != nil {
+		return x.EndsClaims
+	}
+	return false
+}
+
+// LaneState is how far the log has got in a lane.
+type LaneState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Decided       uint64                 `protobuf:"varint,3,opt,name=decided,proto3" json:"decided,omitempty"`     // the last number that has a verdict
+	Concluded     uint64                 `protobuf:"varint,4,opt,name=concluded,proto3" json:"concluded,omitempty"` // and the last before one whose verdict is held
+	Server        string                 `protobuf:"bytes,5,opt,name=server,proto3" json:"server,omitempty"`        // that gave the last verdict
+	Stopped       bool                   `protobuf:"varint,6,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	PassedAt      uint64                 `protobuf:"varint,7,opt,name=passed_at,json=passedAt,proto3" json:"passed_at,omitempty"` // as in LaneRow
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LaneState) Reset() {
+	*x = LaneState{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LaneState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LaneState) ProtoMessage() {}
+
+func (x *LaneState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LaneState.ProtoReflect.Descriptor instead.
+func (*LaneState) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *LaneState) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *LaneState) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *LaneState) GetDecided() uint64 {
+	if x != nil {
+		return x.Decided
+	}
+	return 0
+}
+
+func (x *LaneState) GetConcluded() uint64 {
+	if x != nil {
+		return x.Concluded
+	}
+	return 0
+}
+
+func (x *LaneState) GetServer() string {
+	if x != nil {
+		return x.Server
+	}
+	return ""
+}
+
+func (x *LaneState) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
+	}
+	return false
+}
+
+func (x *LaneState) GetPassedAt() uint64 {
+	if x != nil {
+		return x.PassedAt
+	}
+	return 0
+}
+
 // LogCall logs the intent of a reversible call. The reply has the pending call, and a
 // job for the sender unless the service has answered already.
 type LogCall struct {
@@ -3785,7 +3942,7 @@ type LogCall struct {
 
 func (x *LogCall) Reset() {
 	*x = LogCall{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[24]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3797,7 +3954,7 @@ func (x *LogCall) String() string {
 func (*LogCall) ProtoMessage() {}
 
 func (x *LogCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[24]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3810,7 +3967,7 @@ func (x *LogCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogCall.ProtoReflect.Descriptor instead.
 func (*LogCall) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{24}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LogCall) GetPendingCall() *PendingCall {
@@ -3844,7 +4001,7 @@ type ErasingTools struct {
 
 func (x *ErasingTools) Reset() {
 	*x = ErasingTools{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[25]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3856,7 +4013,7 @@ func (x *ErasingTools) String() string {
 func (*ErasingTools) ProtoMessage() {}
 
 func (x *ErasingTools) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[25]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3869,7 +4026,7 @@ func (x *ErasingTools) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasingTools.ProtoReflect.Descriptor instead.
 func (*ErasingTools) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{25}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ErasingTools) GetRoutes() []string {
@@ -3915,7 +4072,7 @@ type PendingCall struct {
 
 func (x *PendingCall) Reset() {
 	*x = PendingCall{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[26]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3927,7 +4084,7 @@ func (x *PendingCall) String() string {
 func (*PendingCall) ProtoMessage() {}
 
 func (x *PendingCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[26]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3940,7 +4097,7 @@ func (x *PendingCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingCall.ProtoReflect.Descriptor instead.
 func (*PendingCall) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{26}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PendingCall) GetName() []byte {
@@ -4142,7 +4299,7 @@ type Undo struct {
 
 func (x *Undo) Reset() {
 	*x = Undo{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[27]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4154,7 +4311,7 @@ func (x *Undo) String() string {
 func (*Undo) ProtoMessage() {}
 
 func (x *Undo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[27]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4167,7 +4324,7 @@ func (x *Undo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undo.ProtoReflect.Descriptor instead.
 func (*Undo) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{27}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Undo) GetEffects() []uint64 {
@@ -4213,13 +4370,15 @@ type Seal struct {
 	Told         []*Told  `protobuf:"bytes,1001,rep,name=told,proto3" json:"told,omitempty"`           // the answers of its opaque reads and its refusals
 	// Accounts whose balances are not known to have been true together, so the seal is stale: see gateway/together.go.
 	Unsteady      []string `protobuf:"bytes,1220,rep,name=unsteady,proto3" json:"unsteady,omitempty"`
+	Snapshot      bool     `protobuf:"varint,1300,opt,name=snapshot,proto3" json:"snapshot,omitempty"`                       // it only reads, and skips the gate
+	FoundStale    bool     `protobuf:"varint,1301,opt,name=found_stale,json=foundStale,proto3" json:"found_stale,omitempty"` // set by the log: its decider has found it stale, and it waits for a rest before it asks again
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[28]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4231,7 +4390,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[28]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4244,7 +4403,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{28}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Seal) GetNumber() uint32 {
@@ -4457,6 +4616,20 @@ func (x *Seal) GetUnsteady() []string {
 	return nil
 }
 
+func (x *Seal) GetSnapshot() bool {
+	if x != nil {
+		return x.Snapshot
+	}
+	return false
+}
+
+func (x *Seal) GetFoundStale() bool {
+	if x != nil {
+		return x.FoundStale
+	}
+	return false
+}
+
 // Told is the answer of an opaque read or a refused call, which may show the trace of an undo: see package txn/traces.
 type Told struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4470,7 +4643,7 @@ type Told struct {
 
 func (x *Told) Reset() {
 	*x = Told{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[29]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4482,7 +4655,7 @@ func (x *Told) String() string {
 func (*Told) ProtoMessage() {}
 
 func (x *Told) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[29]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4495,7 +4668,7 @@ func (x *Told) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Told.ProtoReflect.Descriptor instead.
 func (*Told) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{29}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Told) GetRoute() string {
@@ -4536,7 +4709,7 @@ type Answers struct {
 
 func (x *Answers) Reset() {
 	*x = Answers{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[30]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4548,7 +4721,7 @@ func (x *Answers) String() string {
 func (*Answers) ProtoMessage() {}
 
 func (x *Answers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[30]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4561,7 +4734,7 @@ func (x *Answers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answers.ProtoReflect.Descriptor instead.
 func (*Answers) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{30}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Answers) GetWorkflow() string {
@@ -4591,7 +4764,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[31]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4603,7 +4776,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[31]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4616,7 +4789,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{31}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Standing) GetCalls() []*Standing_Call {
@@ -4662,7 +4835,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[32]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4674,7 +4847,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[32]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4687,7 +4860,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{32}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Ask) GetPreview() *api.Preview {
@@ -4750,7 +4923,7 @@ type Access struct {
 
 func (x *Access) Reset() {
 	*x = Access{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[33]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4762,7 +4935,7 @@ func (x *Access) String() string {
 func (*Access) ProtoMessage() {}
 
 func (x *Access) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[33]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4775,7 +4948,7 @@ func (x *Access) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Access.ProtoReflect.Descriptor instead.
 func (*Access) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{33}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Access) GetBase() *Base {
@@ -4857,7 +5030,7 @@ type Search struct {
 
 func (x *Search) Reset() {
 	*x = Search{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[34]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4869,7 +5042,7 @@ func (x *Search) String() string {
 func (*Search) ProtoMessage() {}
 
 func (x *Search) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[34]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4882,7 +5055,7 @@ func (x *Search) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Search.ProtoReflect.Descriptor instead.
 func (*Search) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{34}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Search) GetCollection() string {
@@ -4949,7 +5122,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4961,7 +5134,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4974,7 +5147,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{35}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Op) GetKind() Op_Kind {
@@ -5053,7 +5226,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5065,7 +5238,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5078,7 +5251,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{36}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Held) GetService() string {
@@ -5223,7 +5396,7 @@ type Stale struct {
 
 func (x *Stale) Reset() {
 	*x = Stale{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5235,7 +5408,7 @@ func (x *Stale) String() string {
 func (*Stale) ProtoMessage() {}
 
 func (x *Stale) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5248,7 +5421,7 @@ func (x *Stale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stale.ProtoReflect.Descriptor instead.
 func (*Stale) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{37}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Stale) GetHadClaims() bool {
@@ -5361,7 +5534,7 @@ type Changing struct {
 
 func (x *Changing) Reset() {
 	*x = Changing{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5373,7 +5546,7 @@ func (x *Changing) String() string {
 func (*Changing) ProtoMessage() {}
 
 func (x *Changing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5386,7 +5559,7 @@ func (x *Changing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changing.ProtoReflect.Descriptor instead.
 func (*Changing) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{38}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Changing) GetResource() string {
@@ -5421,7 +5594,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5433,7 +5606,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5446,7 +5619,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{39}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Refusal) GetBound() string {
@@ -5474,7 +5647,7 @@ type KeepAlive struct {
 
 func (x *KeepAlive) Reset() {
 	*x = KeepAlive{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5486,7 +5659,7 @@ func (x *KeepAlive) String() string {
 func (*KeepAlive) ProtoMessage() {}
 
 func (x *KeepAlive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5499,7 +5672,7 @@ func (x *KeepAlive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAlive.ProtoReflect.Descriptor instead.
 func (*KeepAlive) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{40}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *KeepAlive) GetAbsent() bool {
@@ -5531,7 +5704,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5543,7 +5716,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5556,7 +5729,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{41}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Abort) GetReason() *api.Error {
@@ -5611,7 +5784,7 @@ type WorkflowLimits struct {
 
 func (x *WorkflowLimits) Reset() {
 	*x = WorkflowLimits{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5623,7 +5796,7 @@ func (x *WorkflowLimits) String() string {
 func (*WorkflowLimits) ProtoMessage() {}
 
 func (x *WorkflowLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5636,7 +5809,7 @@ func (x *WorkflowLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkflowLimits.ProtoReflect.Descriptor instead.
 func (*WorkflowLimits) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{42}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *WorkflowLimits) GetName() string {
@@ -5666,7 +5839,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5678,7 +5851,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5691,7 +5864,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{43}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Submit) GetRequest() *api.SubmitRequest {
@@ -5732,7 +5905,7 @@ type Signal struct {
 
 func (x *Signal) Reset() {
 	*x = Signal{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5744,7 +5917,7 @@ func (x *Signal) String() string {
 func (*Signal) ProtoMessage() {}
 
 func (x *Signal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5757,7 +5930,7 @@ func (x *Signal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signal.ProtoReflect.Descriptor instead.
 func (*Signal) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{44}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Signal) GetValueJson() string {
@@ -5785,7 +5958,7 @@ type Excuse struct {
 
 func (x *Excuse) Reset() {
 	*x = Excuse{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5797,7 +5970,7 @@ func (x *Excuse) String() string {
 func (*Excuse) ProtoMessage() {}
 
 func (x *Excuse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5810,7 +5983,7 @@ func (x *Excuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Excuse.ProtoReflect.Descriptor instead.
 func (*Excuse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{45}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Excuse) GetWorkflow() string {
@@ -5838,7 +6011,7 @@ type PauseWithReads struct {
 
 func (x *PauseWithReads) Reset() {
 	*x = PauseWithReads{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5850,7 +6023,7 @@ func (x *PauseWithReads) String() string {
 func (*PauseWithReads) ProtoMessage() {}
 
 func (x *PauseWithReads) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5863,7 +6036,7 @@ func (x *PauseWithReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseWithReads.ProtoReflect.Descriptor instead.
 func (*PauseWithReads) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{46}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *PauseWithReads) GetRelease() *api.Release {
@@ -5895,7 +6068,7 @@ type BuriedRead struct {
 
 func (x *BuriedRead) Reset() {
 	*x = BuriedRead{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5907,7 +6080,7 @@ func (x *BuriedRead) String() string {
 func (*BuriedRead) ProtoMessage() {}
 
 func (x *BuriedRead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5920,7 +6093,7 @@ func (x *BuriedRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuriedRead.ProtoReflect.Descriptor instead.
 func (*BuriedRead) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{47}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *BuriedRead) GetName() []byte {
@@ -5971,7 +6144,7 @@ type Take struct {
 
 func (x *Take) Reset() {
 	*x = Take{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5983,7 +6156,7 @@ func (x *Take) String() string {
 func (*Take) ProtoMessage() {}
 
 func (x *Take) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5996,7 +6169,7 @@ func (x *Take) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Take.ProtoReflect.Descriptor instead.
 func (*Take) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{48}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Take) GetRequest() *api.Take {
@@ -6045,7 +6218,7 @@ type Decider struct {
 
 func (x *Decider) Reset() {
 	*x = Decider{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6057,7 +6230,7 @@ func (x *Decider) String() string {
 func (*Decider) ProtoMessage() {}
 
 func (x *Decider) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6070,7 +6243,7 @@ func (x *Decider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decider.ProtoReflect.Descriptor instead.
 func (*Decider) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{49}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Decider) GetKind() Decider_Kind {
@@ -6141,7 +6314,7 @@ type Intents struct {
 
 func (x *Intents) Reset() {
 	*x = Intents{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6153,7 +6326,7 @@ func (x *Intents) String() string {
 func (*Intents) ProtoMessage() {}
 
 func (x *Intents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6166,7 +6339,7 @@ func (x *Intents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intents.ProtoReflect.Descriptor instead.
 func (*Intents) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{50}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Intents) GetService() string {
@@ -6251,7 +6424,7 @@ type ParticipantMark struct {
 
 func (x *ParticipantMark) Reset() {
 	*x = ParticipantMark{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6263,7 +6436,7 @@ func (x *ParticipantMark) String() string {
 func (*ParticipantMark) ProtoMessage() {}
 
 func (x *ParticipantMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6276,7 +6449,7 @@ func (x *ParticipantMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantMark.ProtoReflect.Descriptor instead.
 func (*ParticipantMark) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{51}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ParticipantMark) GetService() string {
@@ -6318,7 +6491,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6330,7 +6503,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6343,7 +6516,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Intent) GetNumber() uint64 {
@@ -6423,7 +6596,7 @@ type StoppedIntent struct {
 
 func (x *StoppedIntent) Reset() {
 	*x = StoppedIntent{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6435,7 +6608,7 @@ func (x *StoppedIntent) String() string {
 func (*StoppedIntent) ProtoMessage() {}
 
 func (x *StoppedIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6448,7 +6621,7 @@ func (x *StoppedIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedIntent.ProtoReflect.Descriptor instead.
 func (*StoppedIntent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{53}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *StoppedIntent) GetService() string {
@@ -6504,7 +6677,7 @@ type Verdicts struct {
 
 func (x *Verdicts) Reset() {
 	*x = Verdicts{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6516,7 +6689,7 @@ func (x *Verdicts) String() string {
 func (*Verdicts) ProtoMessage() {}
 
 func (x *Verdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6529,7 +6702,7 @@ func (x *Verdicts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdicts.ProtoReflect.Descriptor instead.
 func (*Verdicts) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{54}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Verdicts) GetService() string {
@@ -6606,7 +6779,7 @@ type Steps struct {
 
 func (x *Steps) Reset() {
 	*x = Steps{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6618,7 +6791,7 @@ func (x *Steps) String() string {
 func (*Steps) ProtoMessage() {}
 
 func (x *Steps) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6631,7 +6804,7 @@ func (x *Steps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Steps.ProtoReflect.Descriptor instead.
 func (*Steps) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{55}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Steps) GetSteps() []*Step {
@@ -6669,7 +6842,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6681,7 +6854,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6694,7 +6867,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Step) GetResource() string {
@@ -6774,7 +6947,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6786,7 +6959,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6799,7 +6972,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Verdict) GetKind() Verdict_Kind {
@@ -6875,7 +7048,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6887,7 +7060,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6900,7 +7073,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Row) GetResource() string {
@@ -6930,7 +7103,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6942,7 +7115,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6955,7 +7128,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Join) GetSettings() *Settings {
@@ -7000,7 +7173,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7012,7 +7185,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7025,7 +7198,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Configure) GetRequest() *api.ConfigureRequest {
@@ -7077,7 +7250,7 @@ type EarlierSchema struct {
 
 func (x *EarlierSchema) Reset() {
 	*x = EarlierSchema{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7089,7 +7262,7 @@ func (x *EarlierSchema) String() string {
 func (*EarlierSchema) ProtoMessage() {}
 
 func (x *EarlierSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7102,7 +7275,7 @@ func (x *EarlierSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierSchema.ProtoReflect.Descriptor instead.
 func (*EarlierSchema) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *EarlierSchema) GetTool() string {
@@ -7151,7 +7324,7 @@ type EarlierRequests struct {
 
 func (x *EarlierRequests) Reset() {
 	*x = EarlierRequests{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7163,7 +7336,7 @@ func (x *EarlierRequests) String() string {
 func (*EarlierRequests) ProtoMessage() {}
 
 func (x *EarlierRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7176,7 +7349,7 @@ func (x *EarlierRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierRequests.ProtoReflect.Descriptor instead.
 func (*EarlierRequests) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *EarlierRequests) GetRequest() []string {
@@ -7204,7 +7377,7 @@ type EarlierOutcomeMemory struct {
 
 func (x *EarlierOutcomeMemory) Reset() {
 	*x = EarlierOutcomeMemory{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7216,7 +7389,7 @@ func (x *EarlierOutcomeMemory) String() string {
 func (*EarlierOutcomeMemory) ProtoMessage() {}
 
 func (x *EarlierOutcomeMemory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7229,7 +7402,7 @@ func (x *EarlierOutcomeMemory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierOutcomeMemory.ProtoReflect.Descriptor instead.
 func (*EarlierOutcomeMemory) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *EarlierOutcomeMemory) GetRaisedWallMs() int64 {
@@ -7268,7 +7441,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7280,7 +7453,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7293,7 +7466,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Configuration) GetVersion() uint64 {
@@ -7404,7 +7577,7 @@ type Declare struct {
 
 func (x *Declare) Reset() {
 	*x = Declare{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7416,7 +7589,7 @@ func (x *Declare) String() string {
 func (*Declare) ProtoMessage() {}
 
 func (x *Declare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7429,7 +7602,7 @@ func (x *Declare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declare.ProtoReflect.Descriptor instead.
 func (*Declare) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Declare) GetReplaces() uint64 {
@@ -7499,7 +7672,7 @@ type DroppedTool struct {
 
 func (x *DroppedTool) Reset() {
 	*x = DroppedTool{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7511,7 +7684,7 @@ func (x *DroppedTool) String() string {
 func (*DroppedTool) ProtoMessage() {}
 
 func (x *DroppedTool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7524,7 +7697,7 @@ func (x *DroppedTool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DroppedTool.ProtoReflect.Descriptor instead.
 func (*DroppedTool) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *DroppedTool) GetName() string {
@@ -7602,7 +7775,7 @@ type EarlierLifetime struct {
 
 func (x *EarlierLifetime) Reset() {
 	*x = EarlierLifetime{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7614,7 +7787,7 @@ func (x *EarlierLifetime) String() string {
 func (*EarlierLifetime) ProtoMessage() {}
 
 func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7627,7 +7800,7 @@ func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierLifetime.ProtoReflect.Descriptor instead.
 func (*EarlierLifetime) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *EarlierLifetime) GetService() string {
@@ -7663,7 +7836,7 @@ type LoweredLifetime struct {
 
 func (x *LoweredLifetime) Reset() {
 	*x = LoweredLifetime{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7675,7 +7848,7 @@ func (x *LoweredLifetime) String() string {
 func (*LoweredLifetime) ProtoMessage() {}
 
 func (x *LoweredLifetime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7688,7 +7861,7 @@ func (x *LoweredLifetime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoweredLifetime.ProtoReflect.Descriptor instead.
 func (*LoweredLifetime) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *LoweredLifetime) GetRoute() string {
@@ -7721,7 +7894,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7733,7 +7906,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7746,7 +7919,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
 }
 
 type Identity struct {
@@ -7760,7 +7933,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7772,7 +7945,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7785,7 +7958,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Identity) GetCluster() string {
@@ -7834,7 +8007,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7846,7 +8019,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7859,7 +8032,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Settings) GetLeaseUs() int64 {
@@ -7992,7 +8165,7 @@ type EmbeddedCollection struct {
 
 func (x *EmbeddedCollection) Reset() {
 	*x = EmbeddedCollection{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8004,7 +8177,7 @@ func (x *EmbeddedCollection) String() string {
 func (*EmbeddedCollection) ProtoMessage() {}
 
 func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8017,7 +8190,7 @@ func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmbeddedCollection.ProtoReflect.Descriptor instead.
 func (*EmbeddedCollection) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *EmbeddedCollection) GetName() string {
@@ -8050,7 +8223,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8062,7 +8235,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8075,7 +8248,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Route) GetName() string {
@@ -8142,7 +8315,7 @@ type ServiceLimits struct {
 
 func (x *ServiceLimits) Reset() {
 	*x = ServiceLimits{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8154,7 +8327,7 @@ func (x *ServiceLimits) String() string {
 func (*ServiceLimits) ProtoMessage() {}
 
 func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8167,7 +8340,7 @@ func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLimits.ProtoReflect.Descriptor instead.
 func (*ServiceLimits) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ServiceLimits) GetName() string {
@@ -8240,7 +8413,7 @@ type HeartbeatBatch struct {
 
 func (x *HeartbeatBatch) Reset() {
 	*x = HeartbeatBatch{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8252,7 +8425,7 @@ func (x *HeartbeatBatch) String() string {
 func (*HeartbeatBatch) ProtoMessage() {}
 
 func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8265,7 +8438,7 @@ func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatBatch.ProtoReflect.Descriptor instead.
 func (*HeartbeatBatch) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *HeartbeatBatch) GetLeases() []uint64 {
@@ -8356,7 +8529,7 @@ type Offers struct {
 
 func (x *Offers) Reset() {
 	*x = Offers{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8368,7 +8541,7 @@ func (x *Offers) String() string {
 func (*Offers) ProtoMessage() {}
 
 func (x *Offers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8381,7 +8554,7 @@ func (x *Offers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offers.ProtoReflect.Descriptor instead.
 func (*Offers) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Offers) GetNumber() uint64 {
@@ -8408,7 +8581,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8420,7 +8593,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8433,7 +8606,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Offer) GetService() string {
@@ -8467,7 +8640,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8479,7 +8652,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8492,7 +8665,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Forward) GetFrom() uint64 {
@@ -8555,7 +8728,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8567,7 +8740,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8580,7 +8753,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Ticket) GetReport() *Report {
@@ -8608,7 +8781,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8620,7 +8793,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8633,7 +8806,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Grant) GetWorker() string {
@@ -8664,7 +8837,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8676,7 +8849,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8689,7 +8862,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Payload) GetTool() string {
@@ -8773,7 +8946,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8785,7 +8958,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8798,7 +8971,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Effect) GetId() uint64 {
@@ -9124,7 +9297,7 @@ type Links struct {
 
 func (x *Links) Reset() {
 	*x = Links{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9136,7 +9309,7 @@ func (x *Links) String() string {
 func (*Links) ProtoMessage() {}
 
 func (x *Links) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9149,7 +9322,7 @@ func (x *Links) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Links.ProtoReflect.Descriptor instead.
 func (*Links) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{83}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Links) GetLost() *Confirmed {
@@ -9640,7 +9813,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9652,7 +9825,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9665,7 +9838,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{84}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Write) GetResource() string {
@@ -9701,7 +9874,7 @@ type Reference struct {
 
 func (x *Reference) Reset() {
 	*x = Reference{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9713,7 +9886,7 @@ func (x *Reference) String() string {
 func (*Reference) ProtoMessage() {}
 
 func (x *Reference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9726,7 +9899,7 @@ func (x *Reference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reference.ProtoReflect.Descriptor instead.
 func (*Reference) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{85}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Reference) GetIndex() uint32 {
@@ -9772,7 +9945,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9784,7 +9957,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9797,7 +9970,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Job) GetGrant() uint64 {
@@ -9847,7 +10020,7 @@ type Assigned struct {
 
 func (x *Assigned) Reset() {
 	*x = Assigned{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9859,7 +10032,7 @@ func (x *Assigned) String() string {
 func (*Assigned) ProtoMessage() {}
 
 func (x *Assigned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9872,7 +10045,7 @@ func (x *Assigned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assigned.ProtoReflect.Descriptor instead.
 func (*Assigned) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Assigned) GetGateway() uint64 {
@@ -9912,7 +10085,7 @@ type Send struct {
 
 func (x *Send) Reset() {
 	*x = Send{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9924,7 +10097,7 @@ func (x *Send) String() string {
 func (*Send) ProtoMessage() {}
 
 func (x *Send) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9937,7 +10110,7 @@ func (x *Send) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Send.ProtoReflect.Descriptor instead.
 func (*Send) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Send) GetEffect() uint64 {
@@ -9999,7 +10172,7 @@ type AskPermit struct {
 
 func (x *AskPermit) Reset() {
 	*x = AskPermit{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10011,7 +10184,7 @@ func (x *AskPermit) String() string {
 func (*AskPermit) ProtoMessage() {}
 
 func (x *AskPermit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10024,7 +10197,7 @@ func (x *AskPermit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskPermit.ProtoReflect.Descriptor instead.
 func (*AskPermit) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{89}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *AskPermit) GetService() string {
@@ -10094,7 +10267,7 @@ type Throttled struct {
 
 func (x *Throttled) Reset() {
 	*x = Throttled{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10106,7 +10279,7 @@ func (x *Throttled) String() string {
 func (*Throttled) ProtoMessage() {}
 
 func (x *Throttled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10119,7 +10292,7 @@ func (x *Throttled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Throttled.ProtoReflect.Descriptor instead.
 func (*Throttled) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{90}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Throttled) GetSlowedUs() int64 {
@@ -10150,7 +10323,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10162,7 +10335,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10175,7 +10348,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{91}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Permit) GetGranted() bool {
@@ -10230,7 +10403,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10242,7 +10415,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10255,7 +10428,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{92}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *Report) GetEffect() uint64 {
@@ -10330,7 +10503,7 @@ type Postponement struct {
 
 func (x *Postponement) Reset() {
 	*x = Postponement{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10342,7 +10515,7 @@ func (x *Postponement) String() string {
 func (*Postponement) ProtoMessage() {}
 
 func (x *Postponement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10355,7 +10528,7 @@ func (x *Postponement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
 func (*Postponement) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{93}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *Postponement) GetPauseUs() int64 {
@@ -10427,7 +10600,7 @@ type Failing struct {
 
 func (x *Failing) Reset() {
 	*x = Failing{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10439,7 +10612,7 @@ func (x *Failing) String() string {
 func (*Failing) ProtoMessage() {}
 
 func (x *Failing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10452,7 +10625,7 @@ func (x *Failing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failing.ProtoReflect.Descriptor instead.
 func (*Failing) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{94}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *Failing) GetCount() uint32 {
@@ -10550,7 +10723,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10562,7 +10735,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10575,7 +10748,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{95}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *Result) GetKind() Result_Kind {
@@ -10697,7 +10870,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10709,7 +10882,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10722,7 +10895,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{96}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *Receipt) GetBase() *Base {
@@ -10772,7 +10945,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10784,7 +10957,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10797,7 +10970,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{97}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *Digest) GetLeadership() uint64 {
@@ -10832,7 +11005,7 @@ type ServiceError struct {
 
 func (x *ServiceError) Reset() {
 	*x = ServiceError{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10844,7 +11017,7 @@ func (x *ServiceError) String() string {
 func (*ServiceError) ProtoMessage() {}
 
 func (x *ServiceError) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10857,7 +11030,7 @@ func (x *ServiceError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceError.ProtoReflect.Descriptor instead.
 func (*ServiceError) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{98}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *ServiceError) GetService() string {
@@ -10886,7 +11059,7 @@ type OwedTo struct {
 
 func (x *OwedTo) Reset() {
 	*x = OwedTo{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10898,7 +11071,7 @@ func (x *OwedTo) String() string {
 func (*OwedTo) ProtoMessage() {}
 
 func (x *OwedTo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10911,7 +11084,7 @@ func (x *OwedTo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwedTo.ProtoReflect.Descriptor instead.
 func (*OwedTo) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{99}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *OwedTo) GetWorkflow() string {
@@ -10946,7 +11119,7 @@ type Wake struct {
 
 func (x *Wake) Reset() {
 	*x = Wake{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10958,7 +11131,7 @@ func (x *Wake) String() string {
 func (*Wake) ProtoMessage() {}
 
 func (x *Wake) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10971,7 +11144,7 @@ func (x *Wake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wake.ProtoReflect.Descriptor instead.
 func (*Wake) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{100}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *Wake) GetAsleep() []uint64 {
@@ -11001,7 +11174,7 @@ type Standing_Call struct {
 
 func (x *Standing_Call) Reset() {
 	*x = Standing_Call{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[103]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11013,7 +11186,7 @@ func (x *Standing_Call) String() string {
 func (*Standing_Call) ProtoMessage() {}
 
 func (x *Standing_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[103]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11026,7 +11199,7 @@ func (x *Standing_Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing_Call.ProtoReflect.Descriptor instead.
 func (*Standing_Call) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{31, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{32, 0}
 }
 
 func (x *Standing_Call) GetEffect() uint64 {
@@ -11079,8 +11252,11 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"leadership\"S\n" +
 	"\x05Batch\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x120\n" +
-	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\x9e\x15\n" +
-	"\aCommand\x12\x0e\n" +
+	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xc0\x15\n" +
+	"\aCommand\x12 \n" +
+	"\vstops_clock\x18\x94\n" +
+	" \x01(\bR\n" +
+	"stopsClock\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\aattempt\x18\x02 \x01(\v2\x14.sluice.wire.AttemptR\aattempt\x12+\n" +
 	"\x06lookup\x18\x13 \x01(\v2\x13.sluice.wire.LookupR\x06lookup\x12F\n" +
@@ -11148,7 +11324,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x10LifetimesMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x06\n" +
-	"\x04body\"\x81\r\n" +
+	"\x04body\"\x9a\r\n" +
 	"\x05Query\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12;\n" +
 	"\x0eunless_decided\x18F \x01(\v2\x14.sluice.wire.AttemptR\runlessDecided\x12+\n" +
@@ -11182,7 +11358,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\rconfiguration\x18d \x01(\v2\".sluice.v1.GetConfigurationRequestH\x00R\rconfiguration\x12?\n" +
 	"\tapprovals\x18\x1e \x01(\v2\x1f.sluice.v1.ListApprovalsRequestH\x00R\tapprovals\x12(\n" +
 	"\x0estopped_intent\x18\xe7\x01 \x01(\x04H\x00R\rstoppedIntent\x12+\n" +
-	"\x05audit\x18\x92\t \x01(\v2\x12.sluice.wire.AuditH\x00R\x05audit\x12 \n" +
+	"\x05audit\x18\x92\t \x01(\v2\x12.sluice.wire.AuditH\x00R\x05audit\x12\x17\n" +
+	"\x05lanes\x18\x94\n" +
+	" \x01(\bH\x00R\x05lanes\x12 \n" +
 	"\n" +
 	"lane_grant\x18\x93\t \x01(\tH\x00R\tlaneGrant\x121\n" +
 	"\aanswers\x18\xe8\a \x01(\v2\x14.sluice.wire.AnswersH\x00R\aanswers\x12 \n" +
@@ -11190,7 +11368,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"offered_by\x18\x84\x02 \x01(\tH\x00R\tofferedBy\x125\n" +
 	"\vhas_reached\x18\xb6\x02 \x01(\v2\x11.sluice.wire.MarkH\x00R\n" +
 	"hasReachedB\x06\n" +
-	"\x04body\"\x8c\x15\n" +
+	"\x04body\"\xd9\x15\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awall_ms\x18\xc8\x06 \x01(\x03R\x06wallMs\x12&\n" +
@@ -11264,7 +11442,11 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06digest\x18\xbd\x05 \x01(\v2\x13.sluice.wire.DigestR\x06digest\x12%\n" +
 	"\x0emay_call_again\x18\xfc\a \x01(\bR\fmayCallAgain\x12,\n" +
 	"\x06permit\x18\xa6\t \x01(\v2\x13.sluice.wire.PermitR\x06permit\x12$\n" +
-	"\x04owed\x18\xa7\t \x03(\v2\x0f.sluice.v1.OwedR\x04owed\"B\n" +
+	"\x04owed\x18\xa7\t \x03(\v2\x0f.sluice.v1.OwedR\x04owed\x12-\n" +
+	"\x05lanes\x18\x94\n" +
+	" \x03(\v2\x16.sluice.wire.LaneStateR\x05lanes\x12\x1c\n" +
+	"\trested_us\x18\x95\n" +
+	" \x01(\x03R\brestedUs\"B\n" +
 	"\x04Mark\x12\x1e\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\x06R\n" +
@@ -11361,13 +11543,28 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\aWatched\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12+\n" +
 	"\x06bounds\x18\x02 \x01(\v2\x13.sluice.wire.AccessR\x06bounds\x12+\n" +
-	"\x06search\x18\x03 \x01(\v2\x13.sluice.wire.SearchR\x06search\"\x8f\x01\n" +
+	"\x06search\x18\x03 \x01(\v2\x13.sluice.wire.SearchR\x06search\"\xfc\x01\n" +
 	"\n" +
 	"OpaqueRead\x12\x1c\n" +
 	"\tresources\x18\x01 \x03(\tR\tresources\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12.\n" +
 	"\aattempt\x18\x03 \x01(\v2\x14.sluice.wire.AttemptR\aattempt\x12\x1d\n" +
-	"\trechecked\x18\x82\x01 \x01(\bR\trechecked\"\x90\x01\n" +
+	"\trechecked\x18\x82\x01 \x01(\bR\trechecked\x12-\n" +
+	"\x06caller\x18\x94\n" +
+	" \x01(\v2\x14.sluice.wire.AttemptR\x06caller\x12\x1a\n" +
+	"\bclaim_ms\x18\x95\n" +
+	" \x01(\rR\aclaimMs\x12 \n" +
+	"\vends_claims\x18\x96\n" +
+	" \x01(\bR\n" +
+	"endsClaims\"\xce\x01\n" +
+	"\tLaneState\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
+	"\adecided\x18\x03 \x01(\x04R\adecided\x12\x1c\n" +
+	"\tconcluded\x18\x04 \x01(\x04R\tconcluded\x12\x16\n" +
+	"\x06server\x18\x05 \x01(\tR\x06server\x12\x18\n" +
+	"\astopped\x18\x06 \x01(\bR\astopped\x12\x1b\n" +
+	"\tpassed_at\x18\a \x01(\x04R\bpassedAt\"\x90\x01\n" +
 	"\aLogCall\x12;\n" +
 	"\fpending_call\x18\x01 \x01(\v2\x18.sluice.wire.PendingCallR\vpendingCall\x12\x1a\n" +
 	"\binformed\x18x \x01(\bR\binformed\x12,\n" +
@@ -11413,7 +11610,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"\b_ceiling\" \n" +
 	"\x04Undo\x12\x18\n" +
-	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\x9a\t\n" +
+	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xd9\t\n" +
 	"\x04Seal\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x123\n" +
 	"\x15configuration_version\x18d \x01(\x04R\x14configurationVersion\x12-\n" +
@@ -11446,7 +11643,12 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\rlists_dropped\x18\xfb\x15 \x01(\bR\flistsDropped\x12\x1d\n" +
 	"\tunchecked\x18\xe8\a \x03(\tR\tunchecked\x12&\n" +
 	"\x04told\x18\xe9\a \x03(\v2\x11.sluice.wire.ToldR\x04told\x12\x1b\n" +
-	"\bunsteady\x18\xc4\t \x03(\tR\bunsteadyB\x0f\n" +
+	"\bunsteady\x18\xc4\t \x03(\tR\bunsteady\x12\x1b\n" +
+	"\bsnapshot\x18\x94\n" +
+	" \x01(\bR\bsnapshot\x12 \n" +
+	"\vfound_stale\x18\x95\n" +
+	" \x01(\bR\n" +
+	"foundStaleB\x0f\n" +
 	"\r_reread_after\"h\n" +
 	"\x04Told\x12\x14\n" +
 	"\x05route\x18\x01 \x01(\tR\x05route\x12\x1c\n" +
@@ -12143,7 +12345,7 @@ func file_internal_transport_wire_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 104)
+var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 105)
 var file_internal_transport_wire_log_proto_goTypes = []any{
 	(KeyForm)(0),                        // 0: sluice.wire.KeyForm
 	(Base_State)(0),                     // 1: sluice.wire.Base.State
@@ -12178,182 +12380,183 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*GatheredSteps)(nil),               // 30: sluice.wire.GatheredSteps
 	(*Watched)(nil),                     // 31: sluice.wire.Watched
 	(*OpaqueRead)(nil),                  // 32: sluice.wire.OpaqueRead
-	(*LogCall)(nil),                     // 33: sluice.wire.LogCall
-	(*ErasingTools)(nil),                // 34: sluice.wire.ErasingTools
-	(*PendingCall)(nil),                 // 35: sluice.wire.PendingCall
-	(*Undo)(nil),                        // 36: sluice.wire.Undo
-	(*Seal)(nil),                        // 37: sluice.wire.Seal
-	(*Told)(nil),                        // 38: sluice.wire.Told
-	(*Answers)(nil),                     // 39: sluice.wire.Answers
-	(*Standing)(nil),                    // 40: sluice.wire.Standing
-	(*Ask)(nil),                         // 41: sluice.wire.Ask
-	(*Access)(nil),                      // 42: sluice.wire.Access
-	(*Search)(nil),                      // 43: sluice.wire.Search
-	(*Op)(nil),                          // 44: sluice.wire.Op
-	(*Held)(nil),                        // 45: sluice.wire.Held
-	(*Stale)(nil),                       // 46: sluice.wire.Stale
-	(*Changing)(nil),                    // 47: sluice.wire.Changing
-	(*Refusal)(nil),                     // 48: sluice.wire.Refusal
-	(*KeepAlive)(nil),                   // 49: sluice.wire.KeepAlive
-	(*Abort)(nil),                       // 50: sluice.wire.Abort
-	(*WorkflowLimits)(nil),              // 51: sluice.wire.WorkflowLimits
-	(*Submit)(nil),                      // 52: sluice.wire.Submit
-	(*Signal)(nil),                      // 53: sluice.wire.Signal
-	(*Excuse)(nil),                      // 54: sluice.wire.Excuse
-	(*PauseWithReads)(nil),              // 55: sluice.wire.PauseWithReads
-	(*BuriedRead)(nil),                  // 56: sluice.wire.BuriedRead
-	(*Take)(nil),                        // 57: sluice.wire.Take
-	(*Decider)(nil),                     // 58: sluice.wire.Decider
-	(*Intents)(nil),                     // 59: sluice.wire.Intents
-	(*ParticipantMark)(nil),             // 60: sluice.wire.ParticipantMark
-	(*Intent)(nil),                      // 61: sluice.wire.Intent
-	(*StoppedIntent)(nil),               // 62: sluice.wire.StoppedIntent
-	(*Verdicts)(nil),                    // 63: sluice.wire.Verdicts
-	(*Steps)(nil),                       // 64: sluice.wire.Steps
-	(*Step)(nil),                        // 65: sluice.wire.Step
-	(*Verdict)(nil),                     // 66: sluice.wire.Verdict
-	(*Row)(nil),                         // 67: sluice.wire.Row
-	(*Join)(nil),                        // 68: sluice.wire.Join
-	(*Configure)(nil),                   // 69: sluice.wire.Configure
-	(*EarlierSchema)(nil),               // 70: sluice.wire.EarlierSchema
-	(*EarlierRequests)(nil),             // 71: sluice.wire.EarlierRequests
-	(*EarlierOutcomeMemory)(nil),        // 72: sluice.wire.EarlierOutcomeMemory
-	(*Configuration)(nil),               // 73: sluice.wire.Configuration
-	(*Declare)(nil),                     // 74: sluice.wire.Declare
-	(*DroppedTool)(nil),                 // 75: sluice.wire.DroppedTool
-	(*EarlierLifetime)(nil),             // 76: sluice.wire.EarlierLifetime
-	(*LoweredLifetime)(nil),             // 77: sluice.wire.LoweredLifetime
-	(*Leave)(nil),                       // 78: sluice.wire.Leave
-	(*Identity)(nil),                    // 79: sluice.wire.Identity
-	(*Settings)(nil),                    // 80: sluice.wire.Settings
-	(*EmbeddedCollection)(nil),          // 81: sluice.wire.EmbeddedCollection
-	(*Route)(nil),                       // 82: sluice.wire.Route
-	(*ServiceLimits)(nil),               // 83: sluice.wire.ServiceLimits
-	(*HeartbeatBatch)(nil),              // 84: sluice.wire.HeartbeatBatch
-	(*Offers)(nil),                      // 85: sluice.wire.Offers
-	(*Offer)(nil),                       // 86: sluice.wire.Offer
-	(*Forward)(nil),                     // 87: sluice.wire.Forward
-	(*Ticket)(nil),                      // 88: sluice.wire.Ticket
-	(*Grant)(nil),                       // 89: sluice.wire.Grant
-	(*Payload)(nil),                     // 90: sluice.wire.Payload
-	(*Effect)(nil),                      // 91: sluice.wire.Effect
-	(*Links)(nil),                       // 92: sluice.wire.Links
-	(*Write)(nil),                       // 93: sluice.wire.Write
-	(*Reference)(nil),                   // 94: sluice.wire.Reference
-	(*Job)(nil),                         // 95: sluice.wire.Job
-	(*Assigned)(nil),                    // 96: sluice.wire.Assigned
-	(*Send)(nil),                        // 97: sluice.wire.Send
-	(*AskPermit)(nil),                   // 98: sluice.wire.AskPermit
-	(*Throttled)(nil),                   // 99: sluice.wire.Throttled
-	(*Permit)(nil),                      // 100: sluice.wire.Permit
-	(*Report)(nil),                      // 101: sluice.wire.Report
-	(*Postponement)(nil),                // 102: sluice.wire.Postponement
-	(*Failing)(nil),                     // 103: sluice.wire.Failing
-	(*Result)(nil),                      // 104: sluice.wire.Result
-	(*Receipt)(nil),                     // 105: sluice.wire.Receipt
-	(*Digest)(nil),                      // 106: sluice.wire.Digest
-	(*ServiceError)(nil),                // 107: sluice.wire.ServiceError
-	(*OwedTo)(nil),                      // 108: sluice.wire.OwedTo
-	(*Wake)(nil),                        // 109: sluice.wire.Wake
-	nil,                                 // 110: sluice.wire.Command.TimeoutsMsEntry
-	nil,                                 // 111: sluice.wire.Command.LifetimesMsEntry
-	(*Standing_Call)(nil),               // 112: sluice.wire.Standing.Call
-	(*api.GetSubmissionRequest)(nil),    // 113: sluice.v1.GetSubmissionRequest
-	(*api.SteerRequest)(nil),            // 114: sluice.v1.SteerRequest
-	(*api.RecordSteps)(nil),             // 115: sluice.v1.RecordSteps
-	(*api.Release)(nil),                 // 116: sluice.v1.Release
-	(*Tick)(nil),                        // 117: sluice.wire.Tick
-	(*api.ResolveRequest)(nil),          // 118: sluice.v1.ResolveRequest
-	(*api.ApprovalDecision)(nil),        // 119: sluice.v1.ApprovalDecision
-	(*Confirmed)(nil),                   // 120: sluice.wire.Confirmed
-	(*Lacking)(nil),                     // 121: sluice.wire.Lacking
-	(*Replay)(nil),                      // 122: sluice.wire.Replay
-	(*api.GetOutcomeRequest)(nil),       // 123: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 124: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 125: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 126: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 127: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 128: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 129: sluice.v1.ListSubmissionsRequest
-	(*api.ListSchedulesRequest)(nil),    // 130: sluice.v1.ListSchedulesRequest
-	(*api.ListResolutionsRequest)(nil),  // 131: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 132: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 133: sluice.v1.ListApprovalsRequest
-	(*Audit)(nil),                       // 134: sluice.wire.Audit
-	(*api.Error)(nil),                   // 135: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 136: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 137: sluice.v1.Status
-	(*api.HotResource)(nil),             // 138: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 139: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 140: sluice.v1.ListWorkflowsResponse
-	(*AuditReply)(nil),                  // 141: sluice.wire.AuditReply
-	(*ReplayReply)(nil),                 // 142: sluice.wire.ReplayReply
-	(*api.Submission)(nil),              // 143: sluice.v1.Submission
-	(*api.ListSchedulesResponse)(nil),   // 144: sluice.v1.ListSchedulesResponse
-	(*DueSchedules)(nil),                // 145: sluice.wire.DueSchedules
-	(*Skip)(nil),                        // 146: sluice.wire.Skip
-	(*api.Assignment)(nil),              // 147: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 148: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 149: sluice.v1.ListApprovalsResponse
-	(*api.Owed)(nil),                    // 150: sluice.v1.Owed
-	(*api.Preview)(nil),                 // 151: sluice.v1.Preview
-	(Reservation)(0),                    // 152: sluice.wire.Reservation
-	(*api.SubmitRequest)(nil),           // 153: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 154: sluice.v1.Take
-	(*Pass)(nil),                        // 155: sluice.wire.Pass
-	(*api.ConfigureRequest)(nil),        // 156: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 157: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 158: sluice.v1.Declaration
-	(*api.Schedule)(nil),                // 159: sluice.v1.Schedule
-	(*api.Invocation)(nil),              // 160: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 161: sluice.v1.Return
+	(*LaneState)(nil),                   // 33: sluice.wire.LaneState
+	(*LogCall)(nil),                     // 34: sluice.wire.LogCall
+	(*ErasingTools)(nil),                // 35: sluice.wire.ErasingTools
+	(*PendingCall)(nil),                 // 36: sluice.wire.PendingCall
+	(*Undo)(nil),                        // 37: sluice.wire.Undo
+	(*Seal)(nil),                        // 38: sluice.wire.Seal
+	(*Told)(nil),                        // 39: sluice.wire.Told
+	(*Answers)(nil),                     // 40: sluice.wire.Answers
+	(*Standing)(nil),                    // 41: sluice.wire.Standing
+	(*Ask)(nil),                         // 42: sluice.wire.Ask
+	(*Access)(nil),                      // 43: sluice.wire.Access
+	(*Search)(nil),                      // 44: sluice.wire.Search
+	(*Op)(nil),                          // 45: sluice.wire.Op
+	(*Held)(nil),                        // 46: sluice.wire.Held
+	(*Stale)(nil),                       // 47: sluice.wire.Stale
+	(*Changing)(nil),                    // 48: sluice.wire.Changing
+	(*Refusal)(nil),                     // 49: sluice.wire.Refusal
+	(*KeepAlive)(nil),                   // 50: sluice.wire.KeepAlive
+	(*Abort)(nil),                       // 51: sluice.wire.Abort
+	(*WorkflowLimits)(nil),              // 52: sluice.wire.WorkflowLimits
+	(*Submit)(nil),                      // 53: sluice.wire.Submit
+	(*Signal)(nil),                      // 54: sluice.wire.Signal
+	(*Excuse)(nil),                      // 55: sluice.wire.Excuse
+	(*PauseWithReads)(nil),              // 56: sluice.wire.PauseWithReads
+	(*BuriedRead)(nil),                  // 57: sluice.wire.BuriedRead
+	(*Take)(nil),                        // 58: sluice.wire.Take
+	(*Decider)(nil),                     // 59: sluice.wire.Decider
+	(*Intents)(nil),                     // 60: sluice.wire.Intents
+	(*ParticipantMark)(nil),             // 61: sluice.wire.ParticipantMark
+	(*Intent)(nil),                      // 62: sluice.wire.Intent
+	(*StoppedIntent)(nil),               // 63: sluice.wire.StoppedIntent
+	(*Verdicts)(nil),                    // 64: sluice.wire.Verdicts
+	(*Steps)(nil),                       // 65: sluice.wire.Steps
+	(*Step)(nil),                        // 66: sluice.wire.Step
+	(*Verdict)(nil),                     // 67: sluice.wire.Verdict
+	(*Row)(nil),                         // 68: sluice.wire.Row
+	(*Join)(nil),                        // 69: sluice.wire.Join
+	(*Configure)(nil),                   // 70: sluice.wire.Configure
+	(*EarlierSchema)(nil),               // 71: sluice.wire.EarlierSchema
+	(*EarlierRequests)(nil),             // 72: sluice.wire.EarlierRequests
+	(*EarlierOutcomeMemory)(nil),        // 73: sluice.wire.EarlierOutcomeMemory
+	(*Configuration)(nil),               // 74: sluice.wire.Configuration
+	(*Declare)(nil),                     // 75: sluice.wire.Declare
+	(*DroppedTool)(nil),                 // 76: sluice.wire.DroppedTool
+	(*EarlierLifetime)(nil),             // 77: sluice.wire.EarlierLifetime
+	(*LoweredLifetime)(nil),             // 78: sluice.wire.LoweredLifetime
+	(*Leave)(nil),                       // 79: sluice.wire.Leave
+	(*Identity)(nil),                    // 80: sluice.wire.Identity
+	(*Settings)(nil),                    // 81: sluice.wire.Settings
+	(*EmbeddedCollection)(nil),          // 82: sluice.wire.EmbeddedCollection
+	(*Route)(nil),                       // 83: sluice.wire.Route
+	(*ServiceLimits)(nil),               // 84: sluice.wire.ServiceLimits
+	(*HeartbeatBatch)(nil),              // 85: sluice.wire.HeartbeatBatch
+	(*Offers)(nil),                      // 86: sluice.wire.Offers
+	(*Offer)(nil),                       // 87: sluice.wire.Offer
+	(*Forward)(nil),                     // 88: sluice.wire.Forward
+	(*Ticket)(nil),                      // 89: sluice.wire.Ticket
+	(*Grant)(nil),                       // 90: sluice.wire.Grant
+	(*Payload)(nil),                     // 91: sluice.wire.Payload
+	(*Effect)(nil),                      // 92: sluice.wire.Effect
+	(*Links)(nil),                       // 93: sluice.wire.Links
+	(*Write)(nil),                       // 94: sluice.wire.Write
+	(*Reference)(nil),                   // 95: sluice.wire.Reference
+	(*Job)(nil),                         // 96: sluice.wire.Job
+	(*Assigned)(nil),                    // 97: sluice.wire.Assigned
+	(*Send)(nil),                        // 98: sluice.wire.Send
+	(*AskPermit)(nil),                   // 99: sluice.wire.AskPermit
+	(*Throttled)(nil),                   // 100: sluice.wire.Throttled
+	(*Permit)(nil),                      // 101: sluice.wire.Permit
+	(*Report)(nil),                      // 102: sluice.wire.Report
+	(*Postponement)(nil),                // 103: sluice.wire.Postponement
+	(*Failing)(nil),                     // 104: sluice.wire.Failing
+	(*Result)(nil),                      // 105: sluice.wire.Result
+	(*Receipt)(nil),                     // 106: sluice.wire.Receipt
+	(*Digest)(nil),                      // 107: sluice.wire.Digest
+	(*ServiceError)(nil),                // 108: sluice.wire.ServiceError
+	(*OwedTo)(nil),                      // 109: sluice.wire.OwedTo
+	(*Wake)(nil),                        // 110: sluice.wire.Wake
+	nil,                                 // 111: sluice.wire.Command.TimeoutsMsEntry
+	nil,                                 // 112: sluice.wire.Command.LifetimesMsEntry
+	(*Standing_Call)(nil),               // 113: sluice.wire.Standing.Call
+	(*api.GetSubmissionRequest)(nil),    // 114: sluice.v1.GetSubmissionRequest
+	(*api.SteerRequest)(nil),            // 115: sluice.v1.SteerRequest
+	(*api.RecordSteps)(nil),             // 116: sluice.v1.RecordSteps
+	(*api.Release)(nil),                 // 117: sluice.v1.Release
+	(*Tick)(nil),                        // 118: sluice.wire.Tick
+	(*api.ResolveRequest)(nil),          // 119: sluice.v1.ResolveRequest
+	(*api.ApprovalDecision)(nil),        // 120: sluice.v1.ApprovalDecision
+	(*Confirmed)(nil),                   // 121: sluice.wire.Confirmed
+	(*Lacking)(nil),                     // 122: sluice.wire.Lacking
+	(*Replay)(nil),                      // 123: sluice.wire.Replay
+	(*api.GetOutcomeRequest)(nil),       // 124: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 125: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 126: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 127: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 128: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 129: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 130: sluice.v1.ListSubmissionsRequest
+	(*api.ListSchedulesRequest)(nil),    // 131: sluice.v1.ListSchedulesRequest
+	(*api.ListResolutionsRequest)(nil),  // 132: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 133: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 134: sluice.v1.ListApprovalsRequest
+	(*Audit)(nil),                       // 135: sluice.wire.Audit
+	(*api.Error)(nil),                   // 136: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 137: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 138: sluice.v1.Status
+	(*api.HotResource)(nil),             // 139: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 140: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 141: sluice.v1.ListWorkflowsResponse
+	(*AuditReply)(nil),                  // 142: sluice.wire.AuditReply
+	(*ReplayReply)(nil),                 // 143: sluice.wire.ReplayReply
+	(*api.Submission)(nil),              // 144: sluice.v1.Submission
+	(*api.ListSchedulesResponse)(nil),   // 145: sluice.v1.ListSchedulesResponse
+	(*DueSchedules)(nil),                // 146: sluice.wire.DueSchedules
+	(*Skip)(nil),                        // 147: sluice.wire.Skip
+	(*api.Assignment)(nil),              // 148: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 149: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 150: sluice.v1.ListApprovalsResponse
+	(*api.Owed)(nil),                    // 151: sluice.v1.Owed
+	(*api.Preview)(nil),                 // 152: sluice.v1.Preview
+	(Reservation)(0),                    // 153: sluice.wire.Reservation
+	(*api.SubmitRequest)(nil),           // 154: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 155: sluice.v1.Take
+	(*Pass)(nil),                        // 156: sluice.wire.Pass
+	(*api.ConfigureRequest)(nil),        // 157: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 158: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 159: sluice.v1.Declaration
+	(*api.Schedule)(nil),                // 160: sluice.v1.Schedule
+	(*api.Invocation)(nil),              // 161: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 162: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	10,  // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
 	11,  // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
 	24,  // 2: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
 	15,  // 3: sluice.wire.Command.lookup:type_name -> sluice.wire.Lookup
-	110, // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
-	111, // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
-	34,  // 6: sluice.wire.Command.erasing_tools:type_name -> sluice.wire.ErasingTools
+	111, // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
+	112, // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
+	35,  // 6: sluice.wire.Command.erasing_tools:type_name -> sluice.wire.ErasingTools
 	25,  // 7: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
 	28,  // 8: sluice.wire.Command.read:type_name -> sluice.wire.Read
 	32,  // 9: sluice.wire.Command.opaque_read:type_name -> sluice.wire.OpaqueRead
-	33,  // 10: sluice.wire.Command.log_call:type_name -> sluice.wire.LogCall
-	36,  // 11: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
-	37,  // 12: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
-	49,  // 13: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
-	50,  // 14: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
-	52,  // 15: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
-	113, // 16: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
-	114, // 17: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
-	53,  // 18: sluice.wire.Command.signal:type_name -> sluice.wire.Signal
-	57,  // 19: sluice.wire.Command.take:type_name -> sluice.wire.Take
-	115, // 20: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
+	34,  // 10: sluice.wire.Command.log_call:type_name -> sluice.wire.LogCall
+	37,  // 11: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
+	38,  // 12: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
+	50,  // 13: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
+	51,  // 14: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
+	53,  // 15: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
+	114, // 16: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
+	115, // 17: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
+	54,  // 18: sluice.wire.Command.signal:type_name -> sluice.wire.Signal
+	58,  // 19: sluice.wire.Command.take:type_name -> sluice.wire.Take
+	116, // 20: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
 	30,  // 21: sluice.wire.Command.gathered_steps:type_name -> sluice.wire.GatheredSteps
-	116, // 22: sluice.wire.Command.release:type_name -> sluice.v1.Release
-	55,  // 23: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
-	54,  // 24: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
-	117, // 25: sluice.wire.Command.tick:type_name -> sluice.wire.Tick
-	109, // 26: sluice.wire.Command.wake:type_name -> sluice.wire.Wake
-	68,  // 27: sluice.wire.Command.join:type_name -> sluice.wire.Join
-	69,  // 28: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
-	74,  // 29: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
-	87,  // 30: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
-	84,  // 31: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
-	89,  // 32: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	97,  // 33: sluice.wire.Command.send:type_name -> sluice.wire.Send
-	98,  // 34: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
-	101, // 35: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	118, // 36: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	117, // 22: sluice.wire.Command.release:type_name -> sluice.v1.Release
+	56,  // 23: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
+	55,  // 24: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
+	118, // 25: sluice.wire.Command.tick:type_name -> sluice.wire.Tick
+	110, // 26: sluice.wire.Command.wake:type_name -> sluice.wire.Wake
+	69,  // 27: sluice.wire.Command.join:type_name -> sluice.wire.Join
+	70,  // 28: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
+	75,  // 29: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
+	88,  // 30: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
+	85,  // 31: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
+	90,  // 32: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	98,  // 33: sluice.wire.Command.send:type_name -> sluice.wire.Send
+	99,  // 34: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
+	102, // 35: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	119, // 36: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
 	12,  // 37: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	78,  // 38: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
-	48,  // 39: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
-	119, // 40: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
-	63,  // 41: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
-	120, // 42: sluice.wire.Command.confirmed:type_name -> sluice.wire.Confirmed
-	121, // 43: sluice.wire.Command.lacking:type_name -> sluice.wire.Lacking
-	122, // 44: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
+	79,  // 38: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	49,  // 39: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
+	120, // 40: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
+	64,  // 41: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
+	121, // 42: sluice.wire.Command.confirmed:type_name -> sluice.wire.Confirmed
+	122, // 43: sluice.wire.Command.lacking:type_name -> sluice.wire.Lacking
+	123, // 44: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
 	23,  // 45: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
 	16,  // 46: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
 	17,  // 47: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
@@ -12362,181 +12565,183 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	22,  // 50: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
 	24,  // 51: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
 	27,  // 52: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
-	43,  // 53: sluice.wire.Query.search:type_name -> sluice.wire.Search
+	44,  // 53: sluice.wire.Query.search:type_name -> sluice.wire.Search
 	32,  // 54: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	96,  // 55: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	108, // 56: sluice.wire.Query.owed_to:type_name -> sluice.wire.OwedTo
-	123, // 57: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	124, // 58: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	125, // 59: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	126, // 60: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	127, // 61: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	128, // 62: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	129, // 63: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	130, // 64: sluice.wire.Query.schedules:type_name -> sluice.v1.ListSchedulesRequest
-	131, // 65: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	132, // 66: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	133, // 67: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	134, // 68: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
-	39,  // 69: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
+	97,  // 55: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	109, // 56: sluice.wire.Query.owed_to:type_name -> sluice.wire.OwedTo
+	124, // 57: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	125, // 58: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	126, // 59: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	127, // 60: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	128, // 61: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	129, // 62: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	130, // 63: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	131, // 64: sluice.wire.Query.schedules:type_name -> sluice.v1.ListSchedulesRequest
+	132, // 65: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	133, // 66: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	134, // 67: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	135, // 68: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
+	40,  // 69: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
 	14,  // 70: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	135, // 71: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	136, // 72: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	136, // 71: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	137, // 72: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
 	26,  // 73: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
-	35,  // 74: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	95,  // 75: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
-	46,  // 76: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	90,  // 77: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
-	56,  // 78: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
-	40,  // 79: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
-	79,  // 80: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	73,  // 81: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	137, // 82: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	138, // 83: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	139, // 84: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	140, // 85: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	91,  // 86: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	141, // 87: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
-	142, // 88: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
-	62,  // 89: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	143, // 90: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	143, // 91: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	144, // 92: sluice.wire.Reply.schedules:type_name -> sluice.v1.ListSchedulesResponse
-	145, // 93: sluice.wire.Reply.due_schedules:type_name -> sluice.wire.DueSchedules
-	146, // 94: sluice.wire.Reply.skip:type_name -> sluice.wire.Skip
-	147, // 95: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	148, // 96: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	149, // 97: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	36,  // 74: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
+	96,  // 75: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	47,  // 76: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
+	91,  // 77: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
+	57,  // 78: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
+	41,  // 79: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
+	80,  // 80: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	74,  // 81: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	138, // 82: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	139, // 83: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	140, // 84: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	141, // 85: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	92,  // 86: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	142, // 87: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
+	143, // 88: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
+	63,  // 89: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
+	144, // 90: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	144, // 91: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	145, // 92: sluice.wire.Reply.schedules:type_name -> sluice.v1.ListSchedulesResponse
+	146, // 93: sluice.wire.Reply.due_schedules:type_name -> sluice.wire.DueSchedules
+	147, // 94: sluice.wire.Reply.skip:type_name -> sluice.wire.Skip
+	148, // 95: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	149, // 96: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	150, // 97: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
 	15,  // 98: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
 	19,  // 99: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
 	23,  // 100: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
 	20,  // 101: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	106, // 102: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
-	100, // 103: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
-	150, // 104: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
-	18,  // 105: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
-	16,  // 106: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
-	21,  // 107: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
-	20,  // 108: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
-	20,  // 109: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
-	1,   // 110: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	26,  // 111: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	26,  // 112: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	26,  // 113: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	29,  // 114: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
-	31,  // 115: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
-	115, // 116: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
-	42,  // 117: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
-	43,  // 118: sluice.wire.Watched.search:type_name -> sluice.wire.Search
-	24,  // 119: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
-	35,  // 120: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	38,  // 121: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
-	104, // 122: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
-	42,  // 123: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	32,  // 124: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
-	43,  // 125: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
-	45,  // 126: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	52,  // 127: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	135, // 128: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	41,  // 129: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	58,  // 130: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	56,  // 131: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
-	40,  // 132: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
-	38,  // 133: sluice.wire.Seal.told:type_name -> sluice.wire.Told
-	38,  // 134: sluice.wire.Answers.told:type_name -> sluice.wire.Told
-	112, // 135: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	151, // 136: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	26,  // 137: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	44,  // 138: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	152, // 139: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
-	2,   // 140: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	66,  // 141: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	47,  // 142: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
-	135, // 143: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	90,  // 144: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
-	135, // 145: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
-	56,  // 146: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	153, // 147: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	116, // 148: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	56,  // 149: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	32,  // 150: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	104, // 151: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	154, // 152: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	3,   // 153: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	61,  // 154: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	60,  // 155: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
-	155, // 156: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
-	66,  // 157: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	60,  // 158: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
-	65,  // 159: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	0,   // 160: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
-	44,  // 161: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	152, // 162: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
-	104, // 163: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	4,   // 164: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	67,  // 165: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	80,  // 166: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	79,  // 167: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	156, // 168: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	80,  // 169: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	70,  // 170: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	77,  // 171: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	75,  // 172: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	71,  // 173: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	82,  // 174: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	157, // 175: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	76,  // 176: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	77,  // 177: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	75,  // 178: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	70,  // 179: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	72,  // 180: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	158, // 181: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	158, // 182: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	80,  // 183: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	75,  // 184: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	83,  // 185: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	82,  // 186: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	81,  // 187: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	51,  // 188: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
-	159, // 189: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
-	85,  // 190: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	106, // 191: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	107, // 192: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
-	86,  // 193: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	160, // 194: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	161, // 195: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	101, // 196: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	97,  // 197: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	5,   // 198: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	0,   // 199: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
-	93,  // 200: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	94,  // 201: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	104, // 202: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	103, // 203: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	92,  // 204: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	44,  // 205: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	120, // 206: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
-	35,  // 207: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	6,   // 208: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	91,  // 209: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	59,  // 210: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	87,  // 211: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	7,   // 212: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
-	99,  // 213: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
-	104, // 214: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	102, // 215: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	103, // 216: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	104, // 217: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	8,   // 218: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	66,  // 219: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	26,  // 220: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	32,  // 221: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	104, // 222: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	223, // [223:223] is the sub-list for method output_type
-	223, // [223:223] is the sub-list for method input_type
-	223, // [223:223] is the sub-list for extension type_name
-	223, // [223:223] is the sub-list for extension extendee
-	0,   // [0:223] is the sub-list for field type_name
+	107, // 102: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	101, // 103: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
+	151, // 104: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
+	33,  // 105: sluice.wire.Reply.lanes:type_name -> sluice.wire.LaneState
+	18,  // 106: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
+	16,  // 107: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
+	21,  // 108: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
+	20,  // 109: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
+	20,  // 110: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
+	1,   // 111: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
+	26,  // 112: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	26,  // 113: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	26,  // 114: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	29,  // 115: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
+	31,  // 116: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
+	116, // 117: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
+	43,  // 118: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
+	44,  // 119: sluice.wire.Watched.search:type_name -> sluice.wire.Search
+	24,  // 120: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
+	24,  // 121: sluice.wire.OpaqueRead.caller:type_name -> sluice.wire.Attempt
+	36,  // 122: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
+	39,  // 123: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
+	105, // 124: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	43,  // 125: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	32,  // 126: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
+	44,  // 127: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
+	46,  // 128: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	53,  // 129: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	136, // 130: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	42,  // 131: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	59,  // 132: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	57,  // 133: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	41,  // 134: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
+	39,  // 135: sluice.wire.Seal.told:type_name -> sluice.wire.Told
+	39,  // 136: sluice.wire.Answers.told:type_name -> sluice.wire.Told
+	113, // 137: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	152, // 138: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	26,  // 139: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	45,  // 140: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	153, // 141: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
+	2,   // 142: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	67,  // 143: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	48,  // 144: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
+	136, // 145: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	91,  // 146: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
+	136, // 147: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	57,  // 148: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
+	154, // 149: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	117, // 150: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	57,  // 151: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	32,  // 152: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	105, // 153: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	155, // 154: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	3,   // 155: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	62,  // 156: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	61,  // 157: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
+	156, // 158: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
+	67,  // 159: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	61,  // 160: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
+	66,  // 161: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	0,   // 162: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
+	45,  // 163: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	153, // 164: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
+	105, // 165: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	4,   // 166: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	68,  // 167: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	81,  // 168: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	80,  // 169: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	157, // 170: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	81,  // 171: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	71,  // 172: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	78,  // 173: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	76,  // 174: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	72,  // 175: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	83,  // 176: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	158, // 177: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	77,  // 178: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	78,  // 179: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	76,  // 180: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	71,  // 181: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	73,  // 182: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	159, // 183: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	159, // 184: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	81,  // 185: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	76,  // 186: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	84,  // 187: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	83,  // 188: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	82,  // 189: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	52,  // 190: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
+	160, // 191: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
+	86,  // 192: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	107, // 193: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	108, // 194: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
+	87,  // 195: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	161, // 196: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	162, // 197: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	102, // 198: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	98,  // 199: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	5,   // 200: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	0,   // 201: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
+	94,  // 202: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	95,  // 203: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	105, // 204: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	104, // 205: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	93,  // 206: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	45,  // 207: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	121, // 208: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
+	36,  // 209: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	6,   // 210: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	92,  // 211: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	60,  // 212: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	88,  // 213: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	7,   // 214: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
+	100, // 215: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
+	105, // 216: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	103, // 217: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	104, // 218: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	105, // 219: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	8,   // 220: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	67,  // 221: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	26,  // 222: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	32,  // 223: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	105, // 224: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	225, // [225:225] is the sub-list for method output_type
+	225, // [225:225] is the sub-list for method input_type
+	225, // [225:225] is the sub-list for extension type_name
+	225, // [225:225] is the sub-list for extension extendee
+	0,   // [0:225] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -12617,25 +12822,26 @@ func file_internal_transport_wire_log_proto_init() {
 		(*Query_Approvals)(nil),
 		(*Query_StoppedIntent)(nil),
 		(*Query_Audit)(nil),
+		(*Query_Lanes)(nil),
 		(*Query_LaneGrant)(nil),
 		(*Query_Answers)(nil),
 		(*Query_OfferedBy)(nil),
 		(*Query_HasReached)(nil),
 	}
-	file_internal_transport_wire_log_proto_msgTypes[26].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[28].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[35].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[82].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[27].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[29].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[36].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[83].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[92].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[95].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[84].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[93].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[96].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_log_proto_rawDesc), len(file_internal_transport_wire_log_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   104,
+			NumMessages:   105,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -77,7 +77,7 @@ func (x Turn_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Turn_Phase.Descriptor instead.
 func (Turn_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{22, 0}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{23, 0}
 }
 
 type Promise_Stage int32
@@ -132,7 +132,7 @@ func (x Promise_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Promise_Stage.Descriptor instead.
 func (Promise_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{31, 0}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{32, 0}
 }
 
 type ClusterRow struct {
@@ -2124,6 +2124,8 @@ type ClaimsRow struct {
 	Advisory      []string               `protobuf:"bytes,7,rep,name=advisory,proto3" json:"advisory,omitempty"`                          // the records on which its queued reads hold up other queued reads
 	Horizons      []*Unchanged           `protobuf:"bytes,910,rep,name=horizons,proto3" json:"horizons,omitempty"`                        // by resource: see txn/claims/horizon.go
 	HorizonsUs    int64                  `protobuf:"varint,911,opt,name=horizons_us,json=horizonsUs,proto3" json:"horizons_us,omitempty"` // when those were last renewed
+	Wanted        string                 `protobuf:"bytes,1300,opt,name=wanted,proto3" json:"wanted,omitempty"`                           // a resource that it could not claim, because that rests
+	RestedUs      int64                  `protobuf:"varint,1301,opt,name=rested_us,json=restedUs,proto3" json:"rested_us,omitempty"`      // how far such waits have moved its deadline
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2221,6 +2223,89 @@ func (x *ClaimsRow) GetHorizonsUs() int64 {
 	return 0
 }
 
+func (x *ClaimsRow) GetWanted() string {
+	if x != nil {
+		return x.Wanted
+	}
+	return ""
+}
+
+func (x *ClaimsRow) GetRestedUs() int64 {
+	if x != nil {
+		return x.RestedUs
+	}
+	return 0
+}
+
+// WideRestRow is a resource whose wide claims have lately held others up: see txn/claims/rest.go.
+type WideRestRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Resource      string                 `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
+	SinceUs       int64                  `protobuf:"varint,2,opt,name=since_us,json=sinceUs,proto3" json:"since_us,omitempty"` // when its latest rest began
+	UntilUs       int64                  `protobuf:"varint,3,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
+	ChargedUs     int64                  `protobuf:"varint,4,opt,name=charged_us,json=chargedUs,proto3" json:"charged_us,omitempty"` // the waits up to this time are counted
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WideRestRow) Reset() {
+	*x = WideRestRow{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WideRestRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WideRestRow) ProtoMessage() {}
+
+func (x *WideRestRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WideRestRow.ProtoReflect.Descriptor instead.
+func (*WideRestRow) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *WideRestRow) GetResource() string {
+	if x != nil {
+		return x.Resource
+	}
+	return ""
+}
+
+func (x *WideRestRow) GetSinceUs() int64 {
+	if x != nil {
+		return x.SinceUs
+	}
+	return 0
+}
+
+func (x *WideRestRow) GetUntilUs() int64 {
+	if x != nil {
+		return x.UntilUs
+	}
+	return 0
+}
+
+func (x *WideRestRow) GetChargedUs() int64 {
+	if x != nil {
+		return x.ChargedUs
+	}
+	return 0
+}
+
 // ReadQueueRow is about a record that has advisory claims, or queued reads that wait.
 type ReadQueueRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2231,7 +2316,7 @@ type ReadQueueRow struct {
 
 func (x *ReadQueueRow) Reset() {
 	*x = ReadQueueRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[20]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2243,7 +2328,7 @@ func (x *ReadQueueRow) String() string {
 func (*ReadQueueRow) ProtoMessage() {}
 
 func (x *ReadQueueRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[20]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2256,7 +2341,7 @@ func (x *ReadQueueRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadQueueRow.ProtoReflect.Descriptor instead.
 func (*ReadQueueRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadQueueRow) GetReaders() uint32 {
@@ -2285,7 +2370,7 @@ type ApprovalRow struct {
 
 func (x *ApprovalRow) Reset() {
 	*x = ApprovalRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[21]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2297,7 +2382,7 @@ func (x *ApprovalRow) String() string {
 func (*ApprovalRow) ProtoMessage() {}
 
 func (x *ApprovalRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[21]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2310,7 +2395,7 @@ func (x *ApprovalRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalRow.ProtoReflect.Descriptor instead.
 func (*ApprovalRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ApprovalRow) GetAttempt() uint64 {
@@ -2396,7 +2481,7 @@ type Turn struct {
 
 func (x *Turn) Reset() {
 	*x = Turn{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[22]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2408,7 +2493,7 @@ func (x *Turn) String() string {
 func (*Turn) ProtoMessage() {}
 
 func (x *Turn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[22]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2421,7 +2506,7 @@ func (x *Turn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turn.ProtoReflect.Descriptor instead.
 func (*Turn) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Turn) GetPhase() Turn_Phase {
@@ -2464,7 +2549,7 @@ type RestRow struct {
 
 func (x *RestRow) Reset() {
 	*x = RestRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[23]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2561,7 @@ func (x *RestRow) String() string {
 func (*RestRow) ProtoMessage() {}
 
 func (x *RestRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[23]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2574,7 @@ func (x *RestRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestRow.ProtoReflect.Descriptor instead.
 func (*RestRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RestRow) GetResource() string {
@@ -2524,7 +2609,7 @@ type ExpiredRow struct {
 
 func (x *ExpiredRow) Reset() {
 	*x = ExpiredRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[24]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2536,7 +2621,7 @@ func (x *ExpiredRow) String() string {
 func (*ExpiredRow) ProtoMessage() {}
 
 func (x *ExpiredRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[24]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2549,7 +2634,7 @@ func (x *ExpiredRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiredRow.ProtoReflect.Descriptor instead.
 func (*ExpiredRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExpiredRow) GetWorkflow() string {
@@ -2579,7 +2664,7 @@ type ExpiredRequest struct {
 
 func (x *ExpiredRequest) Reset() {
 	*x = ExpiredRequest{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[25]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2591,7 +2676,7 @@ func (x *ExpiredRequest) String() string {
 func (*ExpiredRequest) ProtoMessage() {}
 
 func (x *ExpiredRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[25]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2604,7 +2689,7 @@ func (x *ExpiredRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiredRequest.ProtoReflect.Descriptor instead.
 func (*ExpiredRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ExpiredRequest) GetDigest() string {
@@ -2654,7 +2739,7 @@ type Obstacle struct {
 
 func (x *Obstacle) Reset() {
 	*x = Obstacle{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2666,7 +2751,7 @@ func (x *Obstacle) String() string {
 func (*Obstacle) ProtoMessage() {}
 
 func (x *Obstacle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2679,7 +2764,7 @@ func (x *Obstacle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Obstacle.ProtoReflect.Descriptor instead.
 func (*Obstacle) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Obstacle) GetRead() *Payload {
@@ -2715,7 +2800,7 @@ type DecisionsRow struct {
 
 func (x *DecisionsRow) Reset() {
 	*x = DecisionsRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2812,7 @@ func (x *DecisionsRow) String() string {
 func (*DecisionsRow) ProtoMessage() {}
 
 func (x *DecisionsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +2825,7 @@ func (x *DecisionsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionsRow.ProtoReflect.Descriptor instead.
 func (*DecisionsRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DecisionsRow) GetDecisions() []*api.ApprovalDecision {
@@ -2779,7 +2864,7 @@ type BalanceUseRow struct {
 
 func (x *BalanceUseRow) Reset() {
 	*x = BalanceUseRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2791,7 +2876,7 @@ func (x *BalanceUseRow) String() string {
 func (*BalanceUseRow) ProtoMessage() {}
 
 func (x *BalanceUseRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2804,7 +2889,7 @@ func (x *BalanceUseRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceUseRow.ProtoReflect.Descriptor instead.
 func (*BalanceUseRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BalanceUseRow) GetReadings() []*Reading {
@@ -2860,7 +2945,7 @@ type ContradictionsRow struct {
 
 func (x *ContradictionsRow) Reset() {
 	*x = ContradictionsRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2872,7 +2957,7 @@ func (x *ContradictionsRow) String() string {
 func (*ContradictionsRow) ProtoMessage() {}
 
 func (x *ContradictionsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2885,7 +2970,7 @@ func (x *ContradictionsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContradictionsRow.ProtoReflect.Descriptor instead.
 func (*ContradictionsRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ContradictionsRow) GetOtherWriters() []string {
@@ -2921,7 +3006,7 @@ type PendingIntent struct {
 
 func (x *PendingIntent) Reset() {
 	*x = PendingIntent{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2933,7 +3018,7 @@ func (x *PendingIntent) String() string {
 func (*PendingIntent) ProtoMessage() {}
 
 func (x *PendingIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2946,7 +3031,7 @@ func (x *PendingIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingIntent.ProtoReflect.Descriptor instead.
 func (*PendingIntent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{30}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PendingIntent) GetAttempt() uint64 {
@@ -3034,7 +3119,7 @@ type Promise struct {
 
 func (x *Promise) Reset() {
 	*x = Promise{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3046,7 +3131,7 @@ func (x *Promise) String() string {
 func (*Promise) ProtoMessage() {}
 
 func (x *Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3059,7 +3144,7 @@ func (x *Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promise.ProtoReflect.Descriptor instead.
 func (*Promise) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{31}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Promise) GetStage() Promise_Stage {
@@ -3118,7 +3203,7 @@ type PhaseRow struct {
 
 func (x *PhaseRow) Reset() {
 	*x = PhaseRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3130,7 +3215,7 @@ func (x *PhaseRow) String() string {
 func (*PhaseRow) ProtoMessage() {}
 
 func (x *PhaseRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3143,7 +3228,7 @@ func (x *PhaseRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PhaseRow.ProtoReflect.Descriptor instead.
 func (*PhaseRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{32}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PhaseRow) GetAttempt() uint64 {
@@ -3193,7 +3278,7 @@ type CalleeRow struct {
 
 func (x *CalleeRow) Reset() {
 	*x = CalleeRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3205,7 +3290,7 @@ func (x *CalleeRow) String() string {
 func (*CalleeRow) ProtoMessage() {}
 
 func (x *CalleeRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3218,7 +3303,7 @@ func (x *CalleeRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalleeRow.ProtoReflect.Descriptor instead.
 func (*CalleeRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{33}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CalleeRow) GetService() string {
@@ -3274,13 +3359,14 @@ type LaneRow struct {
 	ProbedUs      int64                 `protobuf:"varint,1450,opt,name=probed_us,json=probedUs,proto3" json:"probed_us,omitempty"`                // since when its database owes the answer to a probe, or 0
 	OrphansBefore uint64                `protobuf:"varint,1320,opt,name=orphans_before,json=orphansBefore,proto3" json:"orphans_before,omitempty"` // every promise below this had ended when the lane started
 	Server        string                `protobuf:"bytes,1250,opt,name=server,proto3" json:"server,omitempty"`                                     // the one that gave the verdict on `decided`
+	PassedAt      uint64                `protobuf:"varint,1300,opt,name=passed_at,json=passedAt,proto3" json:"passed_at,omitempty"`                // the position at which its last intent ended that had been set aside, and so may have been passed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LaneRow) Reset() {
 	*x = LaneRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3292,7 +3378,7 @@ func (x *LaneRow) String() string {
 func (*LaneRow) ProtoMessage() {}
 
 func (x *LaneRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3305,7 +3391,7 @@ func (x *LaneRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneRow.ProtoReflect.Descriptor instead.
 func (*LaneRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{34}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LaneRow) GetService() string {
@@ -3504,6 +3590,13 @@ func (x *LaneRow) GetServer() string {
 	return ""
 }
 
+func (x *LaneRow) GetPassedAt() uint64 {
+	if x != nil {
+		return x.PassedAt
+	}
+	return 0
+}
+
 // AwaitedParticipant is a database that a lane's relay has failed to reach.
 type AwaitedParticipant struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -3518,7 +3611,7 @@ type AwaitedParticipant struct {
 
 func (x *AwaitedParticipant) Reset() {
 	*x = AwaitedParticipant{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3530,7 +3623,7 @@ func (x *AwaitedParticipant) String() string {
 func (*AwaitedParticipant) ProtoMessage() {}
 
 func (x *AwaitedParticipant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3543,7 +3636,7 @@ func (x *AwaitedParticipant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitedParticipant.ProtoReflect.Descriptor instead.
 func (*AwaitedParticipant) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{35}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AwaitedParticipant) GetService() string {
@@ -3596,7 +3689,7 @@ type RetryState struct {
 
 func (x *RetryState) Reset() {
 	*x = RetryState{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3608,7 +3701,7 @@ func (x *RetryState) String() string {
 func (*RetryState) ProtoMessage() {}
 
 func (x *RetryState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3621,7 +3714,7 @@ func (x *RetryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryState.ProtoReflect.Descriptor instead.
 func (*RetryState) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{36}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RetryState) GetSince() uint64 {
@@ -3665,7 +3758,7 @@ type ApprovalRequest struct {
 
 func (x *ApprovalRequest) Reset() {
 	*x = ApprovalRequest{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3677,7 +3770,7 @@ func (x *ApprovalRequest) String() string {
 func (*ApprovalRequest) ProtoMessage() {}
 
 func (x *ApprovalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3690,7 +3783,7 @@ func (x *ApprovalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalRequest.ProtoReflect.Descriptor instead.
 func (*ApprovalRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{37}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ApprovalRequest) GetAsk() *Ask {
@@ -3732,7 +3825,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3744,7 +3837,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3757,7 +3850,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{38}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Claim) GetResource() string {
@@ -3806,7 +3899,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3818,7 +3911,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3831,7 +3924,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{39}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Wait) GetGateway() uint64 {
@@ -3971,7 +4064,7 @@ type ResourceRow struct {
 
 func (x *ResourceRow) Reset() {
 	*x = ResourceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3983,7 +4076,7 @@ func (x *ResourceRow) String() string {
 func (*ResourceRow) ProtoMessage() {}
 
 func (x *ResourceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3996,7 +4089,7 @@ func (x *ResourceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceRow.ProtoReflect.Descriptor instead.
 func (*ResourceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{40}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ResourceRow) GetName() string {
@@ -4131,7 +4224,7 @@ type ResourcesRow struct {
 
 func (x *ResourcesRow) Reset() {
 	*x = ResourcesRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4143,7 +4236,7 @@ func (x *ResourcesRow) String() string {
 func (*ResourcesRow) ProtoMessage() {}
 
 func (x *ResourcesRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4156,7 +4249,7 @@ func (x *ResourcesRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourcesRow.ProtoReflect.Descriptor instead.
 func (*ResourcesRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{41}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ResourcesRow) GetHorizon() uint64 {
@@ -4197,7 +4290,7 @@ type NarrowedRow struct {
 
 func (x *NarrowedRow) Reset() {
 	*x = NarrowedRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4209,7 +4302,7 @@ func (x *NarrowedRow) String() string {
 func (*NarrowedRow) ProtoMessage() {}
 
 func (x *NarrowedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4222,7 +4315,7 @@ func (x *NarrowedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NarrowedRow.ProtoReflect.Descriptor instead.
 func (*NarrowedRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{42}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *NarrowedRow) GetResources() []string {
@@ -4245,7 +4338,7 @@ type IndexRow struct {
 
 func (x *IndexRow) Reset() {
 	*x = IndexRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4257,7 +4350,7 @@ func (x *IndexRow) String() string {
 func (*IndexRow) ProtoMessage() {}
 
 func (x *IndexRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4270,7 +4363,7 @@ func (x *IndexRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRow.ProtoReflect.Descriptor instead.
 func (*IndexRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{43}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *IndexRow) GetCollection() string {
@@ -4314,7 +4407,7 @@ type OrderingKeyRow struct {
 
 func (x *OrderingKeyRow) Reset() {
 	*x = OrderingKeyRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4326,7 +4419,7 @@ func (x *OrderingKeyRow) String() string {
 func (*OrderingKeyRow) ProtoMessage() {}
 
 func (x *OrderingKeyRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4339,7 +4432,7 @@ func (x *OrderingKeyRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderingKeyRow.ProtoReflect.Descriptor instead.
 func (*OrderingKeyRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{44}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *OrderingKeyRow) GetKey() string {
@@ -4402,7 +4495,7 @@ type BalanceTracker struct {
 
 func (x *BalanceTracker) Reset() {
 	*x = BalanceTracker{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4414,7 +4507,7 @@ func (x *BalanceTracker) String() string {
 func (*BalanceTracker) ProtoMessage() {}
 
 func (x *BalanceTracker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4427,7 +4520,7 @@ func (x *BalanceTracker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceTracker.ProtoReflect.Descriptor instead.
 func (*BalanceTracker) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{45}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *BalanceTracker) GetUncommitted() int64 {
@@ -4598,7 +4691,7 @@ type Reconciliation struct {
 
 func (x *Reconciliation) Reset() {
 	*x = Reconciliation{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4610,7 +4703,7 @@ func (x *Reconciliation) String() string {
 func (*Reconciliation) ProtoMessage() {}
 
 func (x *Reconciliation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4623,7 +4716,7 @@ func (x *Reconciliation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconciliation.ProtoReflect.Descriptor instead.
 func (*Reconciliation) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{46}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Reconciliation) GetStartedAt() uint64 {
@@ -4673,7 +4766,7 @@ type Unchanged struct {
 
 func (x *Unchanged) Reset() {
 	*x = Unchanged{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4685,7 +4778,7 @@ func (x *Unchanged) String() string {
 func (*Unchanged) ProtoMessage() {}
 
 func (x *Unchanged) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4698,7 +4791,7 @@ func (x *Unchanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unchanged.ProtoReflect.Descriptor instead.
 func (*Unchanged) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{47}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Unchanged) GetResource() string {
@@ -4734,7 +4827,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4746,7 +4839,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4759,7 +4852,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{48}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Reading) GetAccount() string {
@@ -4803,7 +4896,7 @@ type OutcomeRow struct {
 
 func (x *OutcomeRow) Reset() {
 	*x = OutcomeRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4815,7 +4908,7 @@ func (x *OutcomeRow) String() string {
 func (*OutcomeRow) ProtoMessage() {}
 
 func (x *OutcomeRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4828,7 +4921,7 @@ func (x *OutcomeRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRow.ProtoReflect.Descriptor instead.
 func (*OutcomeRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{49}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *OutcomeRow) GetOutcome() *api.Outcome {
@@ -4919,7 +5012,7 @@ type Pointer struct {
 
 func (x *Pointer) Reset() {
 	*x = Pointer{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4931,7 +5024,7 @@ func (x *Pointer) String() string {
 func (*Pointer) ProtoMessage() {}
 
 func (x *Pointer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4944,7 +5037,7 @@ func (x *Pointer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pointer.ProtoReflect.Descriptor instead.
 func (*Pointer) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{50}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Pointer) GetEffect() uint64 {
@@ -4982,7 +5075,7 @@ type ServiceRow struct {
 
 func (x *ServiceRow) Reset() {
 	*x = ServiceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4994,7 +5087,7 @@ func (x *ServiceRow) String() string {
 func (*ServiceRow) ProtoMessage() {}
 
 func (x *ServiceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5007,7 +5100,7 @@ func (x *ServiceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRow.ProtoReflect.Descriptor instead.
 func (*ServiceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{51}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ServiceRow) GetWithholding() bool {
@@ -5116,7 +5209,7 @@ type JobRow struct {
 
 func (x *JobRow) Reset() {
 	*x = JobRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5128,7 +5221,7 @@ func (x *JobRow) String() string {
 func (*JobRow) ProtoMessage() {}
 
 func (x *JobRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5141,7 +5234,7 @@ func (x *JobRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRow.ProtoReflect.Descriptor instead.
 func (*JobRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{52}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *JobRow) GetEffect() uint64 {
@@ -5204,7 +5297,7 @@ type PostponedRow struct {
 
 func (x *PostponedRow) Reset() {
 	*x = PostponedRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5216,7 +5309,7 @@ func (x *PostponedRow) String() string {
 func (*PostponedRow) ProtoMessage() {}
 
 func (x *PostponedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5229,7 +5322,7 @@ func (x *PostponedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostponedRow.ProtoReflect.Descriptor instead.
 func (*PostponedRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{53}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *PostponedRow) GetEffect() uint64 {
@@ -5264,7 +5357,7 @@ type LingeringRow struct {
 
 func (x *LingeringRow) Reset() {
 	*x = LingeringRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5276,7 +5369,7 @@ func (x *LingeringRow) String() string {
 func (*LingeringRow) ProtoMessage() {}
 
 func (x *LingeringRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5289,7 +5382,7 @@ func (x *LingeringRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LingeringRow.ProtoReflect.Descriptor instead.
 func (*LingeringRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{54}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *LingeringRow) GetPurchase() *Effect {
@@ -5318,7 +5411,7 @@ type SpanRow struct {
 
 func (x *SpanRow) Reset() {
 	*x = SpanRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5330,7 +5423,7 @@ func (x *SpanRow) String() string {
 func (*SpanRow) ProtoMessage() {}
 
 func (x *SpanRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5343,7 +5436,7 @@ func (x *SpanRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanRow.ProtoReflect.Descriptor instead.
 func (*SpanRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{55}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *SpanRow) GetSpan() uint64 {
@@ -5381,7 +5474,7 @@ type RelayRow struct {
 
 func (x *RelayRow) Reset() {
 	*x = RelayRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5393,7 +5486,7 @@ func (x *RelayRow) String() string {
 func (*RelayRow) ProtoMessage() {}
 
 func (x *RelayRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5406,7 +5499,7 @@ func (x *RelayRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRow.ProtoReflect.Descriptor instead.
 func (*RelayRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{56}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RelayRow) GetGateway() uint64 {
@@ -5462,7 +5555,7 @@ type Detour struct {
 
 func (x *Detour) Reset() {
 	*x = Detour{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5474,7 +5567,7 @@ func (x *Detour) String() string {
 func (*Detour) ProtoMessage() {}
 
 func (x *Detour) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5487,7 +5580,7 @@ func (x *Detour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detour.ProtoReflect.Descriptor instead.
 func (*Detour) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{57}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Detour) GetService() string {
@@ -5516,7 +5609,7 @@ type GivenUpRow struct {
 
 func (x *GivenUpRow) Reset() {
 	*x = GivenUpRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5528,7 +5621,7 @@ func (x *GivenUpRow) String() string {
 func (*GivenUpRow) ProtoMessage() {}
 
 func (x *GivenUpRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5541,7 +5634,7 @@ func (x *GivenUpRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GivenUpRow.ProtoReflect.Descriptor instead.
 func (*GivenUpRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{58}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GivenUpRow) GetWorkflow() string {
@@ -5590,7 +5683,7 @@ type RateRow struct {
 
 func (x *RateRow) Reset() {
 	*x = RateRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5602,7 +5695,7 @@ func (x *RateRow) String() string {
 func (*RateRow) ProtoMessage() {}
 
 func (x *RateRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5615,7 +5708,7 @@ func (x *RateRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RateRow.ProtoReflect.Descriptor instead.
 func (*RateRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{59}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *RateRow) GetService() string {
@@ -5744,7 +5837,7 @@ type ShelfRow struct {
 
 func (x *ShelfRow) Reset() {
 	*x = ShelfRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5756,7 +5849,7 @@ func (x *ShelfRow) String() string {
 func (*ShelfRow) ProtoMessage() {}
 
 func (x *ShelfRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5769,7 +5862,7 @@ func (x *ShelfRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShelfRow.ProtoReflect.Descriptor instead.
 func (*ShelfRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{60}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ShelfRow) GetName() string {
@@ -5818,7 +5911,7 @@ type ShelfPlaceRow struct {
 
 func (x *ShelfPlaceRow) Reset() {
 	*x = ShelfPlaceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5830,7 +5923,7 @@ func (x *ShelfPlaceRow) String() string {
 func (*ShelfPlaceRow) ProtoMessage() {}
 
 func (x *ShelfPlaceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5843,7 +5936,7 @@ func (x *ShelfPlaceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShelfPlaceRow.ProtoReflect.Descriptor instead.
 func (*ShelfPlaceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{61}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ShelfPlaceRow) GetState() int32 {
@@ -5873,7 +5966,7 @@ type Watermark struct {
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5885,7 +5978,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5898,7 +5991,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{62}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Watermark) GetPosition() uint64 {
@@ -5939,7 +6032,7 @@ type PhaseRow_Use struct {
 
 func (x *PhaseRow_Use) Reset() {
 	*x = PhaseRow_Use{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5951,7 +6044,7 @@ func (x *PhaseRow_Use) String() string {
 func (*PhaseRow_Use) ProtoMessage() {}
 
 func (x *PhaseRow_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5964,7 +6057,7 @@ func (x *PhaseRow_Use) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PhaseRow_Use.ProtoReflect.Descriptor instead.
 func (*PhaseRow_Use) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{32, 0}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{33, 0}
 }
 
 func (x *PhaseRow_Use) GetResource() string {
@@ -6206,7 +6299,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x06ending\x18\xda\n" +
 	" \x01(\v2\x11.sluice.v1.EndingR\x06ending\x122\n" +
 	"\blistener\x18\xdb\n" +
-	" \x01(\v2\x15.sluice.wire.ListenerR\blistener\"\xd1\x02\n" +
+	" \x01(\v2\x15.sluice.wire.ListenerR\blistener\"\x88\x03\n" +
 	"\tClaimsRow\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12(\n" +
 	"\x05scope\x18\x02 \x03(\v2\x12.sluice.wire.ClaimR\x05scope\x12*\n" +
@@ -6218,7 +6311,17 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\badvisory\x18\a \x03(\tR\badvisory\x123\n" +
 	"\bhorizons\x18\x8e\a \x03(\v2\x16.sluice.wire.UnchangedR\bhorizons\x12 \n" +
 	"\vhorizons_us\x18\x8f\a \x01(\x03R\n" +
-	"horizonsUs\"(\n" +
+	"horizonsUs\x12\x17\n" +
+	"\x06wanted\x18\x94\n" +
+	" \x01(\tR\x06wanted\x12\x1c\n" +
+	"\trested_us\x18\x95\n" +
+	" \x01(\x03R\brestedUs\"~\n" +
+	"\vWideRestRow\x12\x1a\n" +
+	"\bresource\x18\x01 \x01(\tR\bresource\x12\x19\n" +
+	"\bsince_us\x18\x02 \x01(\x03R\asinceUs\x12\x19\n" +
+	"\buntil_us\x18\x03 \x01(\x03R\auntilUs\x12\x1d\n" +
+	"\n" +
+	"charged_us\x18\x04 \x01(\x03R\tchargedUs\"(\n" +
 	"\fReadQueueRow\x12\x18\n" +
 	"\areaders\x18\x01 \x01(\rR\areaders\"\xaa\x03\n" +
 	"\vApprovalRow\x12\x18\n" +
@@ -6318,7 +6421,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1d\n" +
 	"\n" +
 	"failing_us\x18\x02 \x01(\x03R\tfailingUs\x12\x19\n" +
-	"\bprobe_us\x18\x03 \x01(\x03R\aprobeUs\"\x85\a\n" +
+	"\bprobe_us\x18\x03 \x01(\x03R\aprobeUs\"\xa3\a\n" +
 	"\aLaneRow\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -6357,7 +6460,9 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\tprobed_us\x18\xaa\v \x01(\x03R\bprobedUs\x12&\n" +
 	"\x0eorphans_before\x18\xa8\n" +
 	" \x01(\x04R\rorphansBefore\x12\x17\n" +
-	"\x06server\x18\xe2\t \x01(\tR\x06server\"\xb2\x01\n" +
+	"\x06server\x18\xe2\t \x01(\tR\x06server\x12\x1c\n" +
+	"\tpassed_at\x18\x94\n" +
+	" \x01(\x04R\bpassedAt\"\xb2\x01\n" +
 	"\x12AwaitedParticipant\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x19\n" +
 	"\bsince_us\x18\x02 \x01(\x03R\asinceUs\x12\x1a\n" +
@@ -6612,7 +6717,7 @@ func file_internal_transport_wire_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
+var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
 var file_internal_transport_wire_state_proto_goTypes = []any{
 	(Turn_Phase)(0),              // 0: sluice.wire.Turn.Phase
 	(Promise_Stage)(0),           // 1: sluice.wire.Promise.Stage
@@ -6636,144 +6741,145 @@ var file_internal_transport_wire_state_proto_goTypes = []any{
 	(*UndoCountRow)(nil),         // 19: sluice.wire.UndoCountRow
 	(*BlobRow)(nil),              // 20: sluice.wire.BlobRow
 	(*ClaimsRow)(nil),            // 21: sluice.wire.ClaimsRow
-	(*ReadQueueRow)(nil),         // 22: sluice.wire.ReadQueueRow
-	(*ApprovalRow)(nil),          // 23: sluice.wire.ApprovalRow
-	(*Turn)(nil),                 // 24: sluice.wire.Turn
-	(*RestRow)(nil),              // 25: sluice.wire.RestRow
-	(*ExpiredRow)(nil),           // 26: sluice.wire.ExpiredRow
-	(*ExpiredRequest)(nil),       // 27: sluice.wire.ExpiredRequest
-	(*Obstacle)(nil),             // 28: sluice.wire.Obstacle
-	(*DecisionsRow)(nil),         // 29: sluice.wire.DecisionsRow
-	(*BalanceUseRow)(nil),        // 30: sluice.wire.BalanceUseRow
-	(*ContradictionsRow)(nil),    // 31: sluice.wire.ContradictionsRow
-	(*PendingIntent)(nil),        // 32: sluice.wire.PendingIntent
-	(*Promise)(nil),              // 33: sluice.wire.Promise
-	(*PhaseRow)(nil),             // 34: sluice.wire.PhaseRow
-	(*CalleeRow)(nil),            // 35: sluice.wire.CalleeRow
-	(*LaneRow)(nil),              // 36: sluice.wire.LaneRow
-	(*AwaitedParticipant)(nil),   // 37: sluice.wire.AwaitedParticipant
-	(*RetryState)(nil),           // 38: sluice.wire.RetryState
-	(*ApprovalRequest)(nil),      // 39: sluice.wire.ApprovalRequest
-	(*Claim)(nil),                // 40: sluice.wire.Claim
-	(*Wait)(nil),                 // 41: sluice.wire.Wait
-	(*ResourceRow)(nil),          // 42: sluice.wire.ResourceRow
-	(*ResourcesRow)(nil),         // 43: sluice.wire.ResourcesRow
-	(*NarrowedRow)(nil),          // 44: sluice.wire.NarrowedRow
-	(*IndexRow)(nil),             // 45: sluice.wire.IndexRow
-	(*OrderingKeyRow)(nil),       // 46: sluice.wire.OrderingKeyRow
-	(*BalanceTracker)(nil),       // 47: sluice.wire.BalanceTracker
-	(*Reconciliation)(nil),       // 48: sluice.wire.Reconciliation
-	(*Unchanged)(nil),            // 49: sluice.wire.Unchanged
-	(*Reading)(nil),              // 50: sluice.wire.Reading
-	(*OutcomeRow)(nil),           // 51: sluice.wire.OutcomeRow
-	(*Pointer)(nil),              // 52: sluice.wire.Pointer
-	(*ServiceRow)(nil),           // 53: sluice.wire.ServiceRow
-	(*JobRow)(nil),               // 54: sluice.wire.JobRow
-	(*PostponedRow)(nil),         // 55: sluice.wire.PostponedRow
-	(*LingeringRow)(nil),         // 56: sluice.wire.LingeringRow
-	(*SpanRow)(nil),              // 57: sluice.wire.SpanRow
-	(*RelayRow)(nil),             // 58: sluice.wire.RelayRow
-	(*Detour)(nil),               // 59: sluice.wire.Detour
-	(*GivenUpRow)(nil),           // 60: sluice.wire.GivenUpRow
-	(*RateRow)(nil),              // 61: sluice.wire.RateRow
-	(*ShelfRow)(nil),             // 62: sluice.wire.ShelfRow
-	(*ShelfPlaceRow)(nil),        // 63: sluice.wire.ShelfPlaceRow
-	(*Watermark)(nil),            // 64: sluice.wire.Watermark
-	(*PhaseRow_Use)(nil),         // 65: sluice.wire.PhaseRow.Use
-	(*Identity)(nil),             // 66: sluice.wire.Identity
-	(*Settings)(nil),             // 67: sluice.wire.Settings
-	(*Mark)(nil),                 // 68: sluice.wire.Mark
-	(*api.Resolution)(nil),       // 69: sluice.v1.Resolution
-	(*ErasingTools)(nil),         // 70: sluice.wire.ErasingTools
-	(*Digest)(nil),               // 71: sluice.wire.Digest
-	(*Attempt)(nil),              // 72: sluice.wire.Attempt
-	(*Standing)(nil),             // 73: sluice.wire.Standing
-	(api.Priority)(0),            // 74: sluice.v1.Priority
-	(api.Submission_State)(0),    // 75: sluice.v1.Submission.State
-	(*api.Question)(nil),         // 76: sluice.v1.Question
-	(api.After)(0),               // 77: sluice.v1.After
-	(*Signal)(nil),               // 78: sluice.wire.Signal
-	(*api.Offer)(nil),            // 79: sluice.v1.Offer
-	(*Told)(nil),                 // 80: sluice.wire.Told
-	(*BuriedRead)(nil),           // 81: sluice.wire.BuriedRead
-	(*api.Ending)(nil),           // 82: sluice.v1.Ending
-	(*api.ApprovalDecision)(nil), // 83: sluice.v1.ApprovalDecision
-	(*Payload)(nil),              // 84: sluice.wire.Payload
-	(*Base)(nil),                 // 85: sluice.wire.Base
-	(*Watched)(nil),              // 86: sluice.wire.Watched
-	(*api.Error)(nil),            // 87: sluice.v1.Error
-	(*Verdict)(nil),              // 88: sluice.wire.Verdict
-	(*Ask)(nil),                  // 89: sluice.wire.Ask
-	(*Op)(nil),                   // 90: sluice.wire.Op
-	(*Command)(nil),              // 91: sluice.wire.Command
-	(*api.Outcome)(nil),          // 92: sluice.v1.Outcome
-	(*Effect)(nil),               // 93: sluice.wire.Effect
-	(Result_Kind)(0),             // 94: sluice.wire.Result.Kind
-	(*Offers)(nil),               // 95: sluice.wire.Offers
+	(*WideRestRow)(nil),          // 22: sluice.wire.WideRestRow
+	(*ReadQueueRow)(nil),         // 23: sluice.wire.ReadQueueRow
+	(*ApprovalRow)(nil),          // 24: sluice.wire.ApprovalRow
+	(*Turn)(nil),                 // 25: sluice.wire.Turn
+	(*RestRow)(nil),              // 26: sluice.wire.RestRow
+	(*ExpiredRow)(nil),           // 27: sluice.wire.ExpiredRow
+	(*ExpiredRequest)(nil),       // 28: sluice.wire.ExpiredRequest
+	(*Obstacle)(nil),             // 29: sluice.wire.Obstacle
+	(*DecisionsRow)(nil),         // 30: sluice.wire.DecisionsRow
+	(*BalanceUseRow)(nil),        // 31: sluice.wire.BalanceUseRow
+	(*ContradictionsRow)(nil),    // 32: sluice.wire.ContradictionsRow
+	(*PendingIntent)(nil),        // 33: sluice.wire.PendingIntent
+	(*Promise)(nil),              // 34: sluice.wire.Promise
+	(*PhaseRow)(nil),             // 35: sluice.wire.PhaseRow
+	(*CalleeRow)(nil),            // 36: sluice.wire.CalleeRow
+	(*LaneRow)(nil),              // 37: sluice.wire.LaneRow
+	(*AwaitedParticipant)(nil),   // 38: sluice.wire.AwaitedParticipant
+	(*RetryState)(nil),           // 39: sluice.wire.RetryState
+	(*ApprovalRequest)(nil),      // 40: sluice.wire.ApprovalRequest
+	(*Claim)(nil),                // 41: sluice.wire.Claim
+	(*Wait)(nil),                 // 42: sluice.wire.Wait
+	(*ResourceRow)(nil),          // 43: sluice.wire.ResourceRow
+	(*ResourcesRow)(nil),         // 44: sluice.wire.ResourcesRow
+	(*NarrowedRow)(nil),          // 45: sluice.wire.NarrowedRow
+	(*IndexRow)(nil),             // 46: sluice.wire.IndexRow
+	(*OrderingKeyRow)(nil),       // 47: sluice.wire.OrderingKeyRow
+	(*BalanceTracker)(nil),       // 48: sluice.wire.BalanceTracker
+	(*Reconciliation)(nil),       // 49: sluice.wire.Reconciliation
+	(*Unchanged)(nil),            // 50: sluice.wire.Unchanged
+	(*Reading)(nil),              // 51: sluice.wire.Reading
+	(*OutcomeRow)(nil),           // 52: sluice.wire.OutcomeRow
+	(*Pointer)(nil),              // 53: sluice.wire.Pointer
+	(*ServiceRow)(nil),           // 54: sluice.wire.ServiceRow
+	(*JobRow)(nil),               // 55: sluice.wire.JobRow
+	(*PostponedRow)(nil),         // 56: sluice.wire.PostponedRow
+	(*LingeringRow)(nil),         // 57: sluice.wire.LingeringRow
+	(*SpanRow)(nil),              // 58: sluice.wire.SpanRow
+	(*RelayRow)(nil),             // 59: sluice.wire.RelayRow
+	(*Detour)(nil),               // 60: sluice.wire.Detour
+	(*GivenUpRow)(nil),           // 61: sluice.wire.GivenUpRow
+	(*RateRow)(nil),              // 62: sluice.wire.RateRow
+	(*ShelfRow)(nil),             // 63: sluice.wire.ShelfRow
+	(*ShelfPlaceRow)(nil),        // 64: sluice.wire.ShelfPlaceRow
+	(*Watermark)(nil),            // 65: sluice.wire.Watermark
+	(*PhaseRow_Use)(nil),         // 66: sluice.wire.PhaseRow.Use
+	(*Identity)(nil),             // 67: sluice.wire.Identity
+	(*Settings)(nil),             // 68: sluice.wire.Settings
+	(*Mark)(nil),                 // 69: sluice.wire.Mark
+	(*api.Resolution)(nil),       // 70: sluice.v1.Resolution
+	(*ErasingTools)(nil),         // 71: sluice.wire.ErasingTools
+	(*Digest)(nil),               // 72: sluice.wire.Digest
+	(*Attempt)(nil),              // 73: sluice.wire.Attempt
+	(*Standing)(nil),             // 74: sluice.wire.Standing
+	(api.Priority)(0),            // 75: sluice.v1.Priority
+	(api.Submission_State)(0),    // 76: sluice.v1.Submission.State
+	(*api.Question)(nil),         // 77: sluice.v1.Question
+	(api.After)(0),               // 78: sluice.v1.After
+	(*Signal)(nil),               // 79: sluice.wire.Signal
+	(*api.Offer)(nil),            // 80: sluice.v1.Offer
+	(*Told)(nil),                 // 81: sluice.wire.Told
+	(*BuriedRead)(nil),           // 82: sluice.wire.BuriedRead
+	(*api.Ending)(nil),           // 83: sluice.v1.Ending
+	(*api.ApprovalDecision)(nil), // 84: sluice.v1.ApprovalDecision
+	(*Payload)(nil),              // 85: sluice.wire.Payload
+	(*Base)(nil),                 // 86: sluice.wire.Base
+	(*Watched)(nil),              // 87: sluice.wire.Watched
+	(*api.Error)(nil),            // 88: sluice.v1.Error
+	(*Verdict)(nil),              // 89: sluice.wire.Verdict
+	(*Ask)(nil),                  // 90: sluice.wire.Ask
+	(*Op)(nil),                   // 91: sluice.wire.Op
+	(*Command)(nil),              // 92: sluice.wire.Command
+	(*api.Outcome)(nil),          // 93: sluice.v1.Outcome
+	(*Effect)(nil),               // 94: sluice.wire.Effect
+	(Result_Kind)(0),             // 95: sluice.wire.Result.Kind
+	(*Offers)(nil),               // 96: sluice.wire.Offers
 }
 var file_internal_transport_wire_state_proto_depIdxs = []int32{
-	66, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
-	64, // 1: sluice.wire.ClusterRow.restored:type_name -> sluice.wire.Watermark
-	67, // 2: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
-	68, // 3: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
-	69, // 4: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
-	70, // 5: sluice.wire.ClusterRow.erasing_tools:type_name -> sluice.wire.ErasingTools
-	71, // 6: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
+	67, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
+	65, // 1: sluice.wire.ClusterRow.restored:type_name -> sluice.wire.Watermark
+	68, // 2: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
+	69, // 3: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
+	70, // 4: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
+	71, // 5: sluice.wire.ClusterRow.erasing_tools:type_name -> sluice.wire.ErasingTools
+	72, // 6: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
 	13, // 7: sluice.wire.ClusterRow.unclaimed:type_name -> sluice.wire.Unclaimed
 	4,  // 8: sluice.wire.WaitingListsRow.lists:type_name -> sluice.wire.WaitingList
 	5,  // 9: sluice.wire.WaitingList.places:type_name -> sluice.wire.Place
-	72, // 10: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
-	41, // 11: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
-	73, // 12: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
-	74, // 13: sluice.wire.SubmissionRow.priority:type_name -> sluice.v1.Priority
-	75, // 14: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
-	28, // 15: sluice.wire.SubmissionRow.obstacle:type_name -> sluice.wire.Obstacle
-	76, // 16: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
+	73, // 10: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
+	42, // 11: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
+	74, // 12: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
+	75, // 13: sluice.wire.SubmissionRow.priority:type_name -> sluice.v1.Priority
+	76, // 14: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
+	29, // 15: sluice.wire.SubmissionRow.obstacle:type_name -> sluice.wire.Obstacle
+	77, // 16: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
 	15, // 17: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
 	11, // 18: sluice.wire.SubmissionRow.stage:type_name -> sluice.wire.Stage
 	14, // 19: sluice.wire.SubmissionRow.joins:type_name -> sluice.wire.Listener
-	77, // 20: sluice.wire.Stage.after:type_name -> sluice.v1.After
-	78, // 21: sluice.wire.UnclaimedRow.signal:type_name -> sluice.wire.Signal
+	78, // 20: sluice.wire.Stage.after:type_name -> sluice.v1.After
+	79, // 21: sluice.wire.UnclaimedRow.signal:type_name -> sluice.wire.Signal
 	15, // 22: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
-	79, // 23: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
-	80, // 24: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
-	81, // 25: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
-	82, // 26: sluice.wire.BlobRow.ending:type_name -> sluice.v1.Ending
+	80, // 23: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
+	81, // 24: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
+	82, // 25: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
+	83, // 26: sluice.wire.BlobRow.ending:type_name -> sluice.v1.Ending
 	14, // 27: sluice.wire.BlobRow.listener:type_name -> sluice.wire.Listener
-	40, // 28: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
-	40, // 29: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
-	49, // 30: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
-	39, // 31: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
-	83, // 32: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
-	49, // 33: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
-	24, // 34: sluice.wire.ApprovalRow.turn:type_name -> sluice.wire.Turn
+	41, // 28: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
+	41, // 29: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
+	50, // 30: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
+	40, // 31: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
+	84, // 32: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
+	50, // 33: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
+	25, // 34: sluice.wire.ApprovalRow.turn:type_name -> sluice.wire.Turn
 	0,  // 35: sluice.wire.Turn.phase:type_name -> sluice.wire.Turn.Phase
-	27, // 36: sluice.wire.ExpiredRow.requests:type_name -> sluice.wire.ExpiredRequest
-	83, // 37: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
-	84, // 38: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
-	83, // 39: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
-	50, // 40: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
-	85, // 41: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
-	86, // 42: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
-	87, // 43: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
-	41, // 44: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
-	88, // 45: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
-	33, // 46: sluice.wire.PendingIntent.promise:type_name -> sluice.wire.Promise
+	28, // 36: sluice.wire.ExpiredRow.requests:type_name -> sluice.wire.ExpiredRequest
+	84, // 37: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
+	85, // 38: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
+	84, // 39: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
+	51, // 40: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
+	86, // 41: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
+	87, // 42: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
+	88, // 43: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
+	42, // 44: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
+	89, // 45: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
+	34, // 46: sluice.wire.PendingIntent.promise:type_name -> sluice.wire.Promise
 	1,  // 47: sluice.wire.Promise.stage:type_name -> sluice.wire.Promise.Stage
-	88, // 48: sluice.wire.Promise.verdict:type_name -> sluice.wire.Verdict
-	65, // 49: sluice.wire.PhaseRow.uses:type_name -> sluice.wire.PhaseRow.Use
-	37, // 50: sluice.wire.LaneRow.awaited:type_name -> sluice.wire.AwaitedParticipant
-	89, // 51: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
-	90, // 52: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	91, // 53: sluice.wire.Wait.command:type_name -> sluice.wire.Command
-	48, // 54: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
-	92, // 55: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
-	38, // 56: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
+	89, // 48: sluice.wire.Promise.verdict:type_name -> sluice.wire.Verdict
+	66, // 49: sluice.wire.PhaseRow.uses:type_name -> sluice.wire.PhaseRow.Use
+	38, // 50: sluice.wire.LaneRow.awaited:type_name -> sluice.wire.AwaitedParticipant
+	90, // 51: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
+	91, // 52: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	92, // 53: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	49, // 54: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
+	93, // 55: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	39, // 56: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
 	18, // 57: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
-	93, // 58: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
-	94, // 59: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
-	95, // 60: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
-	59, // 61: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
+	94, // 58: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
+	95, // 59: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
+	96, // 60: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	60, // 61: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
 	62, // [62:62] is the sub-list for method output_type
 	62, // [62:62] is the sub-list for method input_type
 	62, // [62:62] is the sub-list for extension type_name
@@ -6787,15 +6893,15 @@ func file_internal_transport_wire_state_proto_init() {
 		return
 	}
 	file_internal_transport_wire_log_proto_init()
-	file_internal_transport_wire_state_proto_msgTypes[39].OneofWrappers = []any{}
-	file_internal_transport_wire_state_proto_msgTypes[45].OneofWrappers = []any{}
+	file_internal_transport_wire_state_proto_msgTypes[40].OneofWrappers = []any{}
+	file_internal_transport_wire_state_proto_msgTypes[46].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_state_proto_rawDesc), len(file_internal_transport_wire_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   64,
+			NumMessages:   65,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

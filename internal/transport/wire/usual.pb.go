@@ -1492,6 +1492,8 @@ func _(m *Reply) {
 		m.MayCallAgain,
 		m.Permit,
 		m.Owed,
+		m.Lanes,
+		m.RestedUs,
 		nil, 0,
 	}
 }
@@ -1551,7 +1553,9 @@ func (m *Reply) Append(b []byte) []byte {
 		m.Digest != nil ||
 		m.MayCallAgain ||
 		m.Permit != nil ||
-		len(m.Owed) > 0 {
+		len(m.Owed) > 0 ||
+		len(m.Lanes) > 0 ||
+		m.RestedUs != 0 {
 		return Append(b, m)
 	}
 	if m.Id != 0 {

@@ -29,6 +29,7 @@ type Table struct {
 	resources *resources.Table
 	rows      *table.Table[uint64, claimant, *claimant]                   // by birth
 	readers   *table.Table[string, wire.ReadQueueRow, *wire.ReadQueueRow] // by record
+	rests     *table.Table[string, wire.WideRestRow, *wire.WideRestRow]   // by resource
 
 	// Indexes.
 	frontier    frontier.Table
@@ -52,12 +53,13 @@ type use struct {
 	mode     frontier.Mode
 }
 
-// Load opens the tables, whose prefixes are 'm' and 'M', and enqueues again the waits that the attempts have.
+// Load opens the tables, whose prefixes are 'm', 'M' and '~', and enqueues again the waits that the attempts have.
 func Load(set *table.Set, log *cluster.State, open *attempts.Table, resources *resources.Table) *Table {
 	c := &Table{
 		log: log, attempts: open, resources: resources, rows: table.Resident[uint64, claimant](set, 'm'),
 		byTimestamp: map[frontier.Timestamp]*claimant{}, budgets: btree.NewG(16, endsSooner), waits: newWaits(),
 		readers: table.Resident[string, wire.ReadQueueRow](set, 'M'), readQueues: map[string]*readQueue{},
+		rests: table.Resident[string, wire.WideRestRow](set, '~'),
 	}
 	for h := range c.rows.All() {
 		h.attempt = open.BornAt(h.Attempt)
@@ -165,9 +167,13 @@ func (c *Table) remove(h *claimant, list *[]*wire.Claim) {
 	c.WakeWaitersFor(h.attempt)
 }
 
-// Claim adds a claim that lasts for the attempt's budget, and starts that unless it is running.
+// Claim adds a claim that lasts for the attempt's budget, and starts that unless it is running. It adds none on a resource that rests.
 func (c *Table) Claim(t *attempts.Attempt, resource string, mode frontier.Mode) {
 	h := c.claimant(t)
+	if c.Rests(t, resource) && h.find(&h.Claims, resource, mode) == nil {
+		h.Wanted = strings.Clone(resource)
+		return
+	}
 	c.add(h, &h.Claims, resource, mode)
 	c.keepBudget(h)
 }
@@ -200,11 +206,26 @@ func (c *Table) EndQuiet(t *attempts.Attempt) {
 
 // Drop ends the attempt's claims on a whole record, apart from its scope.
 func (c *Table) Drop(t *attempts.Attempt, resource string) {
+	c.drop(t, resource, frontier.Read, frontier.Add, frontier.Write)
+}
+
+// DropQuiet undoes ClaimQuiet, also for a repair.
+func (c *Table) DropQuiet(t *attempts.Attempt, resources []string) {
+	c.charge(t.Born)
+	for _, resource := range resources {
+		c.drop(t, resource, frontier.OpaqueRead)
+	}
+	if len(c.of(t).GetClaims()) == 0 {
+		c.Release(t)
+	}
+}
+
+func (c *Table) drop(t *attempts.Attempt, resource string, modes ...frontier.Mode) {
 	h := c.rows.Get(t.Born)
 	if h == nil {
 		return
 	}
-	for _, mode := range []frontier.Mode{frontier.Read, frontier.Add, frontier.Write} {
+	for _, mode := range modes {
 		if claim := h.find(&h.Claims, resource, mode); claim != nil {
 			c.rows.Edit(t.Born)
 			delete(h.indexes[&h.Claims], use{resource, mode})
@@ -225,6 +246,7 @@ func (c *Table) Release(t *attempts.Attempt) {
 			c.resources.NoteRepair(claim.Resource, c.log.ClockUs-h.ClaimedUs)
 		}
 	}
+	c.charge(t.Born)
 	c.remove(h, &h.Claims)
 	c.budgets.Delete(h)
 	h.ClaimedUs, h.ClaimsUntilUs = 0, 0

@@ -19,7 +19,7 @@ import (
 //	A declares that it will write order/7, and thinks     B reads order/7, commits, and its mail goes out
 //	A writes order/7                                      the mail went while an earlier conflicting workflow was open
 func (c *Table) Gate(t *attempts.Attempt, seal *wire.Seal) *Blocker {
-	if c.frontier.Empty() {
+	if c.frontier.Empty() || seal.Snapshot { // which has no effect to release, and whose own caller may be the older attempt
 		return nil
 	}
 	for resource, mode := range footprint(t, seal) {

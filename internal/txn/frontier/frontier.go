@@ -124,7 +124,7 @@ func (n *node) disown(step string) {
 
 // on returns the claims on the very resource, or nil.
 func (t *Table) on(resource string) *timestamps {
-	for n := &t.root; n != nil && covers(n.name, resource); n = n.child(resource) {
+	for n := &t.root; n != nil && Covers(n.name, resource); n = n.child(resource) {
 		if len(n.name) == len(resource) {
 			return n.on
 		}
@@ -178,7 +178,7 @@ func (t *Table) Add(c Claim) {
 // childTowards returns the child that covers a resource, and makes it if there is none.
 func (n *node) childTowards(resource string) *node {
 	old := n.child(resource)
-	if old != nil && covers(old.name, resource) {
+	if old != nil && Covers(old.name, resource) {
 		return old
 	}
 	child := &node{}
@@ -211,7 +211,7 @@ func (t *Table) Remove(c Claim) {
 }
 
 func (n *node) remove(c Claim) {
-	if n == nil || !covers(n.name, c.Resource) {
+	if n == nil || !Covers(n.name, c.Resource) {
 		panic("frontier: no such claim")
 	}
 	remove(n.within, c)
@@ -280,11 +280,11 @@ func (t *Table) overlapping(resource string) iter.Seq[*timestamps] {
 	return func(yield func(*timestamps) bool) {
 		visit := func(claims *timestamps) bool { return claims == nil || yield(claims) }
 		for n := &t.root; n != nil; n = n.child(resource) {
-			if covers(resource, n.name) {
+			if Covers(resource, n.name) {
 				visit(n.within)
 				return
 			}
-			if !covers(n.name, resource) || !visit(n.on) {
+			if !Covers(n.name, resource) || !visit(n.on) {
 				return
 			}
 		}
@@ -322,8 +322,9 @@ func Above(resource string) iter.Seq[string] {
 }
 
 // Overlap reports whether one of two resources covers the other.
-func Overlap(a, b string) bool { return covers(a, b) || covers(b, a) }
+func Overlap(a, b string) bool { return Covers(a, b) || Covers(b, a) }
 
-func covers(above, below string) bool {
+// Covers reports whether a resource is another, or lies above it.
+func Covers(above, below string) bool {
 	return above == "" || strings.HasPrefix(below, above) && (len(above) == len(below) || below[len(above)] == '/')
 }

@@ -176,6 +176,7 @@ func (in *Table) End(t *attempts.Attempt) *wire.PendingIntent {
 	}
 	if intent.SetAside {
 		in.aside.remove(t)
+		in.lane(t.Seal().Decider.Service).PassedAt = in.log.Position
 	}
 	t.Edit()
 	t.HasIntent = false

@@ -93,7 +93,7 @@ func Matches(s *wire.Search, record []byte) bool {
 }
 
 // IndexKey returns the resource that stands for the records of a collection that have a term.
-func IndexKey(collection, term string) string { return "(index)/" + collection + "/" + term }
+func IndexKey(collection, term string) string { return indexKeys + collection + "/" + term }
 
 // Range returns the lowest resource that is above every record that a search could find.
 func Range(s *wire.Search) string {
@@ -110,3 +110,8 @@ func Resource(s *wire.Search) string {
 	}
 	return Range(s)
 }
+
+// IsIndexKey reports whether a resource is one of IndexKey's.
+func IsIndexKey(resource string) bool { return strings.HasPrefix(resource, indexKeys) }
+
+const indexKeys = "(index)/"

@@ -110,6 +110,8 @@ async def obey(tx, answers, verb, *arguments):
             return await done(stub(tool, given)(tx, **given))
         case "function", [script]:
             return await done(transact(tx, script))
+        case "snapshot", [script]:
+            return await done(tx.snapshot(lambda tx: play(tx, script=script)))
         case "all", scripts:
             return await done(tx.all(*(partial(play, script=script) for script in scripts)))
         case "try", [operation]:

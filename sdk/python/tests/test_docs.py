@@ -73,3 +73,26 @@ def test_the_code_blocks_run(dev, openai):
         program = "\n".join(blocks).replace("127.0.0.1:7420", dev)
         subprocess.run([sys.executable, "-c", program], env=os.environ | openai, check=True, timeout=600)
         assert stock("after") == before - 4
+
+
+TYPED_SNAPSHOT = """
+    import dataclasses
+
+    @dataclasses.dataclass(frozen=True)
+    class Total:
+        crates: int
+
+    def total(tx: sluice.Tx) -> "Total":
+        return Total(sum(orders.find(tx).values()))
+
+    print(app.run(lambda tx: repr(tx.snapshot(total))).value)
+"""
+
+
+def test_the_report_runs_and_a_snapshot_keeps_its_declared_type(dev):
+    page = (Path(__file__).parents[3] / "docs/reports.md").read_text()
+    [block] = re.findall(r"```python\n(.*?)```", page, re.DOTALL)
+    with sluice.Client(dev, connect_timeout=MAX_WAIT_SECONDS):
+        command, env = [sys.executable, "-c", block + TYPED_SNAPSHOT], os.environ | {"SLUICE_GATEWAY": dev}
+        printed = subprocess.check_output(command, env=env, text=True, timeout=MAX_WAIT_SECONDS)
+    assert printed == "1 orders of 3 crates\nTotal(crates=3)\n"

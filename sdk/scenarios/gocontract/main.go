@@ -151,6 +151,11 @@ func (o operation) run(ctx context.Context, tx *client.Tx) (answer any, err erro
 	switch o.text(0) {
 	case "function":
 		err = client.Transactional(ctx, tx, as[script](o[1]).into(&answer))
+	case "snapshot":
+		return client.Snapshot(ctx, tx, func(ctx context.Context, tx *client.Tx) (value any, err error) {
+			err = as[script](o[1]).into(&value)(ctx, tx)
+			return value, err
+		})
 	case "all":
 		var functions []func(context.Context, *client.Tx) error
 		for i, each := range o[1:] {

@@ -40,6 +40,7 @@ app.workflow("race", Input, (tx, { script }) => play(tx, script), { branches: 2 
 
 const verbs: Record<string, (tx: Tx, ...args: any[]) => unknown> = {
   get: async (tx, name, key) => (name === "money" ? money.get(tx, key) : (await products.get(tx, key))?.stock),
+  snapshot: (tx, script) => tx.snapshot((own) => play(own, script)),
   set: (tx, name: keyof typeof collections, key, value) => collections[name].set(tx, key, value),
   delete: (tx, name: keyof typeof collections, key) => collections[name].delete(tx, key),
   update: (tx, key, members) => products.update(tx, key, members),

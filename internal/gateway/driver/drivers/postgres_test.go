@@ -131,7 +131,7 @@ const shopConfig = `
 	take = { records = "stock", op = "add", key = "r/{sku}", field = "qty", amount = -1, min = 0 }
 	note = { service = "s", resources = ["notes"], request = { sql = "INSERT INTO notes (note) VALUES ($1)", params = ["{note}"] } }
 	total = { service = "s", tier = "read", request.sql = "SELECT sum(qty) AS qty FROM stock" }
-	notes = { service = "s", tier = "read", resources = ["notes"], request.sql = "SELECT note, id > 0 AS real, 1.50 AS n, NULL AS none FROM notes ORDER BY id" }
+	notes = { service = "s", tier = "read", resources = ["notes"], isolation = "claim", request.sql = "SELECT note, id > 0 AS real, 1.50 AS n, NULL AS none FROM notes ORDER BY id" }
 	sneak = { service = "s", tier = "read", request.sql = "DELETE FROM notes" }
 	miscounted = { service = "s", tier = "read", request.sql = "SELECT $1::int" }
 	[tools.number]

@@ -23,15 +23,19 @@ func (d *Driver) Progress(ctx context.Context, deadline time.Time) (map[string]d
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	lanes := map[string]driver.Progress{}
-	err := d.ask(ctx, query{sql: allProgressSQL, onRow: func(_ []pgconn.FieldDescription, c [][]byte) {
-		if participant, lane := parseVote(string(c[0])); participant == d.service.Name || participant == "" && d.coordinates(lane) {
-			lanes[lane] = driver.Progress{Number: parseNumber(c[1]), ID: parseNumber(c[2])}
-		}
-	}})
+	err := d.ask(ctx, d.readProgress(lanes))
 	if err != nil && !hasCode(err, undefinedTable) {
 		return nil, d.failed(driver.Retry, err)
 	}
 	return lanes, driver.Answer{Kind: driver.Done}
+}
+
+func (d *Driver) readProgress(lanes map[string]driver.Progress) query {
+	return query{sql: allProgressSQL, onRow: func(_ []pgconn.FieldDescription, c [][]byte) {
+		if participant, lane := parseVote(string(c[0])); participant == d.service.Name || participant == "" && d.coordinates(lane) {
+			lanes[lane] = driver.Progress{Number: parseNumber(c[1]), ID: parseNumber(c[2])}
+		}
+	}}
 }
 
 // coordinates reports whether a lane is this service's. Another service may have the same database.

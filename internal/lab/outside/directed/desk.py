@@ -48,7 +48,7 @@ PACED = 'timeout = "600ms"\ndrain_rate = 25\n'
 TABLES = (
     tool("swap_later", "board", "/swap", 'tier = "bufferable"\nmay_refuse = true\nresources = ["tally/{key}"]')
     + tool("note_two", "board", "/note", 'may_refuse = true\nresources = ["note/{memo}", "note/{key}"]')
-    + tool("notes_wide", "board", "/count/{key}", 'tier = "read"\nresources = ["note"]')
+    + tool("notes_wide", "board", "/count/{key}", 'tier = "read"\nresources = ["note"]\nisolation = "claim"')
     + tool("statement", "bank", "/load/{key}", 'tier = "read"\nresources = ["account/{key}"]')
     + service("spool", PACED)
     + service("narrow", PACED + "concurrency = 8")

@@ -245,7 +245,7 @@ class CollectionDeclaration(_message.Message):
     def __init__(self, name: _Optional[str] = ..., index: _Optional[_Iterable[str]] = ..., approval_ms: _Optional[int] = ..., queue_reads: bool = ...) -> None: ...
 
 class ToolDeclaration(_message.Message):
-    __slots__ = ("name", "version", "description", "tier", "schema_json", "keyed", "remembers_refusals", "resources", "approval_ms", "timeout_ms", "key_lifetime_ms", "repeat", "unkeyed", "no_resources", "never_refuses", "may_refuse", "undo_leaves_trace")
+    __slots__ = ("name", "version", "description", "tier", "schema_json", "keyed", "remembers_refusals", "resources", "approval_ms", "timeout_ms", "key_lifetime_ms", "repeat", "unkeyed", "no_resources", "never_refuses", "may_refuse", "undo_leaves_trace", "isolation")
     NAME_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
     DESCRIPTION_FIELD_NUMBER: _ClassVar[int]
@@ -263,6 +263,7 @@ class ToolDeclaration(_message.Message):
     NEVER_REFUSES_FIELD_NUMBER: _ClassVar[int]
     MAY_REFUSE_FIELD_NUMBER: _ClassVar[int]
     UNDO_LEAVES_TRACE_FIELD_NUMBER: _ClassVar[int]
+    ISOLATION_FIELD_NUMBER: _ClassVar[int]
     name: str
     version: int
     description: str
@@ -280,7 +281,8 @@ class ToolDeclaration(_message.Message):
     never_refuses: bool
     may_refuse: bool
     undo_leaves_trace: bool
-    def __init__(self, name: _Optional[str] = ..., version: _Optional[int] = ..., description: _Optional[str] = ..., tier: _Optional[str] = ..., schema_json: _Optional[str] = ..., keyed: bool = ..., remembers_refusals: bool = ..., resources: _Optional[_Iterable[str]] = ..., approval_ms: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., key_lifetime_ms: _Optional[int] = ..., repeat: bool = ..., unkeyed: bool = ..., no_resources: bool = ..., never_refuses: bool = ..., may_refuse: bool = ..., undo_leaves_trace: bool = ...) -> None: ...
+    isolation: str
+    def __init__(self, name: _Optional[str] = ..., version: _Optional[int] = ..., description: _Optional[str] = ..., tier: _Optional[str] = ..., schema_json: _Optional[str] = ..., keyed: bool = ..., remembers_refusals: bool = ..., resources: _Optional[_Iterable[str]] = ..., approval_ms: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., key_lifetime_ms: _Optional[int] = ..., repeat: bool = ..., unkeyed: bool = ..., no_resources: bool = ..., never_refuses: bool = ..., may_refuse: bool = ..., undo_leaves_trace: bool = ..., isolation: _Optional[str] = ...) -> None: ...
 
 class Invocation(_message.Message):
     __slots__ = ("id", "name", "arguments_json", "key", "undo", "result_json", "workflow", "ticket", "complete", "unset_json")
@@ -339,7 +341,7 @@ class Returned(_message.Message):
     def __init__(self) -> None: ...
 
 class BeginRequest(_message.Message):
-    __slots__ = ("workflow", "attempt", "input_json", "scope", "timeout_ms", "lease", "incarnation", "receipts", "traceparent", "patient", "answer_may_wait", "grant", "name", "adopts")
+    __slots__ = ("workflow", "attempt", "input_json", "scope", "timeout_ms", "lease", "incarnation", "receipts", "traceparent", "patient", "answer_may_wait", "grant", "name", "adopts", "snapshot", "caller", "caller_attempt")
     WORKFLOW_FIELD_NUMBER: _ClassVar[int]
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     INPUT_JSON_FIELD_NUMBER: _ClassVar[int]
@@ -354,6 +356,9 @@ class BeginRequest(_message.Message):
     GRANT_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     ADOPTS_FIELD_NUMBER: _ClassVar[int]
+    SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
+    CALLER_FIELD_NUMBER: _ClassVar[int]
+    CALLER_ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     workflow: str
     attempt: int
     input_json: str
@@ -368,7 +373,10 @@ class BeginRequest(_message.Message):
     grant: int
     name: str
     adopts: bool
-    def __init__(self, workflow: _Optional[str] = ..., attempt: _Optional[int] = ..., input_json: _Optional[str] = ..., scope: _Optional[_Iterable[str]] = ..., timeout_ms: _Optional[int] = ..., lease: _Optional[int] = ..., incarnation: _Optional[int] = ..., receipts: _Optional[_Iterable[bytes]] = ..., traceparent: _Optional[str] = ..., patient: bool = ..., answer_may_wait: bool = ..., grant: _Optional[int] = ..., name: _Optional[str] = ..., adopts: bool = ...) -> None: ...
+    snapshot: bool
+    caller: str
+    caller_attempt: int
+    def __init__(self, workflow: _Optional[str] = ..., attempt: _Optional[int] = ..., input_json: _Optional[str] = ..., scope: _Optional[_Iterable[str]] = ..., timeout_ms: _Optional[int] = ..., lease: _Optional[int] = ..., incarnation: _Optional[int] = ..., receipts: _Optional[_Iterable[bytes]] = ..., traceparent: _Optional[str] = ..., patient: bool = ..., answer_may_wait: bool = ..., grant: _Optional[int] = ..., name: _Optional[str] = ..., adopts: bool = ..., snapshot: bool = ..., caller: _Optional[str] = ..., caller_attempt: _Optional[int] = ...) -> None: ...
 
 class BeginResponse(_message.Message):
     __slots__ = ("attempt", "outcome", "placeholder_prefix", "input_digest", "details")
@@ -507,7 +515,7 @@ class ServiceWait(_message.Message):
     def __init__(self, answered: bool = ..., elapsed_us: _Optional[int] = ..., service_us: _Optional[int] = ...) -> None: ...
 
 class CommitRequest(_message.Message):
-    __slots__ = ("workflow", "attempt", "result_json", "run", "calls", "made", "decline", "slowest_step_ms", "submissions", "steps", "needs_worker", "relied_on")
+    __slots__ = ("workflow", "attempt", "result_json", "run", "calls", "made", "decline", "slowest_step_ms", "submissions", "steps", "needs_worker", "relied_on", "covered")
     WORKFLOW_FIELD_NUMBER: _ClassVar[int]
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     RESULT_JSON_FIELD_NUMBER: _ClassVar[int]
@@ -520,6 +528,7 @@ class CommitRequest(_message.Message):
     STEPS_FIELD_NUMBER: _ClassVar[int]
     NEEDS_WORKER_FIELD_NUMBER: _ClassVar[int]
     RELIED_ON_FIELD_NUMBER: _ClassVar[int]
+    COVERED_FIELD_NUMBER: _ClassVar[int]
     workflow: str
     attempt: int
     result_json: str
@@ -532,7 +541,8 @@ class CommitRequest(_message.Message):
     steps: _containers.RepeatedCompositeFieldContainer[HistoryStep]
     needs_worker: bool
     relied_on: _containers.RepeatedCompositeFieldContainer[Tool]
-    def __init__(self, workflow: _Optional[str] = ..., attempt: _Optional[int] = ..., result_json: _Optional[str] = ..., run: _Optional[int] = ..., calls: _Optional[int] = ..., made: _Optional[_Iterable[_Union[MadeCall, _Mapping]]] = ..., decline: _Optional[str] = ..., slowest_step_ms: _Optional[int] = ..., submissions: _Optional[_Iterable[_Union[SubmitRequest, _Mapping]]] = ..., steps: _Optional[_Iterable[_Union[HistoryStep, _Mapping]]] = ..., needs_worker: bool = ..., relied_on: _Optional[_Iterable[_Union[Tool, _Mapping]]] = ...) -> None: ...
+    covered: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, workflow: _Optional[str] = ..., attempt: _Optional[int] = ..., result_json: _Optional[str] = ..., run: _Optional[int] = ..., calls: _Optional[int] = ..., made: _Optional[_Iterable[_Union[MadeCall, _Mapping]]] = ..., decline: _Optional[str] = ..., slowest_step_ms: _Optional[int] = ..., submissions: _Optional[_Iterable[_Union[SubmitRequest, _Mapping]]] = ..., steps: _Optional[_Iterable[_Union[HistoryStep, _Mapping]]] = ..., needs_worker: bool = ..., relied_on: _Optional[_Iterable[_Union[Tool, _Mapping]]] = ..., covered: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class CommitResponse(_message.Message):
     __slots__ = ("outcome", "repair")
@@ -1051,7 +1061,7 @@ class ListToolsResponse(_message.Message):
     def __init__(self, tools: _Optional[_Iterable[_Union[Tool, _Mapping]]] = ...) -> None: ...
 
 class Tool(_message.Message):
-    __slots__ = ("name", "description", "tier", "schema_json", "blind", "held", "needs_approval", "repeat", "collection", "hosted")
+    __slots__ = ("name", "description", "tier", "schema_json", "blind", "held", "needs_approval", "repeat", "collection", "hosted", "snapshot")
     NAME_FIELD_NUMBER: _ClassVar[int]
     DESCRIPTION_FIELD_NUMBER: _ClassVar[int]
     TIER_FIELD_NUMBER: _ClassVar[int]
@@ -1062,6 +1072,7 @@ class Tool(_message.Message):
     REPEAT_FIELD_NUMBER: _ClassVar[int]
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
     HOSTED_FIELD_NUMBER: _ClassVar[int]
+    SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     name: str
     description: str
     tier: str
@@ -1072,7 +1083,8 @@ class Tool(_message.Message):
     repeat: bool
     collection: str
     hosted: bool
-    def __init__(self, name: _Optional[str] = ..., description: _Optional[str] = ..., tier: _Optional[str] = ..., schema_json: _Optional[str] = ..., blind: bool = ..., held: bool = ..., needs_approval: bool = ..., repeat: bool = ..., collection: _Optional[str] = ..., hosted: bool = ...) -> None: ...
+    snapshot: bool
+    def __init__(self, name: _Optional[str] = ..., description: _Optional[str] = ..., tier: _Optional[str] = ..., schema_json: _Optional[str] = ..., blind: bool = ..., held: bool = ..., needs_approval: bool = ..., repeat: bool = ..., collection: _Optional[str] = ..., hosted: bool = ..., snapshot: bool = ...) -> None: ...
 
 class GetStatusRequest(_message.Message):
     __slots__ = ("members", "may_be_owed")

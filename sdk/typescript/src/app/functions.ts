@@ -21,6 +21,8 @@ export interface ReadOptions {
   version?: number;
   /** What it reads or changes, such as "customer/{customer}". Calls on one resource are serializable. */
   resources?: string[];
+  /** For a read. With "snapshot" each call is as in tx.snapshot. By default a stale answer gets a repair. */
+  isolation?: "snapshot" | "claim";
   /** How long it may run before its call counts as unanswered; a minute by default. It is not interrupted. */
   timeoutMs?: number;
 }
@@ -98,7 +100,7 @@ type Options = Partial<ReversibleOptions<any, any> & IrreversibleOptions>;
 
 const readKeys = ["description", "version", "resources", "timeoutMs"];
 const changeKeys = [...readKeys, "dedupe", "remembersRefusals", "keyLifetimeMs", "approvalMs", "repeat"];
-const optionKeys = { read: readKeys, irreversible: [...changeKeys, "decides", "neverRefuses", "mayRefuse"], reversible: [...changeKeys, "undo", "undoLeavesTrace"] };
+const optionKeys = { read: [...readKeys, "isolation"], irreversible: [...changeKeys, "decides", "neverRefuses", "mayRefuse"], reversible: [...changeKeys, "undo", "undoLeavesTrace"] };
 
 /** Declares a function, and returns what calls it. A tool's arguments are an object, so any other input is its member "input". */
 export function addFunction(app: Registry, tier: Tier, name: string, schema: Schema<any, any>, fn: (input: any, invocation: Invocation) => unknown, options: Options = {}): HostedFunction<any, any> {
@@ -200,9 +202,9 @@ export function addFunction(app: Registry, tier: Tier, name: string, schema: Sch
   return Object.assign(call, { tool, description, schema, repeat });
 }
 
-function termsOf({ dedupe, remembersRefusals, neverRefuses, mayRefuse, resources, approvalMs, timeoutMs, keyLifetimeMs, repeat, undoLeavesTrace }: Options) {
+function termsOf({ dedupe, remembersRefusals, neverRefuses, mayRefuse, resources, approvalMs, timeoutMs, keyLifetimeMs, repeat, undoLeavesTrace, isolation }: Options) {
   const whole = (ms = 0) => BigInt(Math.round(ms));
-  const stated = { unkeyed: dedupe === "none", noResources: resources?.length === 0, neverRefuses, mayRefuse, repeat, undoLeavesTrace };
+  const stated = { unkeyed: dedupe === "none", noResources: resources?.length === 0, neverRefuses, mayRefuse, repeat, undoLeavesTrace, isolation };
   return { ...stated, keyed: dedupe === "key", remembersRefusals, resources, approvalMs: whole(approvalMs), timeoutMs: whole(timeoutMs), keyLifetimeMs: whole(keyLifetimeMs) };
 }
 

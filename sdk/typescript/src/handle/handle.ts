@@ -12,7 +12,8 @@ import { asStop, isStop, mustBeHandled } from "../run/unhandled.js";
 import { decode, encode } from "../values/json.js";
 import { finished } from "../values/values.js";
 import { Layer } from "./layer.js";
-import { runStep, type Step, Trail } from "./steps.js";
+import { takeSnapshot } from "./snapshot.js";
+import { refuseInSnapshot, runStep, type Step, Trail } from "./steps.js";
 import { framesBeyond, isInAnUnadaptedTool, onSluicesBehalf } from "./unadapted.js";
 
 /** What a tx is asked to do, as an error would name it. */
@@ -257,6 +258,11 @@ export class TxHandle implements Tx {
     });
   }
 
+  snapshot(fn: (tx: Tx) => unknown): Promise<any> {
+    if (typeof fn !== "function") throw new TypeError("tx.snapshot takes a function: write await tx.snapshot((tx) => openOrders(tx))");
+    return this.lend("tx.snapshot", () => takeSnapshot(this.state, this.trail, fn));
+  }
+
   /** Runs a step, for a job that has this tx to itself. */
   record(step: Step): Promise<any> {
     return runStep(this.state, this.trail, step);
@@ -301,6 +307,7 @@ export class TxHandle implements Tx {
 
   afterCommit(fn: () => unknown): void {
     this.#requireOwn("tx.afterCommit");
+    refuseInSnapshot(this.state, "tx.afterCommit");
     this.state.afterCommit.push(fn);
     this.layer.addEffect({ repeat: false });
   }

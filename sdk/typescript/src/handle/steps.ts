@@ -93,6 +93,7 @@ export async function runStep(run: Run, trail: Trail, step: Step): Promise<any> 
   const [{ owner }, { name, inputJson, pure }] = [run, step];
   const [identity, afterCalls] = [JSON.stringify(name) + inputJson, run.calls.length];
   const key = `step ${trail.place(identity)} ${pure ? "" : trail.heard()}`;
+  refuseInSnapshot(run, `step ${name}`);
   owner.stepped = true;
   const kept = owner.steps.get(key) ?? owner.job.assignment?.recorded.get(digest(key));
   const found = kept === forgotten ? undefined : kept;
@@ -104,6 +105,10 @@ export async function runStep(run: Run, trail: Trail, step: Step): Promise<any> 
   trail.hear(identity, record);
   if (owner.details !== false) run.notedSteps.push({ name, inputJson, resultJson: encode(result, name), tookMs, afterCalls });
   return result;
+}
+
+export function refuseInSnapshot(run: Run, what: string): void {
+  if (run.owner.job.caller) run.refuse(`${what} was called in a snapshot, which may only read: return what it needs, and call it afterwards`);
 }
 
 /** Calls a step's function, and records [events, result], or [events] if the result is undefined. */

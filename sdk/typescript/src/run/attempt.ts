@@ -44,6 +44,7 @@ export class OpenAttempt {
   readonly steps = new Map<string, string>();
   stepped = false; // whether it has begun a model step
   slowestStepMs = 0;
+  covered: string[] = [];
   details?: boolean; // whether the cluster records them, once Begin has said
   run = new Run(this);
   commit?: Commit; // while it is unanswered
@@ -176,7 +177,7 @@ export class OpenAttempt {
   #sendBegin(stream: Stream, lease: bigint): void {
     if (this.#incarnations === 0) this.#lease = lease;
     const timeoutMs = this.#deadline === undefined ? 0 : Math.max(milliseconds(this.#deadline - performance.now()), 1);
-    const { inputJson, scope, traceparent } = this.job;
+    const { inputJson, scope, traceparent, caller } = this.job;
     const patient = this.#incarnations === 0 && this.job.link.beginsUnawaited && !this.job.beginFirst;
     const given = this.job.assignment?.given;
     const value = {
@@ -193,6 +194,9 @@ export class OpenAttempt {
       name: given?.name,
       grant: given?.grant,
       adopts: !!given?.attempt,
+      snapshot: !!caller,
+      caller: caller?.workflow,
+      callerAttempt: caller?.attempt,
     };
     this.#stream = stream;
     this.#phase = "beginning";
@@ -250,6 +254,7 @@ export class OpenAttempt {
       resultJson: commit.resultJson,
       decline: commit.decline,
       submissions: this.run.submissions,
+      covered: this.covered,
       reliedOn: this.run.reliedOn(),
       needsWorker: this.run.submitted && this.run.afterCommit.length + this.run.streams.size > 0,
       steps: this.details ? describeSteps(this.run.notedSteps) : [],

@@ -33,6 +33,8 @@ export interface Owner {
   readonly steps: Map<string, string>;
   stepped: boolean;
   slowestStepMs: number;
+  /** The resources that its snapshots have read. */
+  covered: string[];
   details?: boolean;
   advance(): void;
   takeShortcut(call: Call): void;

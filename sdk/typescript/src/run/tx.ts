@@ -70,6 +70,13 @@ export interface Tx {
    */
   step<T>(name: string, input: unknown, fn: (signal: AbortSignal) => T, options: { pure: true }): Promise<Returned<T>>;
 
+  /**
+   * Runs a function that only reads, with a tx of its own, as of one moment. It holds up no writer afterwards.
+   * Its result is input to this workflow, which commits even if that has changed since, and is recorded as a step's is.
+   * To overwrite a record that the snapshot has read, get it again with this tx.
+   */
+  snapshot<T>(fn: (tx: Tx) => T): Promise<Returned<T>>;
+
   /** Whether the workflow was submitted by name. Only then does it outlive its worker, and may pause. */
   readonly submitted: boolean;
 

@@ -1,4 +1,4 @@
-import { randomInt } from "node:crypto";
+import { randomInt, randomUUID } from "node:crypto";
 import { Context, jitter } from "../context.js";
 import { AbortedError, causeOf, CommittedError, describe, fromWire, SluiceError, UnknownOutcomeError, withUnchecked } from "../errors.js";
 import * as pb from "../gen/sluice_pb.js";
@@ -46,13 +46,27 @@ export function outcomeOf({ state, attempt: id, epoch, resultJson, error }: pb.O
   return { state: name, attempt: id, epoch, result: decodeReturned(resultJson), error: error && fromWire(error) };
 }
 
-export async function runJob<T>(job: Job, fn: Body): Promise<Result<T>> {
+/** Takes a job to its commit, or throws. */
+async function commitJob(job: Job, fn: Body): Promise<Ending> {
   check(job);
   const context = Context.following(job.signal);
   if (!job.assignment) job.link.callers.add(context); // a submitted workflow must not fail for its worker's token
   void context.done.then(() => job.link.callers.delete(context));
   const ending = merge(await race(job, fn, context).finally(() => context.cancel(null)));
   if (ending.failure) throw handedOver(ending.failure.error);
+  return ending;
+}
+
+async function runSnapshot(this: Job, attempt: number, signal: AbortSignal, fn: Body): Promise<[unknown, string[]]> {
+  const { link, tools, traceparent } = this;
+  const job = { id: `snapshot/${randomUUID()}`, inputJson: "", link, tools, traceparent, signal, beginFirst: true, caller: { workflow: this.id, attempt } };
+  const { value, outcome } = await commitJob(job, fn);
+  return [value, JSON.parse(outcome!.resultJson)];
+}
+
+export async function runJob<T>(job: Job, fn: Body): Promise<Result<T>> {
+  job.snapshot = runSnapshot;
+  const ending = await commitJob(job, fn);
   const { result, epoch, attempt: id } = outcomeOf(ending.outcome!);
   const value = (won(ending) ? ending.value : result) as T;
   const committed = { value, epoch, attempt: id, repeat: !won(ending), branch: ending.attempt.branch, attempts: ending.attempt.number, repairs: ending.repairs };
@@ -170,7 +184,7 @@ async function runUntilDecided(t: OpenAttempt, fn: Body, context: Context): Prom
       let resultJson;
       try {
         value = await enterWorkflow(t.run, fn);
-        resultJson = encodeReturned(value, "the workflow's result");
+        resultJson = t.job.caller ? "" : encodeReturned(value, "the workflow's result");
       } catch (error) {
         if (!t.begun.isSet) {
           void t.run.sealToDecline();

@@ -44,6 +44,8 @@ class ReadOptions(TypedDict, total=False):
     """Raise it to change the function's contract while workers that have the old one still run."""
     resources: Sequence[str]
     """What it reads or changes, such as "customer/{customer}". Calls on one resource are serializable."""
+    isolation: Literal["snapshot", "claim"]
+    """For a read. With "snapshot" each call is as in `Tx.snapshot`. By default a stale answer gets a repair."""
     timeout: Seconds
     """How long it may run before its call counts as unanswered; a minute by default. It is not interrupted."""
     # It allows a change that is meant twice; that gain was not measured. It is off because a retry by mistake would
@@ -206,6 +208,7 @@ class HostedTool:
             remembers_refusals=o.get("remembers_refusals", False),
             repeat=o.get("repeat", False),
             resources=o.get("resources", ()),
+            isolation=o.get("isolation"),
             approval_ms=_milliseconds(o.get("approval", 0)),
             timeout_ms=_milliseconds(o.get("timeout", 0)),
             key_lifetime_ms=_milliseconds(o.get("key_lifetime", 0)),

@@ -55,6 +55,8 @@ class AttemptState:
         self.on_acknowledged: Callable[[], None] | None = None  # set if the function has not waited for that
         self.steps: dict[bytes, str] = {}  # the record of each that it has run, by key
         self.slowest_step = 0.0
+        self.is_snapshot = begin.snapshot
+        self.covered: list[str] = []  # by its snapshots
         self.details = link.details  # whether the cluster records them. Until Begin says, it is a guess
         self.assignment: Assignment | None = None  # set for a submitted workflow
         self.stepped = False  # it has begun a model step
@@ -276,6 +278,7 @@ class AttemptState:
                 result_json=self.commit.result_json,
                 decline=self.commit.decline,
                 submissions=self.run.submissions,
+                covered=self.covered,
                 relied_on=self.run.relied_on(),
                 needs_worker=bool(self.assignment and (self.run.after_commit or self.run.streams)),
                 steps=describe_steps(self.run.noted_steps) if self.details else (),

@@ -223,7 +223,7 @@ class Workflow:
                 ending.value = await self._style.invoke(partial(self._enter, state), state.over)
                 if state.run.declined is not None:
                     raise state.run.declined
-                commit = Commit(encode(ending.value).encode().decode())  # bad Unicode must fail here, not on resend
+                commit = Commit(self._result_json(ending.value))
             except Exception as raised:
                 error, ending.traceback = state.run.declined or raised, raised.__traceback__
                 await self._decline(state, error)
@@ -235,6 +235,9 @@ class Workflow:
                 await self._commit(state, commit)
             if state.run is not run:
                 run.withdraw()
+
+    def _result_json(self, value: Any) -> str:
+        return encode(value).encode().decode()  # bad Unicode must fail here, not on resend
 
     async def _decline(self, state: AttemptState, error: Exception) -> None:
         """Has a run that raised validated, so that an error which follows from a stale answer gets a repair."""

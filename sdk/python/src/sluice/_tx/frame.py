@@ -66,7 +66,7 @@ class Frame:
         self, name: str, state: AttemptState, run: Run, tools: dict[str, pb.Tool], layer: Layer, caller: "Frame | None"
     ):
         self.name, self.state, self.run, self.layer, self.caller = name, state, run, layer, caller
-        self.lock, self._tools = state.link.lock, tools
+        self.lock, self.tools = state.link.lock, tools
         self.ended: Literal["", "returned", "raised"] = ""
         self.first_read: dict[RecordId, Any] = {}  # as `Reading.document`, for its own code
         self.last_read: dict[RecordId, Reading] = {}  # by its own code, or by a function that it has called
@@ -76,11 +76,11 @@ class Frame:
         self._heard: dict[str, int] = {}  # how often `_told` has each question
 
     def child(self, name: str, layer: Layer) -> "Frame":
-        return Frame(name, self.state, self.run, self._tools, layer, self)
+        return Frame(name, self.state, self.run, self.tools, layer, self)
 
     def listed(self, tool: str) -> pb.Tool | None:
         """Returns a tool's entry in the client's list. The list may change, but a run goes by one entry throughout."""
-        return self.run.tools.setdefault(tool, self._tools.get(tool))
+        return self.run.tools.setdefault(tool, self.tools.get(tool))
 
     def hear(self, question: str, *answer: str) -> None:
         with self.lock:
@@ -133,6 +133,12 @@ class Frame:
     def refuse(self, message: str) -> NoReturn:
         """Ends the attempt for a broken rule, whoever catches the error."""
         self.abort(SluiceError(message, Code.INVALID))
+
+    def refuse_in_snapshot(self, what: str) -> None:
+        if self.state.is_snapshot:
+            self.refuse(
+                f"{what} was called in a snapshot, which may only read: return what it needs, and call it after"
+            )
 
     def abort(self, cause: SluiceError) -> NoReturn:
         with self.lock:

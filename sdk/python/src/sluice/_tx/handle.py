@@ -27,6 +27,7 @@ from .calls import Asked, ToolCall
 from .frame import Frame, Layer
 from .provisional import later, stream_to
 from .scope import Scope
+from .snapshots import take_snapshot
 from .started import AsyncCall, Call
 from .steps import Step
 
@@ -117,6 +118,7 @@ class BaseTx:
 
         It counts as a change. So if a transactional function raises after it, the workflow ends.
         """
+        self._frame.refuse_in_snapshot("tx.after_commit")
         self._lend("tx.after_commit")
         self._run.after_commit.append(later(function, *args, **kwargs))
         self._frame.defer()
@@ -286,6 +288,12 @@ class BaseTx:
 
         return self._do(f"step {name}", run)
 
+    def _snapshot(self, function: Callable[[Any], Any]) -> Any:
+        def enter(state: AttemptState) -> Any:
+            return self._enter(state, self._frame.tools, function)
+
+        return self._do("tx.snapshot", partial(take_snapshot, self._frame, self._style, function, enter))
+
     def _open(self, name: str) -> Scope:
         """Lends the tx to something that happens whole or not at all. Use the result in `async with`."""
         return Scope(self, name)
@@ -380,6 +388,16 @@ class Tx(BaseTx):
         value: T = self._step(name, input, body, pure)
         return value
 
+    def snapshot(self, function: Callable[["Tx"], T]) -> T:
+        """Runs a function that only reads, with a tx of its own, as of one moment. It holds up no writer afterwards.
+
+        Its result is input to this workflow, which commits even if that has changed since. It is recorded as a step's
+        is, and comes back as the function's declared return type, or else as JSON. To overwrite a record that the
+        snapshot has read, get it again with this tx.
+        """
+        value: T = self._snapshot(function)
+        return value
+
     def submit(self, name: str, input: Any = None, **options: Unpack[SubmitOptions]) -> str:
         """Submits a workflow if, and only if, this run commits. Returns its id."""
         id: str = self._submit(name, input, options)
@@ -416,6 +434,11 @@ class AsyncTx(BaseTx):
     def step(self, name: str, input: Any, body: Callable[[], Awaitable[T]], *, pure: bool = False) -> Job[T]:
         """Like `Tx.step`."""
         job: Job[T] = self._step(name, input, body, pure)
+        return job
+
+    def snapshot(self, function: Callable[["AsyncTx"], Awaitable[T]]) -> Job[T]:
+        """Like `Tx.snapshot`."""
+        job: Job[T] = self._snapshot(function)
         return job
 
     def submit(self, name: str, input: Any = None, **options: Unpack[SubmitOptions]) -> Job[str]:

@@ -31,6 +31,7 @@ class Step:
         self._identity = digest("recorded", name, input, "" if pure else str(frame.told()), str(state.info.branch))
         with frame.lock:
             frame.check()
+            frame.refuse_in_snapshot(f"step {name}")
             state.stepped, self._calls = True, len(run.calls)
             if failed := run.failed_steps.get(self._identity):
                 self._occurrence = failed.pop()

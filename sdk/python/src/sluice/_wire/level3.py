@@ -63,3 +63,8 @@ def has_submitted_branches(level: int) -> bool:
 def drops_needless_unset(level: int) -> bool:
     """A gateway of 0.2.0 would pass the list on to a tool that is no hosted function."""
     return level >= 4
+
+
+def has_snapshots(level: int) -> bool:
+    """A gateway of 0.2.0 would take a snapshot for any other workflow, and let it write."""
+    return level >= 4

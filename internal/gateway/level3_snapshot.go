@@ -1,0 +1,14 @@
+package gateway
+
+import "sluice/api"
+
+// logKnowsRests reports whether a command may say that its clock stops. A replica of level 3 does not know that field.
+func (g *Gateway) logKnowsRests() bool { return g.atLevel(4) }
+
+// checkKnowsSnapshots is the rule of level 3, whose replicas would hold a snapshot at the gate behind its own caller.
+func (g *Gateway) checkKnowsSnapshots() error {
+	if g.atLevel(4) {
+		return nil
+	}
+	return api.Errorf(api.Error_INVALID, "a snapshot cannot be taken until `sluice upgrade finish` has been run")
+}

@@ -1,0 +1,24 @@
+package main
+
+// These break the rules for snapshots and wide claims.
+func init() {
+	const (
+		moment = "internal/gateway/moment.go"
+		rest   = "internal/txn/claims/rest.go"
+	)
+	one := func(name, file, from, to string) mutant {
+		return mutant{name: name, file: file, edits: []edit{{from, to}}}
+	}
+	mutants = append(mutants,
+		one("snapshot-awaits-no-verdict", moment, "lane.Concluded < m.Reach(lane)", "false"),
+		one("snapshot-lacks-commits", moment, "m.Reach(lane) < lane.Decided", "false"),
+		one("snapshot-of-another-server", moment, " && lane.Server != m.Server", " && false"),
+		one("snapshot-of-a-passed-intent", moment, "lane.PassedAt >= m.position || ", ""),
+		one("snapshot-of-two-moments", "internal/gateway/snapshot.go", "m != nil && !m.Missed()", "m != nil"),
+		one("snapshot-of-two-services", "internal/gateway/snapshot.go", "s.validated = true", "s.validated = false"),
+		one("snapshot-call-is-not-confirmed", "internal/gateway/snapshotcall.go", "confirmed.Position != 0", "confirmed != nil"),
+		one("snapshot-shows-a-pending-statement", "internal/catalog/isolation.go", "tool.Tier != Read && ", "false && "),
+		one("wide-claims-never-rest", rest, "restRatio = 9", "restRatio = 0"),
+		one("rest-holds-up-a-pending-call", rest, " && !c.holdsOthersUp(t, resource)", ""),
+	)
+}

@@ -1,0 +1,183 @@
+package claims
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"sluice/internal/transport/wire"
+	"sluice/internal/txn/attempts"
+	"sluice/internal/txn/frontier"
+	"sluice/internal/txn/search"
+)
+
+// A repair of a report claims a whole table while its model thinks. No cap on one claim will do, since a step that
+// outlasts the cap would be stale every time. So it is their share of the time that is bounded (P30). Otherwise:
+//
+//	three reports take turns at a table, for 20 s each     no order ever commits
+//
+// A claim is **wide** while it holds up a bystander: an attempt that uses only a part of its resource. For each second of that,
+// the resource **rests** for nine, in which nobody may claim it anew. A rest holds up only the commands that came after it began.
+// So each command waits for one rest at most, and all that have waited for it share the next turn.
+
+const (
+	// restRatio is how much longer a resource rests than it has held bystanders up.
+	restRatio = 9
+	// restCreditUs is the rest that is waived, so that claims of milliseconds go on without a pause while they stay within their share.
+	restCreditUs = 1_000_000
+)
+
+// Rests reports whether an attempt's waiting commands may not claim a resource now.
+func (c *Table) Rests(t *attempts.Attempt, resource string) bool {
+	if c.rests.Len() == 0 {
+		return false
+	}
+	rest := c.rests.Get(resource)
+	if rest == nil || rest.UntilUs <= c.log.ClockUs {
+		return false
+	}
+	cameBefore := func(w *wire.Wait) bool { return w.SinceUs < rest.SinceUs }
+	return !slices.ContainsFunc(t.Waits, cameBefore) && !c.holdsOthersUp(t, resource)
+}
+
+// holdsOthersUp reports whether an attempt's wait for a rest would be theirs too, because of a scope or a pending call. Otherwise:
+//
+//	A has a pending call on doc/1, and waits for doc to rest     B has claimed doc, and waits for A's call
+//	B's claim holds writers up, so the rest grows                faster than the time passes
+func (c *Table) holdsOthersUp(t *attempts.Attempt, resource string) bool {
+	scope := c.of(t).GetScope()
+	for w, waiter := range c.byHolder[t.Born] {
+		inScope := func(claim *wire.Claim) bool { return frontier.Overlap(claim.Resource, w.Resource) }
+		if waiter != t && (!w.AtGate || slices.ContainsFunc(scope, inScope)) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(scope, func(claim *wire.Claim) bool { return frontier.Covers(claim.Resource, resource) })
+}
+
+// AwaitRest has an attempt wait, with no claim but its scope, until it may claim a resource.
+func (c *Table) AwaitRest(t *attempts.Attempt, resource string) *Blocker {
+	c.Release(t)
+	c.ReleaseAdvisory(t, nil)
+	c.claimant(t).Wanted = strings.Clone(resource)
+	return &Blocker{Resource: "(the rest of " + resource + ")"}
+}
+
+// RestedUs is how far an attempt's waits for rests have moved its deadline.
+func (c *Table) RestedUs(t *attempts.Attempt) int64 { return c.of(t).GetRestedUs() }
+
+// TendRests is part of each sweep, and comes before its time is noted.
+func (c *Table) TendRests() {
+	c.charge(slices.Collect(maps.Keys(c.byHolder))...)
+	if c.rests.Len() == 0 {
+		return
+	}
+	for _, h := range slices.Collect(c.rows.All()) {
+		if h.Wanted != "" {
+			c.tendWaiter(c.rows.Edit(h.Attempt))
+		}
+	}
+	for _, rest := range slices.Collect(c.rests.All()) {
+		if rest.UntilUs+restCreditUs <= c.log.ClockUs {
+			c.rests.Delete(rest.Resource)
+		}
+	}
+}
+
+func (c *Table) tendWaiter(h *claimant) {
+	switch t := h.attempt; {
+	case len(t.Waits) == 0 || t.HasIntent:
+		h.Wanted = ""
+	case !c.Rests(t, h.Wanted):
+		h.Wanted = ""
+		c.Wake(t)
+	case slices.ContainsFunc(t.Waits, func(w *wire.Wait) bool { return w.Command.StopsClock }):
+		elapsedUs := c.log.ClockUs - c.log.SweptUs
+		h.RestedUs += elapsedUs
+		c.attempts.SetDeadline(t, t.Id.DeadlineUs+elapsedUs)
+	}
+}
+
+// charge lengthens the rests for the time since the last sweep in which some attempts' wide claims have held bystanders up.
+func (c *Table) charge(holders ...uint64) {
+	if len(c.byHolder) == 0 || c.neverRests() {
+		return
+	}
+	var spans map[string]span
+	for _, born := range holders {
+		h := c.rows.Get(born)
+		if h == nil || len(h.Claims) == 0 {
+			continue
+		}
+		for w := range c.byHolder[born] {
+			resource := h.wideClaimOver(w)
+			if resource == "" {
+				continue
+			}
+			held := span{max(w.SinceUs, h.ClaimedUs, c.log.SweptUs), min(h.ClaimsUntilUs, c.log.ClockUs)}
+			if other, found := spans[resource]; found {
+				held = span{min(held.fromUs, other.fromUs), max(held.toUs, other.toUs)}
+			} else if spans == nil {
+				spans = map[string]span{}
+			}
+			spans[resource] = held
+		}
+	}
+	for _, resource := range slices.Sorted(maps.Keys(spans)) {
+		c.lengthenRest(resource, spans[resource])
+	}
+}
+
+// span is a time in which bystanders have waited.
+type span struct{ fromUs, toUs int64 }
+
+func (c *Table) lengthenRest(resource string, held span) {
+	held.fromUs = max(held.fromUs, c.rests.Get(resource).GetChargedUs()) // several claims may hold the same bystanders up
+	if held.fromUs >= held.toUs {
+		return
+	}
+	rest := c.rests.Edit(resource)
+	if rest == nil {
+		rest = c.rests.Insert(resource)
+		rest.Resource, rest.UntilUs = resource, held.fromUs-restCreditUs
+	}
+	if rest.UntilUs <= c.log.ClockUs {
+		rest.SinceUs = c.log.ClockUs
+	}
+	rest.UntilUs = max(rest.UntilUs, held.fromUs-restCreditUs) + (1+restRatio)*(held.toUs-held.fromUs)
+	rest.ChargedUs = held.toUs
+}
+
+// wideClaimOver returns the resource of a claim for which a wait is a bystander's, or "".
+// Those who have read the whole resource too are no bystanders. They are its queue, as on a record.
+func (h *claimant) wideClaimOver(w *wire.Wait) string {
+	if !w.AtGate {
+		return ""
+	}
+	isWide := func(resource string) bool {
+		claimed := h.find(&h.Claims, resource, frontier.OpaqueRead) != nil || h.find(&h.Claims, resource, frontier.Read) != nil
+		return claimed && !slices.Contains(WideReads(w.Command.GetSeal()), resource)
+	}
+	for above := range frontier.Above(w.Resource) {
+		if isWide(above) {
+			return above
+		}
+	}
+	// A tool may name a whole table for its write of one row, and each write of a record names its index keys.
+	standsForMany := !strings.Contains(w.Resource, "/") || search.IsIndexKey(w.Resource)
+	if standsForMany && h.attempt.Repairs > 0 && isWide(w.Resource) {
+		return w.Resource
+	}
+	return ""
+}
+
+// WideReads returns the resources of a seal's opaque reads and searches. The seal may be nil.
+func WideReads(seal *wire.Seal) (resources []string) {
+	for _, read := range seal.GetOpaqueReads() {
+		resources = append(resources, read.Resources...)
+	}
+	for _, s := range seal.GetSearches() {
+		resources = append(resources, search.Resource(s))
+	}
+	return resources
+}
