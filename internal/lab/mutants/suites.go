@@ -31,6 +31,7 @@ type suite struct {
 
 var suites = []suite{
 	{"scripts", goTest("./internal/txn", "-run=TestScripts")},
+	{"submissions", goTest("./internal/txn/submissions")},
 	{"catalog", goTest("./internal/catalog")},
 	{"replica", goTest("./internal/replica/...")},
 	{"relay", goTest("./internal/gateway/relay")},

@@ -40,7 +40,7 @@ func (h *Herd) Restart(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	fmt.Fprintf(out, "%s caught up from an empty disk in %.1f s\n", emptied.Name, took.Seconds())
-	for elections := 0; elections < 100; elections++ {
+	for began := time.Now(); time.Since(began) < 5*time.Minute; {
 		switch leader := h.Cluster.Leader(ctx); {
 		case leader == emptied:
 			return nil
