@@ -27,6 +27,7 @@ import (
 	"sluice/internal/gateway/telemetry"
 	"sluice/internal/gotune/heap"
 	"sluice/internal/replica"
+	"sluice/internal/replica/core"
 	"sluice/internal/transport/auth"
 	"sluice/internal/transport/socket"
 	"sluice/internal/transport/wire"
@@ -209,3 +210,6 @@ func random(n int) []byte {
 	rand.Read(b)
 	return b
 }
+
+// The waker is found by a type assertion, so a change to either side would otherwise leave every sleeper asleep.
+var _ core.Shelver = (*txn.Machine)(nil)

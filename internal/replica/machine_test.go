@@ -16,10 +16,12 @@ type endless struct {
 	steps int
 }
 
-func (*endless) ApplyInParts(*wire.Entry, wire.Parts, func(uint64, *wire.Reply)) { time.Sleep(time.Millisecond) }
-func (*endless) StartCheckpoint(func(key, value []byte))      {}
-func (*endless) Sweep() ([]byte, func([]byte) bool)           { return nil, nil }
-func (m *endless) StepCheckpoint(int) bool                    { m.steps++; return false }
+func (*endless) ApplyInParts(*wire.Entry, wire.Parts, func(uint64, *wire.Reply)) {
+	time.Sleep(time.Millisecond)
+}
+func (*endless) StartCheckpoint(func(key, value []byte)) {}
+func (*endless) Sweep() ([]byte, func([]byte) bool)      { return nil, nil }
+func (m *endless) StepCheckpoint(int) bool               { m.steps++; return false }
 
 func TestAMachineThatIsNeverIdleStillAdvancesAnOverdueCheckpoint(t *testing.T) {
 	m, index := &endless{}, uint64(0)

@@ -8,8 +8,8 @@ import (
 // NextErrand implements core.Shelver.
 func (m *Machine) NextErrand() func(table.Store) *wire.Command { return m.submissions.NextErrand() }
 
-// ProbedPrefix implements core.Shelver.
-func (m *Machine) ProbedPrefix() []byte { return m.submissions.ProbedPrefix() }
+// Probed implements core.Shelver.
+func (m *Machine) Probed() [2][]byte { return m.submissions.Probed() }
 
 // WantsCheckpoint implements core.Shelver.
 func (m *Machine) WantsCheckpoint() bool { return m.submissions.WantsCheckpoint() }

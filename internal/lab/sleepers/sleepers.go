@@ -31,7 +31,7 @@ const (
 type Plan struct {
 	Count    int     // that are submitted before the workload starts
 	Rate     float64 // a second
-	Stampede int     // how many of them fall due in the same millisecond. The others wait for a week
+	Stampede int     // how many of them time out at once. The others wait for a week
 }
 
 // Check refuses a plan that makes no sense.
@@ -86,10 +86,11 @@ func (h *Herd) submission(n int) client.Submission {
 		Booking: fmt.Sprintf("bk_%016x%08x", draw.Uint64(), draw.Uint32()), Charge: fmt.Sprintf("ch_%016x%08x", draw.Uint64(), draw.Uint32()),
 		Carrier: fmt.Sprint("carrier-", draw.IntN(20)),
 	}}
+	s.After = client.AfterSignal() // which never comes
 	if h.stampedes(n) {
-		s.At = h.Due
+		s.Timeout = max(time.Until(h.Due), 0) + 2*time.Millisecond // it and the log's clock are both rounded down
 	} else {
-		s.Delay = week + time.Duration(draw.Int64N(int64(24*time.Hour)))
+		s.Timeout = week + time.Duration(draw.Int64N(int64(24*time.Hour)))
 	}
 	return s
 }
@@ -116,7 +117,7 @@ func (h *Herd) Load(ctx context.Context) error {
 	for i := range min(callers*callsEach, h.Count) {
 		calling.Go(func() error {
 			for n := int(next.Add(1)) - 1; n < h.Count; n = int(next.Add(1)) - 1 {
-				if err := submitAt(ctx, h.clients[i%callers], h.submission(n), began.Add(h.timeFor(n))); err != nil {
+				if err := h.submitAt(ctx, h.clients[i%callers], n, began.Add(h.timeFor(n))); err != nil {
 					return fmt.Errorf("sleeper %d: %w", n, err)
 				}
 			}
@@ -147,12 +148,12 @@ func (h *Herd) connect(ctx context.Context) error {
 	return nil
 }
 
-func submitAt(ctx context.Context, c *client.Client, s client.Submission, at time.Time) error {
+func (h *Herd) submitAt(ctx context.Context, c *client.Client, n int, at time.Time) error {
 	for pause, tries := time.Until(at), 0; ; tries++ {
 		if err := cluster.Sleep(ctx, pause); err != nil {
 			return err
 		}
-		_, err := c.Submit(ctx, s)
+		_, err := c.Submit(ctx, h.submission(n))
 		hint, retryable := client.Retryable(err)
 		if !retryable || tries == 600 {
 			return err

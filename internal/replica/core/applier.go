@@ -42,8 +42,7 @@ type Checkpoint struct {
 	Rows        Rows
 	SweepPrefix []byte
 	Expired     func(value []byte) bool // may be nil
-	// ProbedPrefix, unless nil, starts other rows that are mostly looked for in vain, as the swept ones are.
-	ProbedPrefix []byte
+	Probed      Probed
 }
 
 // rowsPerStep keeps a step of a checkpoint well under a millisecond.
@@ -151,7 +150,7 @@ func (a *Applier) Step() *Checkpoint {
 		}
 		a.machine.StartCheckpoint(a.encoding.Rows.Put)
 		a.encoding.SweepPrefix, a.encoding.Expired = a.machine.Sweep()
-		a.encoding.ProbedPrefix = a.probedPrefix()
+		a.encoding.Probed = a.probed()
 	}
 	if !a.machine.StepCheckpoint(rowsPerStep) {
 		return nil

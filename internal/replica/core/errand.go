@@ -6,12 +6,14 @@ import "sluice/internal/transport/wire"
 // That can be lost, or logged much later.
 type Errand = func(Store) *wire.Command
 
+// Probed has the prefixes of rows that are mostly looked for in vain, as the swept ones are. Each keeps its place, and may be nil.
+type Probed = [2][]byte
+
 // Shelver is a Machine that keeps waiting work in its store.
 type Shelver interface {
 	// NextErrand must be quick, and returns nil if there is none. It is called between entries, once the last errand has ended.
 	NextErrand() Errand
-	// ProbedPrefix is as in Checkpoint.
-	ProbedPrefix() []byte
+	Probed() Probed
 	// WantsCheckpoint brings the next one forward.
 	WantsCheckpoint() bool
 }
@@ -30,11 +32,11 @@ func (a *Applier) NextErrand() Errand {
 	return nil
 }
 
-func (a *Applier) probedPrefix() []byte {
+func (a *Applier) probed() Probed {
 	if m, ok := a.machine.(Shelver); ok {
-		return m.ProbedPrefix()
+		return m.Probed()
 	}
-	return nil
+	return Probed{}
 }
 
 // ProposeOwn logs what an errand has returned, as from no gateway, if this replica leads and its log has room.

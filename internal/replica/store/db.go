@@ -34,8 +34,8 @@ const (
 type database struct {
 	*pebble.DB
 	logger  *slog.Logger
-	filters filters // of the swept rows, and
-	probed  filters // of those under a checkpoint's ProbedPrefix
+	filters filters                     // of the swept rows, and
+	probed  [len(core.Probed{})]filters // of the probed ones
 
 	largestBatch int // of rows, in bytes
 

@@ -74,6 +74,24 @@ type filters struct {
 	found int    // by filling next, or else current
 }
 
+func (db *database) lacks(key []byte) bool {
+	for i := range db.probed {
+		if db.probed[i].current.Load().lacks(key) {
+			return true
+		}
+	}
+	return db.filters.current.Load().lacks(key)
+}
+
+func (db *database) addToFilters(rows core.Rows) error {
+	for i := range db.probed {
+		if err := db.probed[i].add(rows); err != nil {
+			return err
+		}
+	}
+	return db.filters.add(rows)
+}
+
 // add must come before the rows are written.
 func (f *filters) add(rows core.Rows) error {
 	current := f.current.Load()

@@ -160,7 +160,7 @@ func scan(r pebble.Reader, prefix, from []byte, visit func(key, value []byte) bo
 
 // Get implements core.Store. If it cannot read, it panics with a core.ReadFailure rather than call a row absent.
 func (s *Store) Get(key []byte) []byte {
-	if s.db.filters.current.Load().lacks(key) || s.db.probed.current.Load().lacks(key) {
+	if s.db.lacks(key) {
 		return nil
 	}
 	value, err := get(s.db, rowKey(make([]byte, 0, 1+len(key)), key))
@@ -190,14 +190,17 @@ func (s *Store) ScanFrom(prefix, from []byte, visit func(key, value []byte) bool
 
 // Save makes a checkpoint durable, all or nothing, and then sweeps a slice of the rows.
 func (s *Store) Save(c *core.Checkpoint) error {
-	if err := errors.Join(s.db.filters.add(c.Rows), s.db.probed.add(c.Rows)); err != nil {
+	if err := s.db.addToFilters(c.Rows); err != nil {
 		return err
 	}
 	if err := errors.Join(s.write(c), s.db.flush()); err != nil {
 		return err
 	}
-	if c.ProbedPrefix != nil {
-		if err := s.db.probed.renew(s.db, c.ProbedPrefix, fillRows); err != nil {
+	for i, prefix := range c.Probed {
+		if prefix == nil {
+			continue
+		}
+		if err := s.db.probed[i].renew(s.db, prefix, fillRows); err != nil {
 			return err
 		}
 	}

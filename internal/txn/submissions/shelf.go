@@ -22,7 +22,7 @@ const (
 	// for up to three checkpoints, so by the clock alone a bulk import would take gigabytes.
 	maxUnsaved = 50_000
 
-	placesPrefix = '&'
+	placesPrefix, unclaimedPrefix = '&', '^'
 	// The store takes a while to fill its filter of more ids than manyShelved. Meanwhile a workflow that was
 	// never submitted would read the disk in each of its commands, so that many such ids are remembered.
 	manyShelved, absentIDs = 500_000, 100_000
@@ -60,7 +60,7 @@ func rowsIn(t *wire.ShelfRow) int { return int(t.Asleep + t.Parked + t.Unfit) }
 // loadShelf opens the tables whose prefixes are '$', '&' and '*'.
 func (s *Table) loadShelf(set *table.Set) {
 	s.shelf = shelf{
-		set: set, sorted: table.LoadSorted(set, '$'), places: table.Spilling[string, wire.ShelfPlaceRow](set, placesPrefix, 0),
+		set: set, sorted: table.LoadSorted(set, '$').ReadOnce(), places: table.Spilling[string, wire.ShelfPlaceRow](set, placesPrefix, 0),
 		tallies: table.Resident[string, wire.ShelfRow](set, '*'), limit: maxShelfBytes, shares: wire.Shares{}, oldest: map[state]uint64{},
 	}
 	for t := range s.shelf.tallies.All() {
@@ -168,12 +168,15 @@ func (s *Table) checkShelf(name string) *api.Error {
 // ShelfBytes returns what the work on disk counts towards its bound.
 func (s *Table) ShelfBytes() int { return int(s.shelf.total.Bytes) }
 
-// ProbedPrefix starts the keys that are read for every workflow, submitted or not. It is nil while there are none.
-func (s *Table) ProbedPrefix() []byte {
-	if s.shelf.len() == 0 {
-		return nil
+// Probed returns the prefixes of the keys that are read for every new id. Each is nil while it has no rows.
+func (s *Table) Probed() (prefixes [2][]byte) {
+	if s.shelf.len() > 0 {
+		prefixes[0] = []byte{placesPrefix}
 	}
-	return []byte{placesPrefix}
+	if s.log.Unclaimed.GetBytes() > 0 {
+		prefixes[1] = append([]byte{unclaimedPrefix}, byID...)
+	}
+	return prefixes
 }
 
 func rowsPrefix(in state) string {

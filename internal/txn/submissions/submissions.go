@@ -96,7 +96,7 @@ func Load(set *table.Set, log *cluster.State, owner Owner) *Table {
 		listed: newListing(), takers: table.Resident[uint64, wire.TakerRow](set, 'D'),
 		names: table.Resident[string, wire.WorkflowNameRow](set, 'F'), blobs: table.Spilling[string, wire.BlobRow](set, 'G', blobsInMemory),
 	}
-	s.unclaimed, s.unclaimedLimit = table.LoadSorted(set, '^'), maxUnclaimedBytes
+	s.unclaimed, s.unclaimedLimit = table.LoadSorted(set, unclaimedPrefix).ReadOnce(), maxUnclaimedBytes
 	s.blobs.SpillAbove(largeBlobBytes)
 	for row := range s.names.All() {
 		s.addQueue(row.Name)

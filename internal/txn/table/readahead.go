@@ -66,6 +66,6 @@ func (t *Table[K, T, R]) Reader() func(store Store, key K) []byte {
 func (s *Sorted) Snapshot() func(Store) *Sorted {
 	changed, saving := s.changed.Clone(), s.saving // which never changes
 	return func(store Store) *Sorted {
-		return &Sorted{set: NewSet(store), prefix: s.prefix, changed: changed, saving: saving}
+		return &Sorted{set: NewSet(store), prefix: s.prefix, changed: changed, saving: saving, readOnce: true}
 	}
 }

@@ -22,6 +22,7 @@ type Sorted struct {
 	// latest answers are kept, in two generations. A key that has changed since is in neither.
 	recent, older map[string][]byte
 	recentBytes   int
+	readOnce      bool
 }
 
 // maxRecentBytes bounds a generation of answers, counting rowOverhead for each.
@@ -63,7 +64,16 @@ func (s *Sorted) Get(key string) []byte {
 	return c.value[1:]
 }
 
+// ReadOnce is for a table whose rows are seldom read twice. It keeps none of the store's answers.
+func (s *Sorted) ReadOnce() *Sorted {
+	s.readOnce = true
+	return s
+}
+
 func (s *Sorted) fetch(key string) []byte {
+	if s.readOnce {
+		return s.set.store.Get([]byte(key))
+	}
 	value, found := s.recent[key]
 	if found {
 		return value
