@@ -198,11 +198,16 @@ func (st *stream) serve(request *api.Request) {
 // serveLater has another goroutine serve a request that waits.
 func (st *stream) serveLater(request *api.Request, serve func(*stream, *api.Request) (*api.Response, error)) {
 	if release, ok := st.hold(request); ok {
-		st.sched.Go(func() {
+		task := func() {
 			response, err := serve(st, request)
 			release()
 			st.respond(response, err)
-		})
+		}
+		if request.GetSubmission().GetWaitMs() == 0 {
+			st.sched.Go(task)
+		} else { // Go would shrink the stack of a reused goroutine meanwhile, and its next task would grow it again
+			st.sched.Go(func() { go task() })
+		}
 	}
 }
 
