@@ -93,10 +93,7 @@ func mayHideSign(evidence *catalog.Evidence, r response) bool {
 	return evidence.NeedsBody(r.status) && isDamaged(r) || evidence.MayHideRefusal(r.status, r.body)
 }
 
-var (
-	htmlType = regexp.MustCompile(`(?i)^\s*(text/html|application/xhtml\+xml)`)
-	htmlTag  = regexp.MustCompile(`(?i)<(!doctype\s+html|html|meta)[\s>]`)
-)
+var htmlTag = regexp.MustCompile(`(?i)<(!doctype\s+html|html|meta)[\s>]`)
 
 // isWebPage reports whether a body says that it is HTML, or looks so. Many frameworks call everything HTML
 // unless they are told otherwise, so that label is not believed of JSON or of an empty body.
@@ -110,7 +107,8 @@ func isWebPage(r response) bool {
 	if bytes.HasPrefix(head, []byte("<")) && (strings.HasPrefix(http.DetectContentType(head), "text/html") || htmlTag.Match(head)) {
 		return true
 	}
-	if !htmlType.MatchString(r.contentType) {
+	media := strings.ToLower(strings.TrimSpace(r.contentType))
+	if !strings.HasPrefix(media, "text/html") && !strings.HasPrefix(media, "application/xhtml+xml") {
 		return false
 	}
 	if r.tooLong {
