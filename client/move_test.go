@@ -3,6 +3,7 @@ package client_test
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"sluice/api"
@@ -12,6 +13,7 @@ import (
 // gatewayInUse runs a workflow, and says where it began.
 func (s *script) gatewayInUse() string {
 	r := s.run(client.Workflow{}, one)
+	synctest.Wait() // or the answer could come before the function needs it, and the next Begin would be patient
 	begin := s.expect(`begin{lease:1}`).opens()
 	s.expect(commitOne).commits()
 	r.wantValue(1)
