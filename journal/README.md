@@ -63,6 +63,7 @@ Entries keep the words of their time. [words](words.md) translates them.
 | [state-machine-cost](state-machine-cost.md), [replica-cost](replica-cost.md), [gateway-cost](gateway-cost.md), [stream](stream.md), [http-client](http-client.md) | CPU |
 | [websocket](websocket.md) | one stream for all SDKs: gRPC, plain frames or a WebSocket |
 | [threads](threads.md), [reads](reads.md) | as many threads as the load needs; a read that did not wait for the leader, since deleted |
+| [cold-caches](cold-caches.md), [interfaces](interfaces.md) | why a gateway and a Go worker cost what they do; each SDK, HTTP and MCP on large records |
 | [less-cpu](less-cpu.md) | what a workflow costs since 70e1150, in Go and in Python, and what is left |
 | [tuning](tuning.md) | which tuning pays, what was deleted, and memory limits |
 | [round-trips](round-trips.md) | 17 round trips for a `ship`, the ways to fewer, and what is in the tail |

@@ -1,0 +1,74 @@
+# A gateway and a Go worker wait for memory
+
+## The problem
+
+A submitted workflow cost the runtime 3.3 ms. On `real-day.toml` a commit took 2.6 ms in the gateways and 1.7 in the Go workers, which filled 32 cores.
+The aims, against 7b7186fe, were 0.65 of the runtime's CPU, 0.55 with `--durable`, and 0.4 of the Go workers'.
+
+## The roofline
+
+A bare program exchanged one workflow's messages over real sockets, with no logic, at 1,000 workflows a second in each process.
+
+| µs for each workflow | gateway | worker |
+| --- | --- | --- |
+| the real one, at 7b7186fe, without a stack trace for each step | 1,200 | 760 |
+| bare, with goroutines | 500 | 480 |
+| bare, on one epoll thread | 310 | 125 |
+| that, with multiplexed services, and writes once a millisecond | 140 | |
+
+The plan had four steps for the gateway, with these estimates: arenas and a wheel of deadlines 140 µs, binding and parsing 100, event loops 190, and an HTTP/2 client of our own 160.
+
+## Where the time is
+
+`perf` sampled one gateway and one process of workers, at 300 to 600 workflows a second on four cores of a shared VM. After the changes below:
+
+| share, % | gateway: `tidewater.toml` | with `--durable` | `real-day.toml` | worker: `tidewater.toml` |
+| --- | --- | --- | --- | --- |
+| reads and writes of sockets | 27 | 27 | 22 | 15 |
+| Go's scheduler and poller | 11 | 9 | 9 | 23 |
+| allocation and collection | 9 | 10 | 11 | 9 |
+
+The other half is in hundreds of functions, and their instructions do not explain it. Eighteen lookups in a map of twelve tools took 28 µs of a worker's workflow, or 1.5 µs each.
+A workflow sleeps for 50 ms or more between two events. By then the core's 1 MB of cache has been overwritten many times, so **each pointer that it follows is a trip to memory.**
+What pays is fewer objects touched for each event, and fewer events.
+
+## What each change gained
+
+The machine's speed moved by a third between runs. So a change is judged by its share of its process's samples, by a count, or by two clusters side by side with one seed.
+
+| change | gain by itself |
+| --- | --- |
+| The answers to recorded steps, and to a patient Begin, go with the next response | side by side twice: 1 write in 25 less; gateway −7% and −1%, workers −1% and −4%. The replicas, unchanged, also fell by 5% |
+| A watch and a Take share the next command's write | 2 writes in 25 less in the gateway, and 11% fewer in the replicas; side by side once, −6% in both |
+| The SDK: keys without `fmt`, a list and a ring for four maps, one lookup of a tool, no pass over earlier calls, reused goroutines | side by side twice: workers −10% and −8%, and 43 to 36 kB. Keys 4.0 to 1.8%, maps 8.8 to 4.4, stack growth 2.1 to 0.3 |
+| The quick check of arguments knows objects, lists and choices | the full check, 3.5% of a gateway on `real-day.toml`, is gone; 0.7% is left |
+| PostgreSQL's sockets do not wake Go's monitor, and loads reuse goroutines | the monitor 2.2 to 0.8%, and stack growth 2.6 to 1.8 |
+| A watch has a goroutine of its own. Go shrank the stack of a reused one, and the next call grew it | stack growth 1.6 to 0.1%, less 0.5 for ending the goroutine |
+| One timer for an attempt's calls, and a write's deadline that seldom moves | 1.8 to 1.2% |
+| No regular expression for an answer's type | 0.6% before; not measured after |
+| One attempt in sixteen yields as it starts | not measured by itself |
+| Bloom filters for the recent writes | no CPU. At 4 million writes in 17 s, 97% of cold reads stay cold, where the maps would be full and none would |
+
+Two changes are **the lab's gain, and not the SDK's.** With `rtt`, a worker's delayed connection hid its socket, and slept on a thread of its own. It now waits in the poller, and lets writes gather for up to 0.2 ms, which lengthens the round trip a little.
+Side by side on `real-day.toml`, the second alone took the workers from 1.95 to 1.60 ms.
+
+**An idle local gateway** logged 23 commands a second, and now logs 5. With one replica it made 73 writes a second, and now 46. The rest are the pings that find a dead link within a second, and we left them.
+
+## Wrong guesses
+
+- That the answers to steps were three or four writes of a workflow. Most had found company within their 50 ms already.
+- That the program's code missed the TLB. The kernel had already mapped it in huge pages, as it had the heap.
+
+## Not built
+
+| option | why not |
+| --- | --- |
+| event loops | The scheduler and the poller together are 9 to 11% of a gateway, and a loop keeps the system calls. TLS and the fault tests' network need a `net.Conn` |
+| an arena for each attempt | Go has none, and answers outlive their attempts in receipts, details and the leader client |
+| the SDKs answer blind writes to tables | About 3.5 of a `ship`'s 10 requests on `real-day.toml`: by estimate 8% of a gateway and 13% of a worker. But a column's type can refuse such a write, and today the call is told so. This is the largest step left |
+| a gateway naps in place of polling, so that events come in batches | It would add a quarter of a millisecond to each of some fourteen hops |
+
+## Changed tests
+
+- `client/patient_test.go` expects `answer_may_wait` in a patient Begin. Two tests in `apiserver/session_test.go` give their open attempts an `Attempt`.
+- `TestAClientThatFindsOnlySlowGatewaysSettlesOnOne` failed 7 times in 300 under `-race`, before these changes and after. Its scripted gateway could answer a Begin before the function had returned, which rightly makes the next one patient. It now waits for the function.
