@@ -50,6 +50,22 @@ func TestADeclineKeepsNoClaimOnARecordWhileItsLedgerAnswers(t *testing.T) {
 	}
 }
 
+func TestADeclineThatItsDeciderHasAcceptedIsNotRepairedForALaterCommit(t *testing.T) {
+	onRig(t, "", func(r *rig) {
+		a := repairedDecliner(r, "charge", 5)
+		ledger := make(chan struct{})
+		r.slow["load ann"] = ledger
+		declining := a.startEnd(&api.CommitRequest{Decline: "no"})
+		r.want("the decline waits for the ledger", declining.waits(), true)
+		b := r.begin("b")
+		b.call("put", "hot", 2)
+		r.verdict = &wire.Verdict{Kind: wire.Verdict_ACCEPTED, Rows: []*wire.Row{{Resource: "item/hot", Value: record.Integer(2)}}}
+		r.want("the write", b.startCommit().result(), "COMMITTED")
+		close(ledger)
+		r.want("the decline", declining.result(), "ABORTED REQUESTED")
+	})
+}
+
 func TestADeclineThatItsDeciderAcceptsIsRepairedIfItsBalanceHasChanged(t *testing.T) {
 	for tool, n := range map[string]int{"charge": 50, "covers": 50, "balance": 0} {
 		onRig(t, "", func(r *rig) {

@@ -26,7 +26,7 @@ func (t *Attempt) watchRow(ctx context.Context, reply *wire.Reply) []*wire.Base 
 		for left := time.Duration(changing.WithinUs) * time.Microsecond; left > 0; {
 			sent := clock.Now()
 			loaded, _, failure := t.gateway.Relay.Load(ctx, records, changing.Resource)
-			if failure == nil && !bytes.Equal(loaded.Value, changing.From) {
+			if failure == nil && !bytes.Equal(loaded.Value, changing.From) && (len(changing.To) == 0 || bytes.Equal(loaded.Value, changing.To)) {
 				changed = loaded
 			}
 			took := max(0, clock.Now().Sub(sent))

@@ -58,6 +58,12 @@ func (m *Machine) askForBalances(t *attempts.Attempt, seal *wire.Seal) {
 	m.sendForBalances(t, seal)
 }
 
+// goesByItsDecider reports whether a seal is one of those two. Together they show that all answers were true at the verdict, so no watch (I35) bears on them. Otherwise:
+//
+//	a commit changes a popular row while a balance is loaded    the decline is repaired, claims that row, and loads it again
+//	the row stands still meanwhile                              the decider agrees, the claim ends, and all begins again
+func goesByItsDecider(seal *wire.Seal) bool { return seal.BeforeBalances || seal.ValidAt != 0 }
+
 // narrowClaims leaves a repair only the claims that a part of its seal gives it.
 func (m *Machine) narrowClaims(t *attempts.Attempt, part *wire.Seal) {
 	claimed := t.Repairs > 0 && m.claims.HasBudget(t)

@@ -453,6 +453,9 @@ func (f *flow) seal(budget time.Duration) {
 		}
 		if c := r.Stale.Changing; c != nil {
 			news["watch "+c.Resource+" change from "+shown(c.From)] = true
+			if len(c.To) > 0 {
+				news["watch until it is "+shown(c.To)] = true
+			}
 		}
 		if len(r.Stale.Aged) > 0 {
 			news["a hold is near its expiry"] = true

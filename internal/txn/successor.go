@@ -6,15 +6,14 @@ import (
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/attempts"
 	"sluice/internal/txn/claims"
-	"sluice/internal/txn/record"
 )
 
 // A crowded row takes one overwrite in each turn, and its next repair needs the value that the last one has committed.
 // The database shows that value a round of consensus before the log does. So the first seal in the row's queue, the
 // **successor**, is sent back while the intent before it is still in the lane, and its gateway watches the row (P19).
 //
-// It is never told what that intent is going to write, since the database may refuse that. It reads a committed row,
-// as any first run does. Its next seal waits for the verdict, and is validated like any other.
+// Its run is never told what that intent is going to write, since the database may refuse that. It reads a committed row,
+// as any first run does. Its next seal follows that intent in the lane, where the database checks its read like any other.
 
 // quickRepairUs is more than a repair takes that calls no model, apart from its wait for the lane.
 const quickRepairUs = 100_000
@@ -40,18 +39,18 @@ func (m *Machine) hasSuccessor(t *attempts.Attempt) bool {
 
 // sendAhead returns the reply to a successor, or nil for any other seal that an intent blocks.
 func (m *Machine) sendAhead(t *attempts.Attempt, seal *wire.Seal, o *claims.Blocker) *wire.Reply {
-	if t.Repairs > 0 || seal.Ask != nil || seal.Decline != nil || !m.hasSuccessor(o.Holder) {
+	if t.Repairs > 0 || seal.Ask != nil || seal.Decline != nil || !claims.Overwrite(seal, o.Resource).GetDecided() {
 		return nil
 	}
-	ahead := claims.Overwrite(o.Holder.Seal(), o.Resource)
-	if !ahead.GetDecided() || claims.Overwrite(seal, o.Resource) == nil {
+	ahead := m.intents.AheadOn(o.Resource)
+	if ahead == nil || !m.hasSuccessor(ahead.Overwriter) || bytes.Equal(ahead.From, ahead.To) { // or there would be nothing to see
 		return nil
-	}
-	if after, _ := record.Replay(ahead.Base.Value, ahead.Ops); bytes.Equal(after, ahead.Base.Value) {
-		return nil // there would be nothing to see
 	}
 	repair, _ := m.validate(t, seal)
-	repair.Stale.Changing = &wire.Changing{Resource: o.Resource, From: ahead.Base.Value, WithinUs: m.intents.VerdictWithinUs(o.Holder)}
+	repair.Stale.Changing = &wire.Changing{Resource: o.Resource, From: ahead.From, WithinUs: m.intents.VerdictWithinUs(ahead.Overwriter)}
+	if ahead.Followed {
+		repair.Stale.Changing.To = ahead.To
+	}
 	m.startRepair(t, seal, repair)
 	return repair
 }

@@ -52,7 +52,7 @@ func (m *Machine) validate(t *attempts.Attempt, seal *wire.Seal) (repair *wire.R
 			valid = false
 		}
 	}
-	return repair, valid && !m.askForOvertakenBalances(t, repair)
+	return repair, valid && (goesByItsDecider(seal) || !m.askForOvertakenBalances(t, repair))
 }
 
 // sendToRepair returns the reply to a stale seal, or nil if it has aborted the attempt instead.

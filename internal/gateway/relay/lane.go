@@ -30,6 +30,7 @@ type lane struct {
 	taken       uint64 // the last number in the present batch
 	intents     map[uint64]*wire.Intent
 	dispatching bool
+	unreported  []*wire.Verdicts // report.go
 	probing     bool
 	successors  successors
 	servers     map[string]string                // the last that it has been permitted to use, by their databases
@@ -139,6 +140,11 @@ func (p *Pool) dispatch(l *lane) {
 		e := &retryLoop{Relay: p.relay, seed: l.grant + b.After + uint64(failures)}
 		began := e.config.Clock.Now()
 		verdicts, answer := e.askLane(l.life, l.service, b)
+		if len(verdicts) == len(b.taken) { // a lane that is behind waits for nobody
+			p.mu.Lock()
+			l.expectSuccessor(b.taken, began, e.config.Clock.Now())
+			p.mu.Unlock()
+		}
 		if l.life.Err() == nil || len(verdicts) > 0 {
 			p.report(l, verdicts, answer)
 		}
@@ -147,9 +153,6 @@ func (p *Pool) dispatch(l *lane) {
 			failures = 0
 			p.mu.Lock()
 			l.advance(b.taken[len(verdicts)-1].Number, b.taken[len(verdicts)-1].Id, l.servers[l.service])
-			if len(verdicts) == len(b.taken) { // a lane that is behind waits for nobody
-				l.expectSuccessor(b.taken, began, e.config.Clock.Now())
-			}
 			p.mu.Unlock()
 		case answer.Kind == driver.Mismatch, answer.Kind == driver.Refused:
 			p.mu.Lock()
@@ -160,25 +163,6 @@ func (p *Pool) dispatch(l *lane) {
 			failures++
 			_ = e.config.Clock.Sleep(l.life, e.jitter(firstBackoff*2)) // if the lane has ended, next says so
 		}
-	}
-}
-
-// maxReport bounds the bytes of the verdicts in one command, unless it has only one.
-// A stale verdict may carry a whole row, and all of a lane's intents may be stale together.
-const maxReport = 1 << 20
-
-// report tells the log what came of a request, in as many commands as that takes.
-func (p *Pool) report(l *lane, verdicts []*wire.Verdict, answer driver.Answer) {
-	for more := true; more; more = len(verdicts) > 0 {
-		report := &wire.Verdicts{
-			Service: l.service, Incarnation: l.incarnation, Grant: l.grant, Server: l.servers[l.service],
-			Verdicts: wire.Cut(verdicts, maxReport), Trouble: answer.Reason, Diverged: answer.Kind == driver.Mismatch,
-		}
-		verdicts = verdicts[len(report.Verdicts):]
-		p.relay.config.Log.Send(&wire.Command{Body: &wire.Command_Verdicts{Verdicts: report}})
-	}
-	for database, server := range l.servers {
-		p.relay.auditIfMoved(database, server)
 	}
 }
 

@@ -23,7 +23,7 @@ const (
 	// After maxMisses waits in a row that ran out, there is none for restAfterMisses. A row's repairs may call a model.
 	maxMisses, restAfterMisses = 4, 500 * time.Millisecond
 	// worthATrip is how many intents join an open batch ahead of the one that is expected, which may have to wait for their round trip.
-	worthATrip = 16
+	worthATrip = 32
 )
 
 // successors is the intent that a lane expects, and how its last waits ended. The pool's lock guards it.
@@ -50,8 +50,8 @@ func (l *lane) expectSuccessor(batch []*wire.Intent, began, now time.Time) {
 		return
 	}
 	s.row, s.until = busiest.CrowdedRow, now.Add(min(pauseBatches*now.Sub(began), maxPause))
-	for _, intent := range l.intents {
-		s.note(intent)
+	for n := l.taken + 1; l.intents[n] != nil; n++ {
+		s.note(l.intents[n])
 	}
 }
 

@@ -5528,6 +5528,7 @@ type Changing struct {
 	Resource      string                 `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
 	From          []byte                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"` // the value that the intent has read
 	WithinUs      int64                  `protobuf:"varint,3,opt,name=within_us,json=withinUs,proto3" json:"within_us,omitempty"`
+	To            []byte                 `protobuf:"bytes,1450,opt,name=to,proto3" json:"to,omitempty"` // if set, adds follow that intent, and no other value is worth a repair
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5581,6 +5582,13 @@ func (x *Changing) GetWithinUs() int64 {
 		return x.WithinUs
 	}
 	return 0
+}
+
+func (x *Changing) GetTo() []byte {
+	if x != nil {
+		return x.To
+	}
+	return nil
 }
 
 // Refusal tells of a workflow that a gateway has refused at one of the log's bounds, so that it gets a place on the waiting list.
@@ -11754,11 +11762,12 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\averdict\x18\x82\x01 \x01(\v2\x14.sluice.wire.VerdictR\averdict\x12\x11\n" +
 	"\x03yes\x18\xe6\x01 \x01(\x04R\x03yes\x12\"\n" +
 	"\fread_digests\x18\xe7\x01 \x03(\fR\vreadDigests\x122\n" +
-	"\bchanging\x18\xea\b \x01(\v2\x15.sluice.wire.ChangingR\bchanging\"W\n" +
+	"\bchanging\x18\xea\b \x01(\v2\x15.sluice.wire.ChangingR\bchanging\"h\n" +
 	"\bChanging\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x1b\n" +
-	"\twithin_us\x18\x03 \x01(\x03R\bwithinUs\";\n" +
+	"\twithin_us\x18\x03 \x01(\x03R\bwithinUs\x12\x0f\n" +
+	"\x02to\x18\xaa\v \x01(\fR\x02to\";\n" +
 	"\aRefusal\x12\x14\n" +
 	"\x05bound\x18\x01 \x01(\tR\x05bound\x12\x1a\n" +
 	"\bworkflow\x18\x02 \x01(\tR\bworkflow\">\n" +

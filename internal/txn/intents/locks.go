@@ -275,7 +275,7 @@ func (in *Table) blocker(t *attempts.Attempt, seal *wire.Seal) *claims.Blocker {
 		}
 		if timestamp != 0 && u.waits == frontier.LogCall {
 			return wait(in.byTimestamp[timestamp], u.resource, frontier.Add)
-		} else if timestamp != 0 {
+		} else if timestamp != 0 && !(u.waits == frontier.Read && in.follows(seal, u.resource)) {
 			return wait(in.byTimestamp[timestamp], u.resource, u.waits)
 		}
 	}

@@ -40,7 +40,7 @@ func (in *Table) measure(l *lane, verdicts int) {
 	if tookUs < l.QuickestUs || tookUs <= sinceLastUs && verdicts <= minWindow {
 		l.QuickestUs = tookUs
 	}
-	l.ReportedUs, l.LatestUs = in.log.ClockUs, tookUs
+	l.ReportedUs, l.LatestUs = in.log.ClockUs, max(tookUs, l.LatestUs-sinceLastUs) // a batch may be reported in parts, the youngest intents last
 	if !l.hasRoom() {
 		l.FilledUs = in.log.ClockUs
 	}
