@@ -28,3 +28,6 @@ A fake in each SDK would have been three mechanisms, and would have missed the c
 ## The process
 
 Python and TypeScript start `sluice test-cluster`, and exchange lines of JSON on its pipes. That needs no second port, and the cluster ends when its input does, even if the test is killed.
+
+On three busy cores, ten starts of a cluster and its app took 0.10 to 0.15 s in Python, and 0.10 to 0.16 s in TypeScript. A whole test in Go takes 0.08 s.
+A skip costs about 5 ms for each moment at which it stops: a day of a minutely schedule ran its 1,440 runs in 6.7 s.

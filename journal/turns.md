@@ -28,3 +28,43 @@ If a stamped head is cancelled, the row behind it has no stamp, and its key gets
 **Workflows with no key share one.** If each were its own, a keyless import would be 100,000 keys, and each would have its turn before the newcomer.
 
 **The bound of 100,000 rows for a key spares children.** Otherwise a full key whose workflows each submit the next stage could never commit one.
+
+**The waker nearly undid this.** It stopped at 1,000 woken rows of a name. One key at its limit could be all of those, and every other key's timers stayed on disk. Rows with keys now have a bound of their own, 50,000.
+A larger flood of one key's timers still delays the others. To mend that, the shelf's index would have to be by key.
+
+## What it gains
+
+`go test ./sdk/scenarios -run XXX -bench BookingsBeside -benchtime 1x`, with real processes on three shared cores. Imports of 5,000 rows, of 100 to 300 ms each, fill one worker's 100 slots.
+Another customer books 20 times a second under the same name. The times are from a booking's Submit to its result, and each answer is checked.
+
+| | median of each run, ms | slowest of all, ms | import, rows a second |
+| --- | --- | --- | --- |
+| no import | 4.0, 3.6, 3.7 | 29 | |
+| no keys, which is the old order | 7,526, 7,447, 7,453 | 9,975 | 473 to 477 |
+| keys | 9.6, 9.2, 9.1 | 40 | 463 to 474 |
+| keys, and a concurrency of 95 | 4.7, 5.7, 5.2 | 67 | 444 to 455 |
+| 200 importers with keys | 6,544, 6,550, 6,557 | 8,703 | 470 to 472 |
+| the same, `low` against `high` (two runs) | 6.2, 5.6 | 54 | 472 to 482 |
+
+The fifth row is fairness at work, and shows why keys alone are not enough. One key in 201 gets 2.4 of the 475 grants a second, and this one asks for 20.
+
+## What it costs
+
+The table alone, for one workflow with no key from Submit to End, three runs of each in turn on a busy machine:
+
+| | before, µs | after, µs |
+| --- | --- | --- |
+| no backlog | 3.5 to 3.9 | 4.5 to 5.0 |
+| behind 50,000 | 6.0 to 7.0 | 8.9 to 9.0 |
+
+So it is not free, but a commit of `tidewater.toml --durable` costs the replicas a thousand times that. Three pairs of runs at each scale, with a fresh seed for each pair, had no violation:
+
+| scale | replicas' CPU for each commit before, ms | after, ms |
+| --- | --- | --- |
+| 0.2 | 1.57, 1.53, 1.75 | 1.57, 1.43, 1.53 |
+| 0.08 | 4.32, 4.05, 4.40 | 4.42, 4.11, 4.15 |
+
+The waits say little, because other work overloaded the machine. At 0.08 the p99 was 70, 53 and 2,320 ms before, and 75, 49 and 50 after. At 0.2 it was 199, 779 and 4,127 before, and 191, 1,296 and 1,042 after.
+The full rate on an idle machine was not compared.
+
+Level 3 keeps its order. With `takesTurns` forced to false, 20 seeds with deploys had the same traces as before the change, but for the line that prints the plan.

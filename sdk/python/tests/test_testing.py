@@ -30,6 +30,11 @@ def nightly(tx: sluice.Tx) -> None:
     counts.set(tx, "nights", counts.get(tx, "nights", 0) + 1)
 
 
+@app.workflow
+def gave_up_waiting(tx: sluice.Tx) -> bool:
+    return tx.woke.timed_out
+
+
 @pytest.fixture
 def cluster(tmp_path):
     hour = (datetime.now(UTC).hour + 12) % 24
@@ -42,6 +47,18 @@ def cluster(tmp_path):
 def test_each_cluster_starts_empty_and_has_its_own_nights(cluster, days):
     cluster.skip(timedelta(days=days))
     assert app.run(lambda tx: counts.get(tx, "nights", 0)).value == days
+
+
+def test_a_skip_times_a_stage_out_and_leaves_one_that_has_no_timeout(cluster):
+    timed = gave_up_waiting.options(id="timed", after=sluice.SIGNAL, timeout=timedelta(days=7)).start()
+    patient = gave_up_waiting.options(id="patient", after=sluice.SIGNAL).start()
+    cluster.skip(timedelta(days=6))
+    assert timed.status().state == "WAITING"
+    cluster.skip(timedelta(days=1))
+    assert timed.status().result is True
+    app.signal("patient", "arrived")
+    cluster.settle()
+    assert patient.status().result is False
 
 
 def test_a_fake_answers_refuses_and_is_undone(cluster):
