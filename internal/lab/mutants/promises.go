@@ -18,7 +18,7 @@ func init() {
 		one("recounts-share-no-phase", phases, "first == 0 && len(in.claims.Of(t)) == 0", "false"),
 		one("overdue-promise-closes-its-row", phases, "case meets(&in.overdue), ", "case "),
 		one("promise-holds-no-minimum", postgres+"promise.go", "r.least(op)-r.floor-added[op.Field]", "-added[op.Field]"),
-		one("promise-pins-no-parent", postgres+"promise.go", "if !insertsParent(key, values, steps, rows) {", "if false {"),
+		one("promise-pins-no-parent", postgres+"promise.go", "if !hasParent(key, values, steps, rows) {", "if false {"),
 		one("fold-forgets-its-own-holds", postgres+"promisefold.go", "r.held += p.held", ""),
 	)
 }

@@ -124,7 +124,7 @@ func (p *foldPart) lockAndRead(f *fold) []query {
 		}
 	}
 	limits := texts(milliseconds(p.driver.locks.laneLimit()), milliseconds(p.driver.limitFor(false)))
-	return append([]query{{sql: keepPlansSQL + byKeySQL + ", " + limitsSQL, params: limits}}, append(p.probe(probes), p.readHeld()...)...)
+	return append([]query{{sql: keepPlansSQL + byKeySQL + ", " + limitsSQL, params: limits}}, p.probe(probes)...)
 }
 
 // probe returns the queries that evaluate those of some versions that are in this database.
@@ -167,7 +167,7 @@ func (d *doubt) learn(result [][]byte) {
 	if r.state == 0 {
 		r.state, r.start, r.assumption = state, nil, assumeNothing
 		if state == rowPresent {
-			r.start = scanValue(values[:len(r.columns)])
+			r.start, r.heldAtStart = scanValue(values[:len(r.columns)]), int64(parseNumber(result[probeHeld]))
 		} else {
 			r.expected = []byte{}
 		}

@@ -120,6 +120,7 @@ const (
 	probeState
 	probeFlaw
 	_
+	probeHeld
 	probeValues
 )
 
@@ -129,7 +130,7 @@ const (
 // If `bounded` names a column, it also expects that to hold an integer from `low` to `high`.
 func probeSQL(t *table, f *folding, inputs []string, hasKey, lock string) string {
 	var read, version, spelled, members []string
-	bounds, flaws, room := "", "", t.records.Service.MaxAnswer
+	held, bounds, flaws, room := "0", "", "", t.records.Service.MaxAnswer
 	for _, c := range t.All {
 		value := "r." + c.quoted
 		if k := slices.Index(t.key, c); k >= 0 {
@@ -138,7 +139,7 @@ func probeSQL(t *table, f *folding, inputs []string, hasKey, lock string) string
 		} else if i := slices.Index(t.columns, c); i >= 0 {
 			value = c.inVersion(i, "r") + "::" + c.Declared
 		} else if c.Name == t.records.Promising.HeldColumn { // see promisefold.go
-			value = "0::" + c.Declared
+			value, held = "'0'::"+c.Declared, value
 		} else if !f.Writes || !f.Columns[c.Name].Checked && !f.Columns[c.Name].Indexed {
 			continue
 		}
@@ -167,7 +168,7 @@ func probeSQL(t *table, f *folding, inputs []string, hasKey, lock string) string
 	}
 	state := fmt.Sprintf("CASE WHEN NOT (%s) OR %s THEN '%c' WHEN r.ctid IS NOT NULL THEN '%c' WHEN %s THEN '%c' ELSE '%c' END",
 		strings.Join(spelled, " AND "), tooLong, rowUnfit, rowPresent, t.isVisible(hasKey), unlocked, rowAbsent)
-	var results string
+	results := ", " + held
 	for _, side := range []string{"s", "v"} {
 		for i := range t.columns {
 			results += fmt.Sprintf(", %s.c%d", side, i)

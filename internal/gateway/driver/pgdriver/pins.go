@@ -16,14 +16,14 @@ import (
 // This file has the statements on tables of pins. A held column changes only together with the pins that account for it (I47).
 
 // pinStatements are one table's.
-type pinStatements struct{ readHeld, make, end, endOrphans string }
+type pinStatements struct{ make, end, endOrphans string }
 
 func (p *promising) statements(t *table) (s pinStatements) {
-	var keys, ownPins, isOwn, names, values []string
+	var ownPins, isOwn, names, values []string
 	inputs := []string{"cluster text", "promise int8", "held int8"}
 	for i, c := range t.key {
 		name := quote(p.own.Pins[i])
-		keys, ownPins = append(keys, fmt.Sprintf("k%d text", i)), append(ownPins, name)
+		ownPins = append(ownPins, name)
 		isOwn = append(isOwn, fmt.Sprintf("t.%s %s sums.%s", c.quoted, c.equals(), name))
 	}
 	for i, c := range p.pinColumns {
@@ -42,10 +42,6 @@ func (p *promising) statements(t *table) (s pinStatements) {
 		p.Pins, strings.Join(names, ", "), strings.Join(values, ", "), unnest(inputs)), "+")
 	s.end = counted("DELETE FROM "+p.Pins+" WHERE promise = ANY ($1::int8[]) AND cluster = $2", "-")
 	s.endOrphans = counted("DELETE FROM "+p.Pins+" WHERE promise < $1 AND cluster = $2", "-")
-	if p.held != nil {
-		hasKey, _ := t.keyFragments(func(i int) string { return fmt.Sprint("u.k", i) })
-		s.readHeld = fmt.Sprintf("SELECT u.place, t.%s FROM %s, %s t WHERE %s AND t.%[1]s <> 0", p.held.quoted, unnest(keys), t.Qualified, hasKey)
-	}
 	return s
 }
 

@@ -38,7 +38,7 @@ func (t *table) mayBeHeld() bool { return t.records.Promising.HeldColumn != "" }
 // It fails unless the step would get that answer without those units too. The log keeps other writes from a promised row, so only orphans can meet those.
 func (p *promising) checkHeld(op *wire.Op, after []byte, held int64) error {
 	switch {
-	case held <= 0, op.Kind == wire.Op_GET, op.Refused:
+	case held <= 0, p.held == nil, op.Kind == wire.Op_GET, op.Refused:
 		return nil
 	case op.Kind == wire.Op_PUT, op.Kind == wire.Op_DELETE:
 		return errHeld
@@ -147,7 +147,7 @@ func (r promisedRow) pinParents(op *wire.Op, steps []driver.Step, rows []promise
 			return pin{}, err
 		}
 		for i, value := range values {
-			if !insertsParent(key, values, steps, rows) {
+			if !hasParent(key, values, steps, rows) {
 				p.values[key.Pins[i]] = value
 			}
 		}
@@ -177,13 +177,18 @@ func (r promisedRow) valuesOf(op *wire.Op, columns []string) (values [][]byte, _
 	return values, err
 }
 
-// insertsParent reports whether the row that some values refer to is one that the promise itself inserts, and that no pin can refer to yet.
-func insertsParent(key *pinnedKey, values [][]byte, steps []driver.Step, rows []promisedRow) bool {
+// hasParent reports whether some values refer to a row that the promise has pinned as a shared one, or inserts itself. No pin can refer to the latter yet.
+func hasParent(key *pinnedKey, values [][]byte, steps []driver.Step, rows []promisedRow) bool {
 	for i, r := range rows {
-		if steps[i].Reservation != wire.Reservation_EXCLUSIVE || r.before != nil || r.own.Parent != key.Parent || !record.Writes(steps[i].Op) {
-			continue
+		var own [][]byte
+		switch step := steps[i]; {
+		case step.Reservation == wire.Reservation_UNRESERVED || r.own.Parent != key.Parent:
+		case step.Reservation == wire.Reservation_SHARED && slices.Equal(key.To, r.own.To):
+			own = r.segments
+		case r.before == nil && record.Writes(step.Op):
+			own, _ = r.valuesOf(step.Op, key.To) // which is nil if they are not known
 		}
-		if own, err := r.valuesOf(steps[i].Op, key.To); err == nil && slices.EqualFunc(own, values, slices.Equal) {
+		if slices.EqualFunc(own, values, slices.Equal) {
 			return true
 		}
 	}

@@ -2,9 +2,6 @@ package pgdriver
 
 import (
 	"context"
-	"strconv"
-
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
@@ -13,6 +10,9 @@ import (
 // A fold judges held units itself, and its probes evaluate every version as if none were held. It ends its reservations
 // before its writes, and makes its new ones after them, so the table's own check holds after every statement.
 // A promise's rehearsal is the probes of its versions, and its pins check what those leave to an insert.
+
+// stepFunc is fold.apply or fold.foresee.
+type stepFunc = func(*driver.Step, *usage, *foldedRow) error
 
 // admitPass follows admit.
 func (f *fold) admitPass(ctx context.Context, in *foldedIntent) error {
@@ -40,23 +40,6 @@ func (f *fold) admitPass(ctx context.Context, in *foldedIntent) error {
 	return nil
 }
 
-// readHeld returns the queries that follow the locking of the rows.
-func (p *foldPart) readHeld() (queries []query) {
-	for _, t := range p.tables {
-		if t.promising == nil || t.promising.held == nil {
-			continue
-		}
-		var keys arrays
-		for _, r := range t.rows {
-			keys.key(r.row)
-		}
-		queries = keys.appendQuery(queries, query{sql: t.promising.sql.readHeld, onRow: func(_ []pgconn.FieldDescription, c [][]byte) {
-			t.rows[parseNumber(c[0])-1].heldAtStart, _ = strconv.ParseInt(string(c[1]), 10, 64) // it is an integer
-		}})
-	}
-	return queries
-}
-
 // forgetPasses starts a pass over the intents.
 func (f *fold) forgetPasses() {
 	for _, p := range f.parts {
@@ -70,7 +53,7 @@ func (f *fold) forgetPasses() {
 }
 
 // applyPass is applyAll for any kind of intent. before has the version of each of its distinct rows.
-func (f *fold) applyPass(in *foldedIntent, apply func(*driver.Step, *usage, *foldedRow) error, before []version) (step int, err error) {
+func (f *fold) applyPass(in *foldedIntent, apply stepFunc, before []version) (step int, err error) {
 	if in.Pass.Kind == wire.Pass_ORDINARY || len(in.rows) == 0 {
 		return in.applyAll(apply)
 	}
@@ -102,7 +85,7 @@ func (f *fold) applyPass(in *foldedIntent, apply func(*driver.Step, *usage, *fol
 
 // endReservation judges a second pass. An apply needs no test of held units, since its own are among those. They stay counted
 // for the rest of the fold, which can only make another intent busy. If they were lost, the table's check fails the fold.
-func (in *foldedIntent) endReservation(apply func(*driver.Step, *usage, *foldedRow) error) (step int, err error) {
+func (in *foldedIntent) endReservation(apply stepFunc) (step int, err error) {
 	if in.Pass.Kind == wire.Pass_RELEASE {
 		step, err = in.checkLocked()
 	} else {
