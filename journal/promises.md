@@ -59,6 +59,33 @@ So a seal that has waited for a promise gets a place that new promises respect w
 - A lane asked for a turn only through waiting seals. A second pass is no seal, and would have starved beside a busy lane.
 - A promise that cannot be replayed must not stay parked as "it committed": an operator would make the writes of a workflow that was refused.
 
+## Speed: the aim is missed
+
+The aim was 3,000 shipments a second on `refusing-carrier.toml`, with a p99 added wait under 300 ms. These are runs of 45 s on one 32-core VM, each with a fresh seed. None broke a promise, and no workflow failed.
+
+| | commits a second, of 2,790 | median | p99 |
+| --- | --- | --- | --- |
+| shipments alone, three runs | about 2,250 | 9.3, 7.7, 7.0 s | 22, 16, 15 s |
+| with 15 recounts a second, two runs. A third was cut off by our own time limit before its check | about 2,100 | 8.6, 21 s | 30, 36 s |
+| those recounts | | 40, 50 s | 61, 65 s |
+
+These are the waits of a backlog, so they say little about recounts. At a tenth of the rate a recount waited 1.7 s at the median and 6.2 s at the p99, and the hot record's shipments 0.6 and 3.2 s, against 0.19 and 0.49 s for the others.
+`refusing-carrier-faults.toml` at 150 a second lost a zone, both databases, a gateway, the leader and the carrier in turn. Its 25,495 workflows had no violation, and left nothing held.
+
+**The roofline is the lane's one thread.** `BenchmarkPromisedPayments` takes both passes of a payment through one database, with no network and no sync. That cost about 210 µs: 135 in PostgreSQL, of which pins took 56 and probes 43, and 57 in the driver.
+Those two never overlap, and a joint fold judges both databases' rows in turn. We estimate 250 µs for a whole shipment, which would allow 4,000 a second with endless batches. The prototype, which did 10,000, had none of the lane's guards.
+
+| change | µs a payment, three runs on busy cores |
+| --- | --- |
+| none | 233, 202, 209 |
+| no pin on a parent that the promise shares already | 198, 165, 163 |
+| no probe for a shared credit. It showed no gain, so we took it out | 196, 190, 187 |
+| held units come with the probe, in place of a query that took 9 µs | 176, 186, 180 |
+
+The runs above had the two changes that we kept. Their 4,800 passes a second would fit folds of 256 that take 53 ms, though we did not time the folds. A fold grows beyond 256 only if it takes under 40 ms, round trips and syncs included.
+So a pass now counts as half an intent there. By that arithmetic the lane then just reaches 3,000, in batches of 85 ms. **That has not been measured,** and it cannot meet the p99, since a shipment waits for up to four batches.
+The next step is to judge one fold while the databases work on another.
+
 ## Limits
 
 - A table with a `held` column is never scripted, so what does not fold there takes a round trip for each step. That includes every promise on a table with a trigger, even a logger.

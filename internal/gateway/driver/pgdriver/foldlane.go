@@ -70,7 +70,7 @@ func (d *Driver) decideFolded(ctx context.Context, s *laneSession, batch *driver
 		batch.Close()
 	}
 	first := *batch
-	first.Intents = batch.Intents[:min(len(batch.Intents), s.folds.limit())]
+	first.Intents = batch.Intents[:min(len(batch.Intents), max(s.folds.limit(), leastFolded(batch.Intents)))]
 	r := &foldRun{fold: &fold{}, joint: d.newJoint(s, &first, false), session: s, request: batch, batch: &first}
 	began := time.Now()
 	if err := r.end(ctx, r.try(ctx)); err != nil {

@@ -14,6 +14,18 @@ import (
 // stepFunc is fold.apply or fold.foresee.
 type stepFunc = func(*driver.Step, *usage, *foldedRow) error
 
+// leastFolded is alwaysFolded with each pass counted as half an intent. Otherwise a lane
+// that is behind would spread a transaction's round trips and syncs over half as many workflows.
+func leastFolded(intents []driver.Intent) int {
+	passes := 0
+	for _, intent := range intents[:min(len(intents), 2*alwaysFolded)] {
+		if intent.Pass.Kind != wire.Pass_ORDINARY {
+			passes++
+		}
+	}
+	return alwaysFolded + passes/2
+}
+
 // admitPass follows admit.
 func (f *fold) admitPass(ctx context.Context, in *foldedIntent) error {
 	for i, r := range in.rows {
