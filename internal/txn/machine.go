@@ -1,8 +1,6 @@
 package txn
 
 import (
-	"slices"
-
 	"sluice/api"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/accounts"
@@ -71,6 +69,7 @@ type scratch struct {
 	confirmed     wire.Confirmed
 	commands      []sentCommand
 	rows          []*resources.Row
+	leases        []uint64
 	reported      []*wire.Effect
 	waits         wire.Arena[wire.Wait]
 	yields        int         // see makeWay
@@ -159,17 +158,20 @@ func (m *Machine) applyBatches(batches []*wire.Batch) {
 			m.scratch.commands = append(m.scratch.commands, sentCommand{batch.Gateway, command})
 		}
 	}
-	for commands := range slices.Chunk(m.scratch.commands, prefetchedAtOnce) {
-		m.expectCommands(commands)
-		for _, c := range commands {
-			m.log.Commands++
-			m.log.Next()
-			m.answer(c.gateway, c.command, m.execute(c.gateway, c.command))
-			m.settle()
-			m.tellListeners()
-			m.scratch.waits.Reset()
-			m.resources.ReuseBases()
+	commands := m.scratch.commands
+	m.expectFirst(commands[:min(trips, len(commands))])
+	for i, c := range commands {
+		m.startNextTrips()
+		if i+trips < len(commands) {
+			m.expectCommand(commands[i+trips].command)
 		}
+		m.log.Commands++
+		m.log.Next()
+		m.answer(c.gateway, c.command, m.execute(c.gateway, c.command))
+		m.settle()
+		m.tellListeners()
+		m.scratch.waits.Reset()
+		m.resources.ReuseBases()
 	}
 }
 
