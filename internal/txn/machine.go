@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"slices"
+
 	"sluice/api"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/accounts"
@@ -69,7 +71,6 @@ type scratch struct {
 	confirmed     wire.Confirmed
 	commands      []sentCommand
 	rows          []*resources.Row
-	leases        []uint64
 	reported      []*wire.Effect
 	waits         wire.Arena[wire.Wait]
 	yields        int         // see makeWay
@@ -158,20 +159,17 @@ func (m *Machine) applyBatches(batches []*wire.Batch) {
 			m.scratch.commands = append(m.scratch.commands, sentCommand{batch.Gateway, command})
 		}
 	}
-	commands := m.scratch.commands
-	m.expectFirst(commands[:min(trips, len(commands))])
-	for i, c := range commands {
-		m.startNextTrips()
-		if i+trips < len(commands) {
-			m.expectCommand(commands[i+trips].command)
+	for commands := range slices.Chunk(m.scratch.commands, prefetchedAtOnce) {
+		m.expectCommands(commands)
+		for _, c := range commands {
+			m.log.Commands++
+			m.log.Next()
+			m.answer(c.gateway, c.command, m.execute(c.gateway, c.command))
+			m.settle()
+			m.tellListeners()
+			m.scratch.waits.Reset()
+			m.resources.ReuseBases()
 		}
-		m.log.Commands++
-		m.log.Next()
-		m.answer(c.gateway, c.command, m.execute(c.gateway, c.command))
-		m.settle()
-		m.tellListeners()
-		m.scratch.waits.Reset()
-		m.resources.ReuseBases()
 	}
 }
 

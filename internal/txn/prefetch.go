@@ -5,12 +5,12 @@ import (
 	"sluice/internal/txn/table"
 )
 
-// Most of a command's time would be spent waiting for its rows to come from memory, one after another: an index leads to an
-// attempt, that to its calls, and those to their accounts. So each trip starts while an earlier command runs.
-// Nothing here changes the state or a reply: a wrong or a missing guess costs only time. journal/orderer.md has what it is worth.
+// Most of a command's time would be spent waiting for its rows to come from memory, one after another. So the rows of
+// a few commands are first asked for together, and those trips overlap. Nothing here changes the state or a reply:
+// a wrong or a missing guess costs only time. journal/orderer.md has what it is worth.
 
-// trips is how many a command needs in a row, and so how many commands ahead of its turn the first one starts.
-const trips = 5
+// prefetchedAtOnce is how many commands that is. All that they use must fit in the processor's own cache.
+const prefetchedAtOnce = 32
 
 // sentCommand is a command with its sender.
 type sentCommand struct {
@@ -18,43 +18,36 @@ type sentCommand struct {
 	command *wire.Command
 }
 
-// expectFirst takes commands that have none before them to wait behind, and starts all of their trips together.
-func (m *Machine) expectFirst(commands []sentCommand) {
+func (m *Machine) expectCommands(commands []sentCommand) {
 	for _, c := range commands {
 		m.expectCommand(c.command)
 	}
-	for range trips - 2 {
-		m.startNextTrips()
+	m.attempts.FetchExpected(m.outbox.ExpectReport)
+	rows := m.resources.FetchExpected(m.scratch.rows[:0])
+	for _, c := range commands {
+		if c.command.Attempt != nil {
+			m.leases.Fetch(c.command.Attempt.Lease)
+		}
 	}
-}
-
-// startNextTrips takes each guess one step further. The last steps come first, so that no guess takes two.
-func (m *Machine) startNextTrips() {
-	s := &m.scratch
-	for _, r := range s.rows {
+	m.dispatch.FetchExpected()
+	m.outbox.FetchExpected()
+	m.attempts.FetchRelated()
+	for _, r := range rows {
+		m.accounts.Prefetch(r)
+	}
+	m.scratch.rows = m.attempts.FetchLocked(rows[:0])
+	m.scratch.reported = m.outbox.FetchRelated(m.scratch.reported[:0])
+	for _, r := range m.scratch.rows {
 		m.resources.ExpectRow(r)
 		m.accounts.Prefetch(r)
 	}
-	s.rows = m.resources.FetchExpected(m.attempts.FetchLocked(s.rows[:0]))
-	m.dispatch.FetchExpected()
-	m.attempts.FetchRelated()
-	for _, e := range s.reported {
-		m.expectFinished(e)
-	}
-	s.reported = m.outbox.FetchRelated(s.reported[:0])
-	m.outbox.FetchExpected()
-	m.attempts.FetchExpected(m.outbox.ExpectReport)
-	for _, lease := range s.leases {
-		m.leases.Fetch(lease)
-	}
-	s.leases = s.leases[:0]
+	m.expectFinished(m.scratch.reported)
 }
 
 func (m *Machine) expectCommand(command *wire.Command) {
 	if id := command.Attempt; id != nil {
 		m.expectWorkflow(id.Workflow)
 		m.leases.Expect(id.Lease)
-		m.scratch.leases = append(m.scratch.leases, id.Lease)
 	}
 	switch body := command.Body.(type) {
 	case *wire.Command_LogCall:
@@ -108,23 +101,23 @@ func (m *Machine) expectEffectOn(names []string) {
 
 // ExpectReturns implements dispatch.Owner.
 func (m owner) ExpectReturns(items []*wire.Item) {
+	m.scratch.reported = m.scratch.reported[:0]
 	for _, item := range items {
-		m.expectFinished(item.Effect)
+		m.scratch.reported = append(m.scratch.reported, item.Effect)
 	}
-	m.fetchExpected()
+	m.expectFinished(m.scratch.reported)
 }
 
-// fetchExpected starts the second trip, for callers that need no third.
-func (m *Machine) fetchExpected() {
-	m.scratch.rows = m.resources.FetchExpected(m.scratch.rows)[:0]
+func (m *Machine) expectFinished(effects []*wire.Effect) {
+	for _, e := range effects {
+		links := e.GetLinks()
+		m.expectResources(links.GetResources())
+		for _, key := range links.GetOrderingKeys() {
+			m.dispatch.ExpectKey("", key)
+		}
+	}
+	m.scratch.rows = m.resources.FetchExpected(m.scratch.rows[:0])
 	m.dispatch.FetchExpected()
-}
-
-func (m *Machine) expectFinished(e *wire.Effect) {
-	m.expectResources(e.GetLinks().GetResources())
-	for _, key := range e.GetLinks().GetOrderingKeys() {
-		m.dispatch.ExpectKey("", key)
-	}
 }
 
 // ExpectQueries is shown some queries just before they are asked.
@@ -145,6 +138,7 @@ func (m *Machine) ExpectQueries(queries []*wire.Query) {
 			m.expectWorkflow(id.Workflow)
 		}
 	}
-	m.fetchExpected()
-	m.attempts.ForgetExpected()
+	m.scratch.rows = m.resources.FetchExpected(m.scratch.rows[:0])
+	m.attempts.FetchExpected(nil)
+	m.dispatch.FetchExpected()
 }

@@ -82,7 +82,6 @@ func (a *Table) index(t *Attempt) {
 	t.hash, t.PendingCalls = table.HashName(t.Id.Workflow), t.callRoom[:0]
 	a.byWorkflow.Add(t.hash, t.Number())
 	a.byBirth.Add(table.HashPosition(t.Born), t.Number())
-	a.byBirth.PrefetchAfter(t.Born)
 	a.deadlines.add(t)
 }
 

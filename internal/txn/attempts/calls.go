@@ -106,7 +106,6 @@ func (c *Call) Row(i int) *resources.Row { return c.locks[i].Row() }
 // StartFirstSend sets a new call's First.
 func (a *Table) StartFirstSend(c *Call, first FirstSend) {
 	c.First = first
-	a.firstSends.PrefetchAfter(c.Effect)
 	a.firstSends.Add(table.HashPosition(c.Effect), c.Number())
 }
 

@@ -8,14 +8,14 @@ import (
 
 // expected is the attempts and calls that are about to be used. They are only guesses.
 type expected struct {
-	workflows       []table.Hash
-	effects         []uint64
-	attempts        []*Attempt
-	answered, calls []*Call
+	workflows []table.Hash
+	effects   []uint64
+	attempts  []*Attempt
+	calls     []*Call
 }
 
 // Expect starts to load the attempts of a workflow id that is about to be used, given its hash. It changes nothing.
-// Each of the three Fetch methods then goes on from the one before, so do other work in between.
+// Call it and ExpectAnswer for many, and then the three Fetch methods in their order, with other work in between.
 func (a *Table) Expect(workflow table.Hash) {
 	a.byWorkflow.Prefetch(workflow)
 	a.expected.workflows = append(a.expected.workflows, workflow)
@@ -30,6 +30,7 @@ func (a *Table) ExpectAnswer(effect uint64) {
 // FetchExpected starts to load the attempts and the calls themselves. It passes on the effect ids that are no call's first send.
 func (a *Table) FetchExpected(other func(effect uint64)) {
 	x := &a.expected
+	x.attempts, x.calls = x.attempts[:0], x.calls[:0]
 	for _, hash := range x.workflows {
 		if number := a.byWorkflow.Likely(hash); number != 0 {
 			x.attempts = append(x.attempts, a.rows.At(number))
@@ -38,8 +39,8 @@ func (a *Table) FetchExpected(other func(effect uint64)) {
 	}
 	for _, effect := range x.effects {
 		if number := a.firstSends.Likely(table.HashPosition(effect)); number != 0 {
-			x.answered = append(x.answered, a.calls.At(number))
-			x.answered[len(x.answered)-1].prefetch()
+			x.calls = append(x.calls, a.calls.At(number))
+			x.calls[len(x.calls)-1].prefetch()
 		} else {
 			other(effect)
 		}
@@ -50,9 +51,8 @@ func (a *Table) FetchExpected(other func(effect uint64)) {
 // FetchRelated starts to load the calls of those attempts, and the attempts of those calls.
 func (a *Table) FetchRelated() {
 	x := &a.expected
-	for _, c := range x.answered {
-		prefetch.Of(c.Attempt)
-		x.calls = append(x.calls, c)
+	for _, c := range x.calls {
+		prefetch.Until(c.Attempt, &c.Attempt.PendingCalls)
 	}
 	for _, t := range x.attempts {
 		a.byBirth.Prefetch(table.HashPosition(t.Born))
@@ -61,7 +61,6 @@ func (a *Table) FetchRelated() {
 			x.calls = append(x.calls, c)
 		}
 	}
-	x.attempts, x.answered = x.attempts[:0], x.answered[:0]
 }
 
 // FetchLocked starts to load the resources of all those calls, and appends their rows to a list.
@@ -72,12 +71,8 @@ func (a *Table) FetchLocked(rows []*resources.Row) []*resources.Row {
 			prefetch.Of(c.Row(i))
 		}
 	}
-	a.expected.calls = a.expected.calls[:0]
 	return rows
 }
-
-// ForgetExpected follows Expect for ids that are unlikely to have an attempt.
-func (a *Table) ForgetExpected() { a.expected.workflows = a.expected.workflows[:0] }
 
 // prefetch leaves out the payload, which only an undo needs.
 func (c *Call) prefetch() { prefetch.Until(c, &c.room[32]) }

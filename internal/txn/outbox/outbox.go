@@ -63,8 +63,8 @@ type Outbox struct {
 	hosts   hosts
 	renewals
 
-	expected, fetched []uint64 // see prefetch.go
-	given             wire.Job // the job last given out, whose memory the next one uses
+	expected []uint64 // see prefetch.go
+	given    wire.Job // the job last given out, whose memory the next one uses
 }
 
 // Load opens the outbox's tables, whose prefixes are capital letters, 7 and 8.

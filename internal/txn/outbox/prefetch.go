@@ -21,12 +21,11 @@ func (o *Outbox) FetchExpected() {
 		o.effects.PrefetchRow(id)
 		o.jobs.PrefetchRow(id)
 	}
-	o.fetched, o.expected = append(o.fetched, o.expected...), o.expected[:0]
 }
 
 // FetchRelated starts to load those effects' names and followers, and appends the effects to a list.
 func (o *Outbox) FetchRelated(effects []*wire.Effect) []*wire.Effect {
-	for _, id := range o.fetched {
+	for _, id := range o.expected {
 		e := o.effects.InMemory(id)
 		if e == nil {
 			continue
@@ -41,6 +40,6 @@ func (o *Outbox) FetchRelated(effects []*wire.Effect) []*wire.Effect {
 			o.effects.PrefetchRow(e.Links.Successor)
 		}
 	}
-	o.fetched = o.fetched[:0]
+	o.expected = o.expected[:0]
 	return effects
 }

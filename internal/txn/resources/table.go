@@ -164,9 +164,6 @@ func (t *Table) dropTracker(r *Row) {
 // CacheUnused moves the rows that are no longer needed to the record cache. Call it at the end of each entry.
 func (t *Table) CacheUnused() {
 	for i := 0; i < len(t.unused); i++ { // a row's parent may join the list
-		if ahead := i + 4; ahead < len(t.unused) {
-			t.cache.PrefetchValue(t.unused[ahead].hash)
-		}
 		r := t.unused[i]
 		r.unused = false
 		if r.InUse() || r.hasChildren() {

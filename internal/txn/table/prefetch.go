@@ -12,12 +12,6 @@ func (x *Index) Prefetch(h Hash) {
 	}
 }
 
-// PrefetchAfter starts the trips for adding the positions that soon follow one.
-func (x *Index) PrefetchAfter(position uint64) {
-	x.Prefetch(HashPosition(position + 16))
-	x.Prefetch(HashPosition(position + 32))
-}
-
 // Likely returns the row that a lookup will probably find, or 0.
 func (x *Index) Likely(h Hash) uint32 {
 	for row := range x.Candidates(h) {

@@ -93,20 +93,13 @@ func LoadSlab[T any, R SlabRow[T]](set *Set, prefix byte) *Slab[T, R] {
 
 // New adds an empty row, on which Edit has been called.
 func (s *Slab[T, R]) New() R {
-	row := s.occupy(s.lowestFree())
-	row.slot().firstEdit()
-	if block, place := blockOf(s.lowestFree()); int(block) < len(s.blocks) && s.blocks[block] != nil {
-		prefetch.Of(&s.blocks[block][place])
-	}
-	return row
-}
-
-func (s *Slab[T, R]) lowestFree() uint32 {
 	for s.roomy < len(s.full) && s.full[s.roomy] == ^uint64(0) {
 		s.roomy++
 	}
 	page := s.roomy*64 + s.full.firstClear(s.roomy)
-	return uint32(page*slabPageRows + s.live.firstClear(page))
+	row := s.occupy(uint32(page*slabPageRows + s.live.firstClear(page)))
+	row.slot().firstEdit()
+	return row
 }
 
 func (s *Slab[T, R]) occupy(number uint32) R {
