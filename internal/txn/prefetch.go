@@ -22,6 +22,7 @@ func (m *Machine) expectCommands(commands []sentCommand) {
 	for _, c := range commands {
 		m.expectCommand(c.command)
 	}
+	m.Trips.Start()
 	m.attempts.FetchExpected(m.outbox.ExpectReport)
 	rows := m.resources.FetchExpected(m.scratch.rows[:0])
 	for _, c := range commands {
@@ -30,13 +31,16 @@ func (m *Machine) expectCommands(commands []sentCommand) {
 		}
 	}
 	m.dispatch.FetchExpected()
+	m.Trips.Start()
 	m.outbox.FetchExpected()
 	m.attempts.FetchRelated()
 	for _, r := range rows {
 		m.accounts.Prefetch(r)
 	}
+	m.Trips.Start()
 	m.scratch.rows = m.attempts.FetchLocked(rows[:0])
 	m.scratch.reported = m.outbox.FetchRelated(m.scratch.reported[:0])
+	m.Trips.Start()
 	for _, r := range m.scratch.rows {
 		m.resources.ExpectRow(r)
 		m.accounts.Prefetch(r)
@@ -116,8 +120,16 @@ func (m *Machine) expectFinished(effects []*wire.Effect) {
 			m.dispatch.ExpectKey("", key)
 		}
 	}
+	m.fetchExpected()
+}
+
+// fetchExpected starts the first trips and then the second, for guesses that need no third.
+func (m *Machine) fetchExpected() {
+	m.Trips.Start()
 	m.scratch.rows = m.resources.FetchExpected(m.scratch.rows[:0])
+	m.attempts.FetchExpected(m.outbox.ExpectReport)
 	m.dispatch.FetchExpected()
+	m.Trips.Start()
 }
 
 // ExpectQueries is shown some queries just before they are asked.
@@ -138,7 +150,5 @@ func (m *Machine) ExpectQueries(queries []*wire.Query) {
 			m.expectWorkflow(id.Workflow)
 		}
 	}
-	m.scratch.rows = m.resources.FetchExpected(m.scratch.rows[:0])
-	m.attempts.FetchExpected(nil)
-	m.dispatch.FetchExpected()
+	m.fetchExpected()
 }

@@ -1,15 +1,33 @@
 #include "textflag.h"
 
-// func lines(start unsafe.Pointer, size uintptr)
+// func lines(spans *span, n int)
 TEXT ·lines(SB), NOSPLIT, $0-16
-	MOVQ start+0(FP), AX
-	MOVQ size+8(FP), BX
-	ADDQ AX, BX
-	ANDQ $-64, AX
+	MOVQ spans+0(FP), SI
+	MOVQ n+8(FP), DI
+	SHLQ $4, DI
+	ADDQ SI, DI
+	MOVQ SI, CX
 
-next:
+first:
+	MOVQ       (CX), AX
 	PREFETCHT0 (AX)
-	ADDQ       $64, AX
-	CMPQ       AX, BX
-	JCS        next
+	ADDQ       $16, CX
+	CMPQ       CX, DI
+	JCS        first
+
+span:
+	MOVQ (SI), AX
+	ANDQ $-64, AX
+	JMP  test
+
+line:
+	PREFETCHT0 (AX)
+
+test:
+	ADDQ $64, AX
+	CMPQ AX, 8(SI)
+	JCS  line
+	ADDQ $16, SI
+	CMPQ SI, DI
+	JCS  span
 	RET

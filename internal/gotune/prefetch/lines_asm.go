@@ -2,7 +2,7 @@
 
 package prefetch
 
-import "unsafe"
-
+// lines prefetches the first line of each span, and then all their lines.
+//
 //go:noescape
-func lines(start unsafe.Pointer, size uintptr)
+func lines(spans *span, n int)

@@ -32,6 +32,7 @@ type Owner interface {
 type Table struct {
 	log       *cluster.State
 	owner     Owner
+	trips     *prefetch.Queue
 	resources *resources.Table
 	attempts  *attempts.Table
 	claims    *claims.Table
@@ -65,7 +66,7 @@ type Parts struct {
 func Load(set *table.Set, log *cluster.State, owner Owner, parts Parts) *Table {
 	ac := &Table{
 		log: log, owner: owner, resources: parts.Resources, attempts: parts.Attempts, claims: parts.Claims, outbox: parts.Outbox,
-		trackers: table.LoadSlab[tracker](set, 'b'), uses: table.Resident[uint64, wire.BalanceUseRow](set, 'g'),
+		trips: &set.Trips, trackers: table.LoadSlab[tracker](set, 'b'), uses: table.Resident[uint64, wire.BalanceUseRow](set, 'g'),
 		contradicted: table.LoadSingle[wire.ContradictionsRow](set, 'a'), debits: map[string]*debitQueue{}, watchers: overlap.NewIndex[uint64](),
 	}
 	for use := range ac.uses.All() {
@@ -135,6 +136,6 @@ func storeBalance(r *resources.Row, balance int64) {
 // Prefetch starts to load a resource's balance tracker, if it has one.
 func (ac *Table) Prefetch(r *resources.Row) {
 	if r.Tracker != 0 {
-		prefetch.Of(ac.trackers.At(r.Tracker))
+		prefetch.Of(ac.trips, ac.trackers.At(r.Tracker))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"sluice/internal/gotune/prefetch"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/cluster"
 	"sluice/internal/txn/frontier"
@@ -26,6 +27,7 @@ type Table struct {
 
 	branches []*Attempt
 	expected expected
+	trips    *prefetch.Queue
 }
 
 // Attempt is one open attempt of a workflow, or one of its branches.
@@ -53,7 +55,7 @@ type Attempt struct {
 func Load(set *table.Set, log *cluster.State, resources *resources.Table) *Table {
 	a := &Table{
 		log: log, resources: resources, rows: table.LoadSlab[Attempt](set, 't'), calls: table.LoadSlab[Call](set, 'k'),
-		kinds: map[string]*wire.PendingCall{}, deadlines: newDeadlines(),
+		kinds: map[string]*wire.PendingCall{}, deadlines: newDeadlines(), trips: &set.Trips,
 	}
 	for t := range a.rows.All() {
 		a.index(t)

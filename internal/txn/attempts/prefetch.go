@@ -1,6 +1,8 @@
 package attempts
 
 import (
+	"unsafe"
+
 	"sluice/internal/gotune/prefetch"
 	"sluice/internal/txn/resources"
 	"sluice/internal/txn/table"
@@ -17,13 +19,13 @@ type expected struct {
 // Expect starts to load the attempts of a workflow id that is about to be used, given its hash. It changes nothing.
 // Call it and ExpectAnswer for many, and then the three Fetch methods in their order, with other work in between.
 func (a *Table) Expect(workflow table.Hash) {
-	a.byWorkflow.Prefetch(workflow)
+	a.byWorkflow.Prefetch(a.trips, workflow)
 	a.expected.workflows = append(a.expected.workflows, workflow)
 }
 
 // ExpectAnswer is Expect for the call with an effect id.
 func (a *Table) ExpectAnswer(effect uint64) {
-	a.firstSends.Prefetch(table.HashPosition(effect))
+	a.firstSends.Prefetch(a.trips, table.HashPosition(effect))
 	a.expected.effects = append(a.expected.effects, effect)
 }
 
@@ -34,13 +36,13 @@ func (a *Table) FetchExpected(other func(effect uint64)) {
 	for _, hash := range x.workflows {
 		if number := a.byWorkflow.Likely(hash); number != 0 {
 			x.attempts = append(x.attempts, a.rows.At(number))
-			prefetch.Of(x.attempts[len(x.attempts)-1])
+			prefetch.Of(a.trips, x.attempts[len(x.attempts)-1])
 		}
 	}
 	for _, effect := range x.effects {
 		if number := a.firstSends.Likely(table.HashPosition(effect)); number != 0 {
 			x.calls = append(x.calls, a.calls.At(number))
-			x.calls[len(x.calls)-1].prefetch()
+			x.calls[len(x.calls)-1].prefetch(a.trips)
 		} else {
 			other(effect)
 		}
@@ -52,12 +54,12 @@ func (a *Table) FetchExpected(other func(effect uint64)) {
 func (a *Table) FetchRelated() {
 	x := &a.expected
 	for _, c := range x.calls {
-		prefetch.Until(c.Attempt, &c.Attempt.PendingCalls)
+		prefetch.Of(a.trips, c.Attempt)
 	}
 	for _, t := range x.attempts {
-		a.byBirth.Prefetch(table.HashPosition(t.Born))
+		a.byBirth.Prefetch(a.trips, table.HashPosition(t.Born))
 		for _, c := range t.PendingCalls {
-			c.prefetch()
+			c.prefetch(a.trips)
 			x.calls = append(x.calls, c)
 		}
 	}
@@ -68,11 +70,11 @@ func (a *Table) FetchLocked(rows []*resources.Row) []*resources.Row {
 	for _, c := range a.expected.calls {
 		for i := range c.locks {
 			rows = append(rows, c.Row(i))
-			prefetch.Of(c.Row(i))
+			prefetch.Of(a.trips, c.Row(i))
 		}
 	}
 	return rows
 }
 
 // prefetch leaves out the payload, which only an undo needs.
-func (c *Call) prefetch() { prefetch.Until(c, &c.room[32]) }
+func (c *Call) prefetch(trips *prefetch.Queue) { prefetch.Front(trips, c, unsafe.Offsetof(c.room)+32) }

@@ -15,6 +15,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"sluice/internal/gotune/prefetch"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/feed"
 	"sluice/internal/txn/outbox"
@@ -57,6 +58,7 @@ type Dispatcher struct {
 	retryStates *outcome.Recent // of the ids that have an added home
 
 	expectedKeys []table.Hash
+	trips        *prefetch.Queue
 	name         table.Joiner
 	required     wire.Lookup // as last returned
 
@@ -73,6 +75,7 @@ type Dispatcher struct {
 func Load(set *table.Set, owner Owner) *Dispatcher {
 	d := &Dispatcher{
 		owner:       owner,
+		trips:       &set.Trips,
 		rows:        table.Resident[uint64, wire.DispatchRow](set, 'd'),
 		channels:    feed.Load(set),
 		keys:        loadOrderingKeys(set),

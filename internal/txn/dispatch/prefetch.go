@@ -17,7 +17,7 @@ func (d *Dispatcher) ExpectOutcome(workflow string, hash table.Hash) {
 // ExpectKey starts to load an ordering key, given in two parts. Call it for many, and then FetchExpected.
 func (d *Dispatcher) ExpectKey(prefix, rest string) {
 	hash := table.HashName(d.name.Join(prefix, rest))
-	d.keys.byName.Prefetch(hash)
+	d.keys.byName.Prefetch(d.trips, hash)
 	d.expectedKeys = append(d.expectedKeys, hash)
 }
 
@@ -26,7 +26,7 @@ func (d *Dispatcher) FetchExpected() {
 	d.outcomes.FetchExpected()
 	for _, hash := range d.expectedKeys {
 		if number := d.keys.byName.Likely(hash); number != 0 {
-			prefetch.Of(d.keys.young.At(number))
+			prefetch.Of(d.trips, d.keys.young.At(number))
 		}
 	}
 	d.expectedKeys = d.expectedKeys[:0]

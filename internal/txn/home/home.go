@@ -105,8 +105,11 @@ func (m *Machine) expectReports(batches []*wire.Batch) {
 			}
 		}
 	}
+	m.Trips.Start()
 	m.outbox.FetchExpected()
+	m.Trips.Start()
 	m.reported = m.outbox.FetchRelated(m.reported[:0])
+	m.Trips.Start()
 }
 
 func (m *Machine) execute(gateway uint64, command *wire.Command) *wire.Reply {
@@ -188,7 +191,9 @@ func (m *Machine) takeAll(items []*wire.Item) {
 			m.outcomes.Expect(item.Workflow)
 		}
 	}
+	m.Trips.Start()
 	m.outcomes.FetchExpected()
+	m.Trips.Start()
 	for _, item := range items {
 		m.take(item)
 	}

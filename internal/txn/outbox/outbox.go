@@ -15,6 +15,7 @@ import (
 	"strings"
 
 	"sluice/api"
+	"sluice/internal/gotune/prefetch"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/table"
 )
@@ -63,6 +64,7 @@ type Outbox struct {
 	hosts   hosts
 	renewals
 
+	trips    *prefetch.Queue
 	expected []uint64 // see prefetch.go
 	given    wire.Job // the job last given out, whose memory the next one uses
 }
@@ -71,6 +73,7 @@ type Outbox struct {
 func Load(set *table.Set, owner Owner) *Outbox {
 	o := &Outbox{
 		owner:     owner,
+		trips:     &set.Trips,
 		effects:   table.Spilling[uint64, effect](set, 'E', LeastKept).Recycle(),
 		queues:    table.Spilling[string, wire.Pointer](set, 'Q', LeastKept),
 		parked:    loadList(set, 'P'),

@@ -33,7 +33,7 @@ func (o *Outbox) FetchRelated(effects []*wire.Effect) []*wire.Effect {
 		effects = append(effects, &e.Effect)
 		for _, names := range [...][]string{e.Links.OrderingKeys, e.Links.Resources} {
 			if len(names) > 0 {
-				prefetch.Of(unsafe.StringData(names[0]))
+				prefetch.Of(o.trips, unsafe.StringData(names[0]))
 			}
 		}
 		if e.Links.Successor != 0 {

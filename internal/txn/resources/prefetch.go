@@ -9,7 +9,7 @@ import (
 // Call it for many, and then FetchExpected.
 func (t *Table) Expect(name string) {
 	hash := table.HashName(name)
-	t.byName.Prefetch(hash)
+	t.byName.Prefetch(t.trips, hash)
 	t.cache.Prefetch(hash)
 	t.expected = append(t.expected, hash)
 }
@@ -20,7 +20,7 @@ func (t *Table) FetchExpected(rows []*Row) []*Row {
 	for _, hash := range t.expected {
 		if number := t.byName.Likely(hash); number != 0 {
 			rows = append(rows, t.rows.At(number))
-			prefetch.Of(rows[len(rows)-1])
+			prefetch.Of(t.trips, rows[len(rows)-1])
 		}
 		t.cache.PrefetchValue(hash) // which a row replaces when it is no longer used
 	}
@@ -30,9 +30,9 @@ func (t *Table) FetchExpected(rows []*Row) []*Row {
 
 // ExpectRow is Expect for a resource whose row has been loaded, and may soon be unused.
 func (t *Table) ExpectRow(r *Row) {
-	t.byName.Prefetch(r.hash)
+	t.byName.Prefetch(t.trips, r.hash)
 	t.cache.Prefetch(r.hash)
 	if r.parent != nil {
-		prefetch.Of(r.parent)
+		prefetch.Of(t.trips, r.parent)
 	}
 }

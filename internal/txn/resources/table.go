@@ -1,6 +1,7 @@
 package resources
 
 import (
+	"sluice/internal/gotune/prefetch"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/cluster"
 	"sluice/internal/txn/embedded"
@@ -35,6 +36,7 @@ type Table struct {
 	writes   wire.Arena[wire.Write]
 	encoded  []byte
 	expected []table.Hash
+	trips    *prefetch.Queue
 }
 
 // Row is a resource that is in use. Package accounts may set its Tracker.
@@ -55,7 +57,7 @@ func Load(set *table.Set, log *cluster.State, owner Owner, store *embedded.Store
 	t := &Table{
 		log: log, owner: owner, store: store, all: table.LoadSingle[wire.ResourcesRow](set, 'w'),
 		rows: table.LoadSlab[Row](set, 'r'), cache: table.LoadPages(set, 's'), watched: map[string]bool{},
-		narrowed: table.Resident[uint64, wire.NarrowedRow](set, 'Z'),
+		narrowed: table.Resident[uint64, wire.NarrowedRow](set, 'Z'), trips: &set.Trips,
 	}
 	for _, root := range t.all.Row.Watched {
 		t.watched[root] = true

@@ -1,14 +1,18 @@
 package table
 
-import "sluice/internal/gotune/prefetch"
+import (
+	"unsafe"
+
+	"sluice/internal/gotune/prefetch"
+)
 
 // A lookup is two trips to memory, and the second depends on the first. So a caller that
-// will make many starts the first of each, then the second of each, and only then looks up.
+// will make many starts the first of each with Set.Trips, then the second of each, and only then looks up.
 
-// Prefetch starts the first trip of a lookup.
-func (x *Index) Prefetch(h Hash) {
+// Prefetch queues the first trip of a lookup.
+func (x *Index) Prefetch(trips *prefetch.Queue, h Hash) {
 	if len(x.entries) > 0 {
-		prefetch.Of(&x.entries[uint32(h)&uint32(len(x.entries)-1)])
+		prefetch.Of(trips, &x.entries[uint32(h)&uint32(len(x.entries)-1)])
 	}
 }
 
@@ -20,14 +24,14 @@ func (x *Index) Likely(h Hash) uint32 {
 	return 0
 }
 
-// Prefetch starts the first trip of a Get or a Put.
+// Prefetch queues the first trip of a Get or a Put.
 func (p *Pages) Prefetch(h Hash) {
 	if shard := p.shards[shardOf(h)]; len(shard) > 0 {
-		prefetch.Of(&shard[int(h)&(len(shard)-1)])
+		prefetch.Of(&p.table.set.Trips, &shard[int(h)&(len(shard)-1)])
 	}
 }
 
-// PrefetchValue starts the second.
+// PrefetchValue queues the second.
 func (p *Pages) PrefetchValue(h Hash) {
 	shard := p.shards[shardOf(h)]
 	if len(shard) == 0 {
@@ -37,34 +41,34 @@ func (p *Pages) PrefetchValue(h Hash) {
 	for i, hash := range &b.hashes {
 		if hash == uint32(h) && p.has(b.pages[i]) {
 			entry := p.entries[b.pages[i]-p.first][b.offsets[i]:]
-			prefetch.Until(&entry[0], &entry[min(len(entry), 64)-1])
+			prefetch.Front(&p.table.set.Trips, &entry[0], 64)
 			return
 		}
 	}
 	if p.has(b.spilled) {
-		prefetch.Of(&shard[(int(h)+1)&(len(shard)-1)])
+		prefetch.Of(&p.table.set.Trips, &shard[(int(h)+1)&(len(shard)-1)])
 	}
 }
 
-// Prefetch starts the first trip of a Get. It returns a hash that is good only for PrefetchSlot.
+// Prefetch queues the first trip of a Get. It returns a hash that is good only for PrefetchSlot.
 func (t *Table[K, T, R]) Prefetch(key K) Hash {
 	hash := t.slots.hash(key)
 	entries := t.slots.shard(hash).entries
-	prefetch.Of(&entries[int(hash)&(len(entries)-1)])
+	prefetch.Of(&t.set.Trips, &entries[int(hash)&(len(entries)-1)])
 	return hash
 }
 
-// PrefetchRow starts the second.
+// PrefetchRow queues the second.
 func (t *Table[K, T, R]) PrefetchRow(key K) {
 	if s := t.slots.likely(t.slots.hash(key)); s != nil {
-		prefetch.Behind[T](s)
+		prefetch.Front(&t.set.Trips, s, unsafe.Sizeof(*s)+unsafe.Sizeof(*s.row)) // which mostly lies behind its slot
 	}
 }
 
 // PrefetchSlot is PrefetchRow for a key that is unlikely to have a row.
 func (t *Table[K, T, R]) PrefetchSlot(hash Hash) {
 	if s := t.slots.likely(hash); s != nil {
-		prefetch.Of(s)
+		prefetch.Of(&t.set.Trips, s)
 	}
 }
 

@@ -192,7 +192,8 @@ func (s *Slab[T, R]) Share(share, n int) iter.Seq[R] {
 func (s *Slab[T, R]) appendRow(b []byte, number uint32) []byte {
 	row := s.At(number + 1)
 	if block, place := blockOf(number); int(place)+4 < len(s.blocks[block]) {
-		prefetch.Of(&s.blocks[block][place+4])
+		prefetch.Of(&s.set.Trips, &s.blocks[block][place+4])
+		s.set.Trips.Start()
 	}
 	size := row.SizeVT()
 	b = binary.AppendUvarint(b, uint64(size))

@@ -14,6 +14,8 @@ import (
 	"math"
 	"slices"
 	"strings"
+
+	"sluice/internal/gotune/prefetch"
 )
 
 // Store reads the last checkpoint.
@@ -40,6 +42,9 @@ type Row[T any] interface {
 
 // Set is the tables that are checkpointed together.
 type Set struct {
+	// Trips is what the Prefetch methods have queued. Their caller starts it.
+	Trips prefetch.Queue
+
 	store      aheadStore
 	put        func(key, value []byte)
 	generation uint64 // how many checkpoints have started
