@@ -22,6 +22,7 @@ func (m *Machine) expectCommands(commands []sentCommand) {
 	for _, c := range commands {
 		m.expectCommand(c.command)
 	}
+	m.expectNewRows(commands)
 	m.Trips.Start()
 	m.attempts.FetchExpected(m.outbox.ExpectReport)
 	rows := m.resources.FetchExpected(m.scratch.rows[:0])
@@ -46,6 +47,23 @@ func (m *Machine) expectCommands(commands []sentCommand) {
 		m.accounts.Prefetch(r)
 	}
 	m.expectFinished(m.scratch.reported)
+}
+
+// expectNewRows takes the commands for those of ordinary workflows.
+func (m *Machine) expectNewRows(commands []sentCommand) {
+	var calls, seals, effects int
+	for _, c := range commands {
+		switch body := c.command.Body.(type) {
+		case *wire.Command_LogCall:
+			calls++
+		case *wire.Command_Seal:
+			seals, effects = seals+1, effects+min(len(body.Seal.Records)+len(body.Seal.Held), prefetchedAtOnce)
+		}
+	}
+	m.attempts.ExpectNew((calls+seals+1)/2, calls, len(commands)+3*calls+effects)
+	m.resources.ExpectNew((calls + effects) / 2)
+	m.accounts.ExpectNew(calls / 2)
+	m.dispatch.ExpectNewKeys(seals)
 }
 
 func (m *Machine) expectCommand(command *wire.Command) {
@@ -115,6 +133,7 @@ func (m owner) ExpectReturns(items []*wire.Item) {
 func (m *Machine) expectFinished(effects []*wire.Effect) {
 	for _, e := range effects {
 		links := e.GetLinks()
+		m.dispatch.ExpectFinished(e.GetId())
 		m.expectResources(links.GetResources())
 		for _, key := range links.GetOrderingKeys() {
 			m.dispatch.ExpectKey("", key)

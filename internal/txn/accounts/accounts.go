@@ -139,3 +139,6 @@ func (ac *Table) Prefetch(r *resources.Row) {
 		prefetch.Of(ac.trips, ac.trackers.At(r.Tracker))
 	}
 }
+
+// ExpectNew starts to load the memory for so many new balance trackers.
+func (ac *Table) ExpectNew(trackers int) { ac.trackers.PrefetchNew(trackers) }

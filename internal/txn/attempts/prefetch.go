@@ -78,3 +78,14 @@ func (a *Table) FetchLocked(rows []*resources.Row) []*resources.Row {
 
 // prefetch leaves out the payload, which only an undo needs.
 func (c *Call) prefetch(trips *prefetch.Queue) { prefetch.Front(trips, c, unsafe.Offsetof(c.room)+32) }
+
+// ExpectNew starts to load the memory for so many new attempts and calls, which will take positions up to so far ahead.
+func (a *Table) ExpectNew(attempts, calls, positions int) {
+	a.rows.PrefetchNew(attempts)
+	a.calls.PrefetchNew(calls)
+	for ahead := 0; ahead < positions && attempts > 0; ahead += table.PositionsTogether {
+		hash := table.HashPosition(a.log.Position + uint64(ahead))
+		a.byBirth.Prefetch(a.trips, hash)
+		a.firstSends.Prefetch(a.trips, hash)
+	}
+}

@@ -31,3 +31,9 @@ func (d *Dispatcher) FetchExpected() {
 	}
 	d.expectedKeys = d.expectedKeys[:0]
 }
+
+// ExpectNewKeys starts to load the memory for so many new ordering keys.
+func (d *Dispatcher) ExpectNewKeys(keys int) { d.keys.young.PrefetchNew(keys) }
+
+// ExpectFinished starts to load what says whether another home awaits an effect.
+func (d *Dispatcher) ExpectFinished(effect uint64) { d.awaited.Prefetch(effect) }

@@ -36,3 +36,16 @@ func (t *Table) ExpectRow(r *Row) {
 		prefetch.Of(t.trips, r.parent)
 	}
 }
+
+// ExpectNew starts to load the memory for so many new rows.
+func (t *Table) ExpectNew(rows int) { t.rows.PrefetchNew(rows) }
+
+// expectUnused starts to load what the cache has of the rows that are about to go there.
+func (t *Table) expectUnused() {
+	for _, r := range t.unused {
+		if !r.InUse() {
+			t.cache.PrefetchValue(r.hash)
+		}
+	}
+	t.trips.Start()
+}

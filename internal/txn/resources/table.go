@@ -165,6 +165,7 @@ func (t *Table) dropTracker(r *Row) {
 
 // CacheUnused moves the rows that are no longer needed to the record cache. Call it at the end of each entry.
 func (t *Table) CacheUnused() {
+	t.expectUnused()
 	for i := 0; i < len(t.unused); i++ { // a row's parent may join the list
 		r := t.unused[i]
 		r.unused = false

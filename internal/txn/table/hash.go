@@ -19,6 +19,9 @@ func HashPosition(position uint64) Hash {
 	return Hash(position>>4*0x9e3779b97f4a7c15>>32 + position&15)
 }
 
+// PositionsTogether is how many positions in a row share a cache line of an Index.
+const PositionsTogether = 8
+
 // Index maps hashes to the numbers of a slab's rows. It keeps no keys, so its owner compares the key of each candidate.
 // It is open-addressed, which makes a lookup one trip to memory. Its zero value is empty.
 type Index struct {

@@ -102,6 +102,21 @@ func (s *Slab[T, R]) New() R {
 	return row
 }
 
+// PrefetchNew queues the trips to the rows that the next so many calls of New will return, as far as those are near.
+func (s *Slab[T, R]) PrefetchNew(rows int) {
+	for word := s.roomy; word < len(s.full) && rows > 0; word++ {
+		for roomy := ^s.full[word]; roomy != 0 && rows > 0; roomy &= roomy - 1 {
+			page := word*64 + bits.TrailingZeros64(roomy)
+			if page >= len(s.live) || s.live[page] == 0 { // its block may not exist
+				return
+			}
+			for free := ^s.live[page]; free != 0 && rows > 0; free, rows = free&(free-1), rows-1 {
+				prefetch.Of(&s.set.Trips, (*T)(s.At(uint32(page*slabPageRows+bits.TrailingZeros64(free))+1)))
+			}
+		}
+	}
+}
+
 func (s *Slab[T, R]) occupy(number uint32) R {
 	block, _ := blockOf(number)
 	for len(s.blocks) <= int(block) {
