@@ -32,6 +32,7 @@ func (m *Machine) expectCommands(commands []sentCommand) {
 		}
 	}
 	m.dispatch.FetchExpected()
+	m.submissions.FetchExpected()
 	m.Trips.Start()
 	m.outbox.FetchExpected()
 	m.attempts.FetchRelated()
@@ -70,6 +71,9 @@ func (m *Machine) expectCommand(command *wire.Command) {
 	if id := command.Attempt; id != nil {
 		m.expectWorkflow(id.Workflow)
 		m.leases.Expect(id.Lease)
+		if id.Grant != 0 {
+			m.submissions.Expect(id.Workflow)
+		}
 	}
 	switch body := command.Body.(type) {
 	case *wire.Command_LogCall:
@@ -78,6 +82,10 @@ func (m *Machine) expectCommand(command *wire.Command) {
 		m.attempts.ExpectAnswer(body.Report.Effect)
 	case *wire.Command_Seal:
 		m.expectSeal(body.Seal)
+	case *wire.Command_GatheredSteps:
+		for _, record := range body.GatheredSteps.GetRecords() {
+			m.submissions.Expect(record.GetWorkflow())
+		}
 	}
 }
 

@@ -23,8 +23,6 @@ type Store struct {
 	nowUs func() int64
 	owed  Owed
 	list  listWriter
-
-	expected []table.Hash
 }
 
 // Owed reports whether an effect may be owed whose id is above after, and at most last.
@@ -141,12 +139,7 @@ func Decode(encoded []byte) *wire.OutcomeRow {
 func (r *Recent) Prefetch(hash table.Hash) { r.pages.Prefetch(hash) }
 
 // Expect starts to load what is needed to find or keep the outcome of a workflow id. Call it for many, and then FetchExpected.
-func (s *Store) Expect(workflow string) { s.expected = append(s.expected, s.rows.Prefetch(workflow)) }
+func (s *Store) Expect(workflow string) { s.rows.Expect(workflow) }
 
 // FetchExpected follows Expect.
-func (s *Store) FetchExpected() {
-	for _, hash := range s.expected {
-		s.rows.PrefetchSlot(hash)
-	}
-	s.expected = s.expected[:0]
-}
+func (s *Store) FetchExpected() { s.rows.FetchExpected() }

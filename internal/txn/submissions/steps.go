@@ -176,6 +176,7 @@ func (s *Table) assignment(row *Row) *api.Assignment {
 }
 
 func (s *Table) deleteBlobs(row *Row) {
+	s.fetchBlobs(row)
 	s.blobs.Delete(blobKey(row, nil))
 	s.KeepBuriedReads(row, nil)
 	s.deleteQuestion(row)

@@ -50,8 +50,10 @@ func (p *Pages) PrefetchValue(h Hash) {
 	}
 }
 
-// Prefetch queues the first trip of a Get. It returns a hash that is good only for PrefetchSlot.
-func (t *Table[K, T, R]) Prefetch(key K) Hash {
+// Prefetch queues the first trip of a Get.
+func (t *Table[K, T, R]) Prefetch(key K) { t.prefetch(key) }
+
+func (t *Table[K, T, R]) prefetch(key K) Hash {
 	hash := t.slots.hash(key)
 	entries := t.slots.shard(hash).entries
 	prefetch.Of(&t.set.Trips, &entries[int(hash)&(len(entries)-1)])
@@ -59,17 +61,30 @@ func (t *Table[K, T, R]) Prefetch(key K) Hash {
 }
 
 // PrefetchRow queues the second.
-func (t *Table[K, T, R]) PrefetchRow(key K) {
-	if s := t.slots.likely(t.slots.hash(key)); s != nil {
-		prefetch.Front(&t.set.Trips, s, unsafe.Sizeof(*s)+unsafe.Sizeof(*s.row)) // which mostly lies behind its slot
+func (t *Table[K, T, R]) PrefetchRow(key K) { t.prefetchRow(t.slots.hash(key)) }
+
+func (t *Table[K, T, R]) prefetchRow(hash Hash) {
+	if s := t.slots.likely(hash); s != nil {
+		prefetch.Front(&t.set.Trips, s, unsafe.Sizeof(*s)+nameRoomBytes+unsafe.Sizeof(*s.row)) // see newSlot
 	}
 }
 
-// PrefetchSlot is PrefetchRow for a key that is unlikely to have a row.
-func (t *Table[K, T, R]) PrefetchSlot(hash Hash) {
-	if s := t.slots.likely(hash); s != nil {
-		prefetch.Of(&t.set.Trips, s)
+// Expect is Prefetch, and FetchExpected is then PrefetchRow for all such keys.
+func (t *Table[K, T, R]) Expect(key K) { t.expected = append(t.expected, t.prefetch(key)) }
+
+// FetchExpected follows Expect.
+func (t *Table[K, T, R]) FetchExpected() {
+	for _, hash := range t.expected {
+		t.prefetchRow(hash)
 	}
+	t.expected = t.expected[:0]
+}
+
+// FetchNow is FetchExpected for a caller with no other trips, and starts both.
+func (t *Table[K, T, R]) FetchNow() {
+	t.set.Trips.Start()
+	t.FetchExpected()
+	t.set.Trips.Start()
 }
 
 // InMemory is Get for a caller that only prefetches: it neither reads the store nor remembers a gap.

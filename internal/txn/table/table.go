@@ -160,6 +160,7 @@ type Table[K Key, T any, R Row[T]] struct {
 	cold   int // at least as many as the rows that are only in the store
 	gaps   int // how many slots it may have and still add one for a key with no row
 
+	expected      []Hash
 	recycles      bool
 	deleted, free []*slot[K, T, R] // in this entry, and in earlier ones
 }
@@ -289,14 +290,35 @@ func (t *Table[K, T, R]) Insert(key K) R {
 		s.touch()
 		return s.row
 	}
-	var both struct { // side by side, so that reaching the row is one trip to memory
-		slot[K, T, R]
-		room T
+	s := newSlot[K, T, R](key)
+	s.table = t
+	t.slots.add(s)
+	s.touch()
+	return s.row
+}
+
+const nameRoomBytes = 40
+
+// newSlot allocates a slot, an empty row and a copy of a short name side by side, so that a lookup reaches all in one trip to memory.
+func newSlot[K Key, T any, R Row[T]](key K) *slot[K, T, R] {
+	name, named := any(&key).(*string)
+	if !named {
+		both := new(struct {
+			slot[K, T, R]
+			room T
+		})
+		both.key, both.row = key, &both.room
+		return &both.slot
 	}
-	both.slot = slot[K, T, R]{table: t, key: cloneKey(key), row: &both.room}
-	t.slots.add(&both.slot)
-	both.touch()
-	return both.row
+	all := new(struct {
+		slot[K, T, R]
+		name [nameRoomBytes]byte
+		room T
+	})
+	room := Room(all.name[:])
+	*name = room.String(*name)
+	all.key, all.row = key, &all.room
+	return &all.slot
 }
 
 // Delete removes a row that exists.
@@ -318,7 +340,7 @@ func (t *Table[K, T, R]) Delete(key K) {
 		return
 	}
 	// A bare slot hides the stored row, so that this one and all that it points to can be freed.
-	bare := &slot[K, T, R]{table: t, key: s.key, generation: s.generation, place: s.place, unsaved: true, stored: s.stored, everStored: true}
+	bare := &slot[K, T, R]{table: t, key: cloneKey(s.key), generation: s.generation, place: s.place, unsaved: true, stored: s.stored, everStored: true}
 	t.slots.add(bare)
 	t.set.changed[s.place] = bare
 }

@@ -1,0 +1,21 @@
+package submissions
+
+import "slices"
+
+// Expect starts to load a submission that is about to be used. It changes nothing. Call it for many, and then FetchExpected.
+func (s *Table) Expect(workflow string) { s.rows.inMemory.Expect(workflow) }
+
+// FetchExpected follows Expect.
+func (s *Table) FetchExpected() { s.rows.inMemory.FetchExpected() }
+
+// prefetchedSteps is as many as surely stay in the processor's cache.
+const prefetchedSteps = 64
+
+// fetchBlobs has a submission's input and first steps come from memory together.
+func (s *Table) fetchBlobs(row *Row) {
+	s.blobs.Expect(blobKey(row, nil))
+	for key := range slices.Chunk(row.StepKeys[:min(len(row.StepKeys), prefetchedSteps*KeyBytes)], KeyBytes) {
+		s.blobs.Expect(blobKey(row, key))
+	}
+	s.blobs.FetchNow()
+}
