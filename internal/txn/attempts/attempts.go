@@ -41,6 +41,8 @@ type Attempt struct {
 	Decided bool
 	// Woken and Stale say that it is in a queue of attempts that can move. Only package claims uses them.
 	Woken, Stale bool
+	// Claimant says that package claims has a row for it, which few attempts have.
+	Claimant bool
 
 	nearDeadline bool
 	hash         table.Hash // of its workflow id

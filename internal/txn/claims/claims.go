@@ -63,7 +63,7 @@ func Load(set *table.Set, log *cluster.State, open *attempts.Table, resources *r
 	}
 	for h := range c.rows.All() {
 		h.attempt = open.BornAt(h.Attempt)
-		c.byTimestamp[h.attempt.Age()] = h
+		c.byTimestamp[h.attempt.Age()], h.attempt.Claimant = h, true
 		for _, claim := range slices.Concat(h.Scope, h.Claims) {
 			c.frontier.Add(h.claim(claim))
 		}
@@ -84,8 +84,8 @@ func Load(set *table.Set, log *cluster.State, open *attempts.Table, resources *r
 
 // of returns an attempt's claims for reading, or nil.
 func (c *Table) of(t *attempts.Attempt) *wire.ClaimsRow {
-	if h := c.rows.Get(t.Born); h != nil {
-		return &h.ClaimsRow
+	if t.Claimant {
+		return &c.rows.Get(t.Born).ClaimsRow
 	}
 	return nil
 }
@@ -95,7 +95,7 @@ func (c *Table) claimant(t *attempts.Attempt) *claimant {
 	h := c.rows.Edit(t.Born)
 	if h == nil {
 		c.TakeTimestamp(t)
-		h = c.rows.Insert(t.Born)
+		h, t.Claimant = c.rows.Insert(t.Born), true
 		h.Attempt, h.attempt, c.byTimestamp[t.Age()] = t.Born, t, h
 	}
 	return h
@@ -262,6 +262,7 @@ func (c *Table) End(t *attempts.Attempt) {
 	c.ReleaseAdvisory(t, nil)
 	delete(c.byTimestamp, t.Age())
 	c.rows.Delete(t.Born)
+	t.Claimant = false
 }
 
 // Of lists the resources that an attempt has claimed. "" is everything.
