@@ -81,7 +81,7 @@ func TestDurableBenchLosesNothingWithAWorker(t *testing.T) {
 
 func TestSyntheticWorkflowsKeepTheirPromisesBesideRealOnes(t *testing.T) {
 	bench := exec.CommandContext(t.Context(), testbuild.Sluice(t), "bench", "testdata/leader-kill.toml", "--seed", "1", "--homes", "1", "--synthetic", "1000")
-	if output, err := bench.CombinedOutput(); err != nil || !regexp.MustCompile(`synthetic: .* [1-9]\d* commits/s.* 0 violations`).Match(output) {
+	if output, err := bench.CombinedOutput(); err != nil || !regexp.MustCompile(`synthetic: .* [1-9]\d* commits/s.*\nsynthetic: checked .* 0 violations`).Match(output) {
 		t.Fatalf("%v: %v\n%s", bench, err, output)
 	}
 }

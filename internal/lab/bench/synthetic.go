@@ -17,7 +17,7 @@ func (r *run) newRig() (*rig.Rig, error) {
 		return nil, errors.New("--synthetic cannot be used with PostgreSQL or --upgrade-from: its gateways take no lane, and know one level")
 	}
 	heap.Prepare()
-	return rig.New(rig.Options{Rate: r.Synthetic, Homes: r.Homes, Seed: r.Seed, Warmup: r.workload.Warmup, Duration: r.workload.Duration()})
+	return rig.New(rig.Options{Rate: r.Synthetic, Homes: r.Homes, Seed: r.Seed, Workload: r.workload})
 }
 
 func (r *run) startRig(ctx context.Context) error {

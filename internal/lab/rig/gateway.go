@@ -20,9 +20,9 @@ type gateway struct {
 	id    uint64
 	links []*leaderclient.Link // by group
 
-	followed  uint64 // how far it has followed the orderer's writes
-	measuring bool
-	waits     []time.Duration // of the commands that it has awaited while measuring
+	followed  uint64                     // how far it has followed the orderer's writes
+	measuring *phase                     // or nil
+	waits     map[*phase][]time.Duration // of the commands that it has awaited while measuring
 
 	mu    sync.Mutex
 	inbox []func() // for the next millisecond
@@ -66,7 +66,7 @@ func (g *gateway) close() {
 
 // run calls each once a millisecond until ctx ends, with the time since start, which is negative at first.
 func (g *gateway) run(ctx context.Context, start time.Time, each func(time.Duration)) {
-	phase, first := g.rand.IntN(100), time.Since(start)
+	turn, first := g.rand.IntN(100), time.Since(start)
 	for ; ctx.Err() == nil; g.Now++ {
 		at := first + time.Duration(g.Now)*time.Millisecond
 		time.Sleep(time.Until(start.Add(at)))
@@ -79,7 +79,7 @@ func (g *gateway) run(ctx context.Context, start time.Time, each func(time.Durat
 		}
 		each(at)
 		g.RunDue()
-		if g.Now%100 == phase {
+		if g.Now%100 == turn {
 			g.tend()
 		}
 	}
@@ -154,8 +154,8 @@ func (g *gateway) Log(group int, _ uint64, command *wire.Command, handle func(*w
 	g.links[group].Start(context.Background(), command, func(reply *wire.Reply, _ error) {
 		waited := time.Since(sent)
 		g.post(func() {
-			if g.measuring {
-				g.waits = append(g.waits, waited)
+			if g.measuring != nil {
+				g.waits[g.measuring] = append(g.waits[g.measuring], waited)
 			}
 			g.ClockUs = max(g.ClockUs, reply.ClockUs)
 			handle(reply)

@@ -16,6 +16,7 @@ import (
 
 	"sluice/api"
 	"sluice/internal/gateway/leaderclient"
+	"sluice/internal/lab/workload"
 	"sluice/internal/transport/wire"
 )
 
@@ -24,15 +25,16 @@ const rateEach = 1000
 
 // Options describes the synthetic share of a run.
 type Options struct {
-	Rate             int // workflows a second, in whole thousands
-	Homes            int
-	Seed             uint64
-	Warmup, Duration time.Duration
+	Rate     int // workflows a second at the workload's peak, in whole thousands
+	Homes    int
+	Seed     uint64
+	Workload *workload.Workload // whose rate it rises and falls with
 }
 
 // Rig is synthetic gateways with their World. Call Tools, Start, Stop and Judge in that order, and Close in any case.
 type Rig struct {
 	Options
+	phases   phases
 	world    *World
 	ledger   net.Listener // for the undos that are given to real gateways
 	gateways []*gateway
@@ -47,7 +49,10 @@ func New(options Options) (r *Rig, err error) {
 		return nil, fmt.Errorf("the synthetic rate must be in whole thousands, not %d", options.Rate)
 	}
 	shape := Shape{Scale: (options.Rate + 2999) / 3000, Homes: options.Homes, Prefix: "rig_"}
-	r = &Rig{Options: options, world: NewWorld(shape, options.Rate/rateEach*int(options.Duration.Milliseconds())), stop: func() {}}
+	r = &Rig{Options: options, stop: func() {}}
+	var workflows int
+	r.phases, workflows = phasesOf(options.Workload, options.Rate/rateEach)
+	r.world = NewWorld(shape, workflows)
 	if r.ledger, err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
 		return nil, err
 	}
@@ -100,7 +105,7 @@ func (r *Rig) Start(ctx context.Context, orderer leaderclient.Config, start time
 	ctx, r.stop = context.WithCancel(ctx)
 	seeds := rand.New(rand.NewPCG(r.Seed, 0))
 	for n := range r.Rate / rateEach {
-		g := &gateway{id: seeds.Uint64() &^ wire.LocalGateway}
+		g := &gateway{id: seeds.Uint64() &^ wire.LocalGateway, waits: map[*phase][]time.Duration{}}
 		g.Traffic = NewTraffic(g, r.world, seeds.Uint64())
 		r.gateways = append(r.gateways, g)
 		if err := g.join(ctx, orderer); err != nil {
@@ -108,17 +113,15 @@ func (r *Rig) Start(ctx context.Context, orderer leaderclient.Config, start time
 		}
 		r.running.Go(func() {
 			g.run(ctx, start, func(at time.Duration) {
-				g.measuring = r.measures(time.Since(start))
-				if 0 <= at && at < r.Duration.Truncate(time.Millisecond) {
-					g.Start(n*int(r.Duration.Milliseconds())+int(at.Milliseconds()), g.id)
+				g.measuring = r.phases.measuring(time.Since(start))
+				if p := r.phases.at(at); p != nil && n < p.gateways {
+					g.Start(p.firstWorkflow+int((at-p.from).Milliseconds())*p.gateways+n, g.id)
 				}
 			})
 		})
 	}
 	return nil
 }
-
-func (r *Rig) measures(at time.Duration) bool { return r.Warmup <= at && at < r.Duration }
 
 // Unfinished counts the workflows that have yet to be told their outcome.
 func (r *Rig) Unfinished() int { return len(r.world.fates) - int(r.world.ended.Load()) }
@@ -156,21 +159,26 @@ func (r *Rig) Close() {
 	_ = r.ledger.Close()
 }
 
-// Judge prints the figures from after the warm-up. It fails if a promise was broken.
+// Judge prints the figures of each phase. It fails if a promise was broken.
 func (r *Rig) Judge(out io.Writer) error {
-	var waits, lags []time.Duration
-	for _, g := range r.gateways {
-		waits = append(waits, g.waits...)
-	}
+	lags := map[*phase][]time.Duration{}
 	for i := range r.world.fates {
-		if f := &r.world.fates[i]; f.state == api.Outcome_COMMITTED && r.measures(f.toldAt-r.start.Sub(r.world.began)) {
-			lags = append(lags, max(0, f.releasedAt-f.toldAt))
+		if f := &r.world.fates[i]; f.state == api.Outcome_COMMITTED {
+			p := r.phases.measuring(f.toldAt - r.start.Sub(r.world.began))
+			lags[p] = append(lags[p], max(0, f.releasedAt-f.toldAt))
 		}
 	}
+	for _, p := range r.phases {
+		var waits []time.Duration
+		for _, g := range r.gateways {
+			waits = append(waits, g.waits[p]...)
+		}
+		fmt.Fprintf(out, "synthetic: %d offered, %.0f commits/s; a command's wait %s; release lag %s\n",
+			p.gateways*rateEach, float64(len(lags[p]))/(p.until-p.measuredFrom).Seconds(), percentiles(waits), percentiles(lags[p]))
+	}
 	err := r.world.Check()
-	fmt.Fprintf(out, "synthetic: %d offered a second, %.0f commits/s, %.2f repairs each, %d violations\n", r.Rate,
-		float64(len(lags))/(r.Duration-r.Warmup).Seconds(), float64(r.world.Repairs())/float64(len(r.world.fates)), len(r.world.violations))
-	fmt.Fprintf(out, "synthetic: a command's wait %s; release lag %s\n", percentiles(waits), percentiles(lags))
+	fmt.Fprintf(out, "synthetic: checked %d workflows, with %.2f repairs each: %d violations\n",
+		len(r.world.fates), float64(r.world.Repairs())/float64(len(r.world.fates)), len(r.world.violations))
 	if len(r.world.failures) > 0 {
 		fmt.Fprintf(out, "synthetic: these failed: %v\n", r.world.failures)
 	}
