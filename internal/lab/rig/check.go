@@ -3,6 +3,7 @@ package rig
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -17,10 +18,10 @@ func (w *World) Check() error {
 	for i := range w.shards {
 		w.checkValues(&w.shards[i])
 	}
-	if len(w.violations) == 0 {
+	if w.violations == 0 {
 		return nil
 	}
-	return fmt.Errorf("the synthetic workflows had %d violations, such as:\n%s", len(w.violations), strings.Join(w.violations[:min(10, len(w.violations))], "\n"))
+	return fmt.Errorf("the synthetic workflows had %d violations, such as:\n%s", w.violations, strings.Join(slices.Sorted(maps.Values(w.examples)), "\n"))
 }
 
 // checkOutcome takes what a workflow's home remembers of it.

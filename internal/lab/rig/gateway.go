@@ -19,13 +19,16 @@ type gateway struct {
 	*Traffic
 	id    uint64
 	links []*leaderclient.Link // by group
+	homes []*wire.Home
 
 	followed  uint64                     // how far it has followed the orderer's writes
 	measuring *phase                     // or nil
 	waits     map[*phase][]time.Duration // of the commands that it has awaited while measuring
 
-	mu    sync.Mutex
-	inbox []func() // for the next millisecond
+	mu     sync.Mutex
+	inbox  []func() // for the next millisecond
+	leases [workersEach]uint64
+	beatUs int64 // the clock in the last answer to a heartbeat
 }
 
 // join connects to every group, and gets the workers' leases.
@@ -40,15 +43,20 @@ func (g *gateway) join(ctx context.Context, config leaderclient.Config) error {
 		config.Home, config.Replicas = home.Number, home.Addresses()
 		g.dial(config)
 	}
-	g.Leases = make([]uint64, workersEach)
-	for i := range g.Leases {
-		g.grant(i)
+	g.homes, g.Leases, g.beatUs = joined.Placement.GetHomes(), make([]uint64, workersEach), joined.ClockUs
+	for worker := range g.leases {
+		g.grant(worker)
 	}
 	return nil
 }
 
 func (g *gateway) grant(worker int) {
-	g.Log(0, g.id, &wire.Command{Body: &wire.Command_Grant{Grant: &wire.Grant{}}}, func(r *wire.Reply) { g.Leases[worker] = r.Lease })
+	g.links[0].Start(context.Background(), &wire.Command{Body: &wire.Command_Grant{Grant: &wire.Grant{}}}, func(r *wire.Reply, _ error) {
+		g.post(func() { g.Leases[worker] = r.Lease })
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.leases[worker] = r.Lease
+	})
 }
 
 func (g *gateway) dial(config leaderclient.Config) {
@@ -80,7 +88,7 @@ func (g *gateway) run(ctx context.Context, start time.Time, each func(time.Durat
 		each(at)
 		g.RunDue()
 		if g.Now%100 == turn {
-			g.tend()
+			g.Ask(0, &wire.Query{Body: &wire.Query_WrittenAfter{WrittenAfter: g.followed}}, func(r *wire.Reply) { g.followed = r.Position })
 		}
 	}
 }
@@ -92,26 +100,42 @@ func (g *gateway) post(event func()) {
 	g.inbox = append(g.inbox, event)
 }
 
-// tend does what a gateway does ten times a second.
-func (g *gateway) tend() {
+// keepLeases has a goroutine of its own, as in a real gateway, so that no lease is lost when the load falls behind.
+// The relay's jobs would then go to real gateways, which cannot deliver them.
+func (g *gateway) keepLeases(ctx context.Context) {
+	for beat := 0; ctx.Err() == nil; beat++ {
+		for _, home := range g.homes {
+			renewal := &wire.Command_HeartbeatBatch{HeartbeatBatch: &wire.HeartbeatBatch{Level: wire.Level}}
+			g.links[home.Number].Send(&wire.Command{Lookup: &wire.Lookup{Group: home.Group}, Body: renewal})
+		}
+		g.links[0].Start(ctx, &wire.Command{Body: &wire.Command_HeartbeatBatch{HeartbeatBatch: g.heartbeats(beat)}}, g.heardBeat)
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+// heartbeats returns those of a fifth of the workers.
+func (g *gateway) heartbeats(beat int) *wire.HeartbeatBatch {
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	batch := &wire.HeartbeatBatch{Level: wire.Level}
-	for i := g.Now / 100 % 5; i < len(g.Leases); i += 5 {
-		if g.Leases[i] != 0 {
-			batch.Leases, batch.ClocksUs = append(batch.Leases, g.Leases[i]), append(batch.ClocksUs, g.ClockUs)
+	for i := beat % 5; i < len(g.leases); i += 5 {
+		if g.leases[i] != 0 {
+			batch.Leases, batch.ClocksUs = append(batch.Leases, g.leases[i]), append(batch.ClocksUs, g.beatUs)
 		}
 	}
-	g.Log(0, g.id, &wire.Command{Body: &wire.Command_HeartbeatBatch{HeartbeatBatch: batch}}, func(r *wire.Reply) {
-		for _, lease := range r.LostLeases {
-			if worker := slices.Index(g.Leases, lease); worker >= 0 {
-				g.grant(worker)
-			}
+	return batch
+}
+
+func (g *gateway) heardBeat(r *wire.Reply, _ error) {
+	g.post(func() { g.ClockUs = max(g.ClockUs, r.ClockUs) })
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.beatUs = r.ClockUs
+	for _, lease := range r.LostLeases {
+		if worker := slices.Index(g.leases[:], lease); worker >= 0 {
+			g.leases[worker], g.inbox = 0, append(g.inbox, func() { g.grant(worker) })
 		}
-		for _, home := range r.Placement.GetHomes() {
-			renewal := &wire.Command_HeartbeatBatch{HeartbeatBatch: &wire.HeartbeatBatch{Level: wire.Level}}
-			g.Log(int(home.Number), g.id, &wire.Command{Lookup: &wire.Lookup{Group: home.Group}, Body: renewal}, nil)
-		}
-	})
-	g.Ask(0, &wire.Query{Body: &wire.Query_WrittenAfter{WrittenAfter: g.followed}}, func(r *wire.Reply) { g.followed = r.Position })
+	}
 }
 
 // take delivers jobs. An undo goes to any relay, so this may get a real workflow's, and

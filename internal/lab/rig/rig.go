@@ -111,6 +111,7 @@ func (r *Rig) Start(ctx context.Context, orderer leaderclient.Config, start time
 		if err := g.join(ctx, orderer); err != nil {
 			return err
 		}
+		r.running.Go(func() { g.keepLeases(ctx) })
 		r.running.Go(func() {
 			g.run(ctx, start, func(at time.Duration) {
 				g.measuring = r.phases.measuring(time.Since(start))
@@ -178,7 +179,7 @@ func (r *Rig) Judge(out io.Writer) error {
 	}
 	err := r.world.Check()
 	fmt.Fprintf(out, "synthetic: checked %d workflows, with %.2f repairs each: %d violations\n",
-		len(r.world.fates), float64(r.world.Repairs())/float64(len(r.world.fates)), len(r.world.violations))
+		len(r.world.fates), float64(r.world.Repairs())/float64(len(r.world.fates)), r.world.violations)
 	if len(r.world.failures) > 0 {
 		fmt.Fprintf(out, "synthetic: these failed: %v\n", r.world.failures)
 	}

@@ -28,7 +28,8 @@ type World struct {
 	repairs, ended atomic.Int64
 
 	mu         sync.Mutex
-	violations []string
+	violations int
+	examples   map[string]string // the first violation of each kind
 	failures   map[api.Error_Code]int
 }
 
@@ -78,7 +79,7 @@ type use struct {
 
 // NewWorld has room for so many workflows.
 func NewWorld(shape Shape, workflows int) *World {
-	w := &World{Shape: shape, began: time.Now(), fates: make([]fate, workflows), failures: map[api.Error_Code]int{}}
+	w := &World{Shape: shape, began: time.Now(), fates: make([]fate, workflows), examples: map[string]string{}, failures: map[api.Error_Code]int{}}
 	for i := range w.shards {
 		w.shards[i].cells = map[uint64]cell{}
 	}
@@ -123,7 +124,10 @@ func (w *World) lockShard(cell uint64) *shard {
 func (w *World) violation(format string, args ...any) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.violations = append(w.violations, fmt.Sprintf(format, args...))
+	w.violations++
+	if w.examples[format] == "" {
+		w.examples[format] = fmt.Sprintf(format, args...)
+	}
 }
 
 // end notes the outcome that a workflow was told, after it had last sent this seal.
