@@ -1,7 +1,6 @@
 package claims
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/google/btree"
@@ -51,6 +50,8 @@ func (c *Table) InServiceQueues() (waits int) {
 func (c *Table) joinServiceQueue(t *attempts.Attempt, w *wire.Wait) {
 	if c.serviceQueues[w.Resource] == nil {
 		c.serviceQueues[w.Resource] = btree.NewG(16, Waiter.Before)
+		i, _ := slices.BinarySearch(c.queuedServices, w.Resource)
+		c.queuedServices = slices.Insert(c.queuedServices, i, w.Resource)
 	}
 	c.serviceQueues[w.Resource].ReplaceOrInsert(Waiter{t, w})
 }
@@ -60,6 +61,8 @@ func (c *Table) leaveServiceQueue(t *attempts.Attempt, w *wire.Wait) {
 	waiting.Delete(Waiter{t, w})
 	if waiting.Len() == 0 {
 		delete(c.serviceQueues, w.Resource)
+		i, _ := slices.BinarySearch(c.queuedServices, w.Resource)
+		c.queuedServices = slices.Delete(c.queuedServices, i, i+1)
 	}
 }
 
@@ -68,7 +71,7 @@ func (c *Table) WakeNextCall(hasRoom func(service string) bool) bool {
 	if len(c.serviceQueues) == 0 {
 		return false
 	}
-	for _, service := range slices.Sorted(maps.Keys(c.serviceQueues)) {
+	for _, service := range c.queuedServices {
 		if hasRoom(service) {
 			c.Wake(c.FirstInServiceQueue(service))
 			return true

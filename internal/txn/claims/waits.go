@@ -53,10 +53,11 @@ type waits struct {
 	byResource       waitSets[string]
 	followers        waitSets[string] // by resource too, but nothing wakes these all at once
 
-	serviceQueues map[string]*btree.BTreeG[Waiter] // by service
-	sealQueues    map[string]*btree.BTreeG[Waiter] // by record
-	queued        map[uint64]int                   // by gateway: see Queued
-	lockWaits     int                              // the waits for another attempt's pending call
+	serviceQueues  map[string]*btree.BTreeG[Waiter] // by service
+	queuedServices []string                         // their keys in order, which every command goes through
+	sealQueues     map[string]*btree.BTreeG[Waiter] // by record
+	queued         map[uint64]int                   // by gateway: see Queued
+	lockWaits      int                              // the waits for another attempt's pending call
 
 	// Empty between commands.
 	woken, stale runQueue
