@@ -1632,3 +1632,1689 @@ func (m *Write) Append(b []byte) []byte {
 	}
 	return b
 }
+
+// FlatAttemptRow holds what AttemptRow does, with its rare fields behind methods.
+type FlatAttemptRow struct {
+	rare         *rareAttemptRow
+	Id           *Attempt
+	Born         uint64
+	BornUs       int64
+	ActiveUs     int64
+	Timestamp    uint64
+	Waits        []*Wait
+	BegunOn      uint64
+	Incarnation  uint32
+	Repairs      uint32
+	NextSeal     uint32
+	Undoing      uint32
+	MultiGateway bool
+	Absent       bool
+	HasIntent    bool
+}
+
+type rareAttemptRow struct {
+	unknownFields     []byte
+	LastUndo          uint64
+	RefusedGateway    uint64
+	RefusedCommand    uint64
+	SnapshotAt        uint64
+	Since             uint64
+	Contested         string
+	ResumedAt         uint64
+	RefusedBefore     [][]byte
+	Yielded           string
+	StandsBackUntilUs int64
+	Standing          *Standing
+}
+
+func (f *FlatAttemptRow) GetId() (v *Attempt) {
+	if f != nil {
+		v = f.Id
+	}
+	return v
+}
+
+func (f *FlatAttemptRow) GetBorn() (v uint64) {
+	if f != nil {
+		v = f.Born
+	}
+	return v
+}
+
+func (f *FlatAttemptRow) GetBornUs() (v int64) {
+	if f != nil {
+		v = f.BornUs
+	}
+	return v
+}
+
+func (f *FlatAttemptRow) GetActiveUs() (v int64) {
+	if f != nil {
+		v = f.ActiveUs
+	}
+	return v
+}
+
+func (f *FlatAttemptRow) GetTimestamp() (v uint64) {
+	if f != nil {
+		v = f.Timestamp
+	}
+	return v
+}
+
+func (f *FlatAttemptRow) GetWaits() (v []*Wait) {
+	if f != nil {
+		v = f.Waits
+	}
+	return v
+}
+
+func (f *FlatAttemptRow) GetBegunOn() (v uint64) {
+	if f != nil {
+		v = f.BegunOn
+	}
+	return v
+}
+
+func (f *FlatAttemptRow) GetIncarnation() (v uint32) {
+	if f != nil {
+		v = f.Incarnation
+	}
+	return v
+}
+
+func (f *FlatAttemptRow) GetRepairs() (v uint32) {
+	if f != nil {
+		v = f.Repairs
+	}
+	return v
+}
+
+func (f *FlatAttemptRow) GetNextSeal() (v uint32) {
+	if f != nil {
+		v = f.NextSeal
+	}
+	return v
+}
+
+func (f *FlatAttemptRow) GetUndoing() (v uint32) {
+	if f != nil {
+		v = f.Undoing
+	}
+	return v
+}
+
+func (f *FlatAttemptRow) GetMultiGateway() (v bool) {
+	if f != nil {
+		v = f.MultiGateway
+	}
+	return v
+}
+
+func (f *FlatAttemptRow) GetAbsent() (v bool) {
+	if f != nil {
+		v = f.Absent
+	}
+	return v
+}
+
+func (f *FlatAttemptRow) GetHasIntent() (v bool) {
+	if f != nil {
+		v = f.HasIntent
+	}
+	return v
+}
+
+func (f *FlatAttemptRow) GetLastUndo() (v uint64) {
+	if f != nil && f.rare != nil {
+		v = f.rare.LastUndo
+	}
+	return v
+}
+
+func (f *FlatAttemptRow) SetLastUndo(v uint64) {
+	if f.rare == nil {
+		if !(v != 0) {
+			return
+		}
+		f.rare = new(rareAttemptRow)
+	}
+	f.rare.LastUndo = v
+}
+
+func (f *FlatAttemptRow) GetRefusedGateway() (v uint64) {
+	if f != nil && f.rare != nil {
+		v = f.rare.RefusedGateway
+	}
+	return v
+}
+
+func (f *FlatAttemptRow) SetRefusedGateway(v uint64) {
+	if f.rare == nil {
+		if !(v != 0) {
+			return
+		}
+		f.rare = new(rareAttemptRow)
+	}
+	f.rare.RefusedGateway = v
+}
+
+func (f *FlatAttemptRow) GetRefusedCommand() (v uint64) {
+	if f != nil && f.rare != nil {
+		v = f.rare.RefusedCommand
+	}
+	return v
+}
+
+func (f *FlatAttemptRow) SetRefusedCommand(v uint64) {
+	if f.rare == nil {
+		if !(v != 0) {
+			return
+		}
+		f.rare = new(rareAttemptRow)
+	}
+	f.rare.RefusedCommand = v
+}
+
+func (f *FlatAttemptRow) GetSnapshotAt() (v uint64) {
+	if f != nil && f.rare != nil {
+		v = f.rare.SnapshotAt
+	}
+	return v
+}
+
+func (f *FlatAttemptRow) SetSnapshotAt(v uint64) {
+	if f.rare == nil {
+		if !(v != 0) {
+			return
+		}
+		f.rare = new(rareAttemptRow)
+	}
+	f.rare.SnapshotAt = v
+}
+
+func (f *FlatAttemptRow) GetSince() (v uint64) {
+	if f != nil && f.rare != nil {
+		v = f.rare.Since
+	}
+	return v
+}
+
+func (f *FlatAttemptRow) SetSince(v uint64) {
+	if f.rare == nil {
+		if !(v != 0) {
+			return
+		}
+		f.rare = new(rareAttemptRow)
+	}
+	f.rare.Since = v
+}
+
+func (f *FlatAttemptRow) GetContested() (v string) {
+	if f != nil && f.rare != nil {
+		v = f.rare.Contested
+	}
+	return v
+}
+
+func (f *FlatAttemptRow) SetContested(v string) {
+	if f.rare == nil {
+		if !(len(v) > 0) {
+			return
+		}
+		f.rare = new(rareAttemptRow)
+	}
+	f.rare.Contested = v
+}
+
+func (f *FlatAttemptRow) GetResumedAt() (v uint64) {
+	if f != nil && f.rare != nil {
+		v = f.rare.ResumedAt
+	}
+	return v
+}
+
+func (f *FlatAttemptRow) SetResumedAt(v uint64) {
+	if f.rare == nil {
+		if !(v != 0) {
+			return
+		}
+		f.rare = new(rareAttemptRow)
+	}
+	f.rare.ResumedAt = v
+}
+
+func (f *FlatAttemptRow) GetRefusedBefore() (v [][]byte) {
+	if f != nil && f.rare != nil {
+		v = f.rare.RefusedBefore
+	}
+	return v
+}
+
+func (f *FlatAttemptRow) SetRefusedBefore(v [][]byte) {
+	if f.rare == nil {
+		if !(len(v) > 0) {
+			return
+		}
+		f.rare = new(rareAttemptRow)
+	}
+	f.rare.RefusedBefore = v
+}
+
+func (f *FlatAttemptRow) GetYielded() (v string) {
+	if f != nil && f.rare != nil {
+		v = f.rare.Yielded
+	}
+	return v
+}
+
+func (f *FlatAttemptRow) SetYielded(v string) {
+	if f.rare == nil {
+		if !(len(v) > 0) {
+			return
+		}
+		f.rare = new(rareAttemptRow)
+	}
+	f.rare.Yielded = v
+}
+
+func (f *FlatAttemptRow) GetStandsBackUntilUs() (v int64) {
+	if f != nil && f.rare != nil {
+		v = f.rare.StandsBackUntilUs
+	}
+	return v
+}
+
+func (f *FlatAttemptRow) SetStandsBackUntilUs(v int64) {
+	if f.rare == nil {
+		if !(v != 0) {
+			return
+		}
+		f.rare = new(rareAttemptRow)
+	}
+	f.rare.StandsBackUntilUs = v
+}
+
+func (f *FlatAttemptRow) GetStanding() (v *Standing) {
+	if f != nil && f.rare != nil {
+		v = f.rare.Standing
+	}
+	return v
+}
+
+func (f *FlatAttemptRow) SetStanding(v *Standing) {
+	if f.rare == nil {
+		if !(v != nil) {
+			return
+		}
+		f.rare = new(rareAttemptRow)
+	}
+	f.rare.Standing = v
+}
+
+// Overwrite makes f a shallow copy of a message.
+func (f *FlatAttemptRow) Overwrite(m *AttemptRow) {
+	f.rare = nil
+	if len(m.unknownFields) > 0 {
+		f.rare = &rareAttemptRow{unknownFields: m.unknownFields}
+	}
+	f.Id = m.Id
+	f.Born = m.Born
+	f.BornUs = m.BornUs
+	f.ActiveUs = m.ActiveUs
+	f.Timestamp = m.Timestamp
+	f.Waits = m.Waits
+	f.BegunOn = m.BegunOn
+	f.Incarnation = m.Incarnation
+	f.Repairs = m.Repairs
+	f.NextSeal = m.NextSeal
+	f.Undoing = m.Undoing
+	f.MultiGateway = m.MultiGateway
+	f.Absent = m.Absent
+	f.HasIntent = m.HasIntent
+	f.SetLastUndo(m.LastUndo)
+	f.SetRefusedGateway(m.RefusedGateway)
+	f.SetRefusedCommand(m.RefusedCommand)
+	f.SetSnapshotAt(m.SnapshotAt)
+	f.SetSince(m.Since)
+	f.SetContested(m.Contested)
+	f.SetResumedAt(m.ResumedAt)
+	f.SetRefusedBefore(m.RefusedBefore)
+	f.SetYielded(m.Yielded)
+	f.SetStandsBackUntilUs(m.StandsBackUntilUs)
+	f.SetStanding(m.Standing)
+}
+
+func (f *FlatAttemptRow) copyTo(m *AttemptRow) {
+	m.Id = f.Id
+	m.Born = f.Born
+	m.BornUs = f.BornUs
+	m.ActiveUs = f.ActiveUs
+	m.Timestamp = f.Timestamp
+	m.Waits = f.Waits
+	m.BegunOn = f.BegunOn
+	m.Incarnation = f.Incarnation
+	m.Repairs = f.Repairs
+	m.NextSeal = f.NextSeal
+	m.Undoing = f.Undoing
+	m.MultiGateway = f.MultiGateway
+	m.Absent = f.Absent
+	m.HasIntent = f.HasIntent
+	if f.rare != nil {
+		m.unknownFields = f.rare.unknownFields
+		m.LastUndo = f.rare.LastUndo
+		m.RefusedGateway = f.rare.RefusedGateway
+		m.RefusedCommand = f.rare.RefusedCommand
+		m.SnapshotAt = f.rare.SnapshotAt
+		m.Since = f.rare.Since
+		m.Contested = f.rare.Contested
+		m.ResumedAt = f.rare.ResumedAt
+		m.RefusedBefore = f.rare.RefusedBefore
+		m.Yielded = f.rare.Yielded
+		m.StandsBackUntilUs = f.rare.StandsBackUntilUs
+		m.Standing = f.rare.Standing
+	}
+}
+
+// Message returns a shallow copy, or nil if f is nil.
+func (f *FlatAttemptRow) Message() *AttemptRow {
+	if f == nil {
+		return nil
+	}
+	m := new(AttemptRow)
+	f.copyTo(m)
+	return m
+}
+
+func (f *FlatAttemptRow) SizeVT() int {
+	m := new(AttemptRow)
+	f.copyTo(m)
+	return m.SizeVT()
+}
+
+func (f *FlatAttemptRow) MarshalToSizedBufferVT(b []byte) (int, error) {
+	m := new(AttemptRow)
+	f.copyTo(m)
+	return m.MarshalToSizedBufferVT(b)
+}
+
+func (f *FlatAttemptRow) UnmarshalVT(b []byte) error {
+	m := new(AttemptRow)
+	err := m.UnmarshalVT(b)
+	f.Overwrite(m)
+	return err
+}
+
+// FlatBalanceTracker holds what BalanceTracker does, with its rare fields behind methods.
+type FlatBalanceTracker struct {
+	rare              *rareBalanceTracker
+	Uncommitted       int64
+	UnansweredCredits int64
+	Balance           int64
+	Version           uint64
+	AnsweredAt        uint64
+	VersionAt         uint64
+	FellAt            uint64
+	MovedAt           uint64
+	DistrustedAt      uint64
+	Running           *Reconciliation
+	ReconciledAt      uint64
+	PendingDebits     int64
+	OwedDebits        int64
+	Exclusive         uint64
+	Floor             *int64
+	Ceiling           *int64
+	Unanswered        uint32
+	ReissuedUndos     uint32
+	Trusted           bool
+	Unreconciled      bool
+}
+
+type rareBalanceTracker struct {
+	unknownFields []byte
+	Refunds       []uint64
+	Parked        []uint64
+}
+
+func (f *FlatBalanceTracker) GetUncommitted() (v int64) {
+	if f != nil {
+		v = f.Uncommitted
+	}
+	return v
+}
+
+func (f *FlatBalanceTracker) GetUnansweredCredits() (v int64) {
+	if f != nil {
+		v = f.UnansweredCredits
+	}
+	return v
+}
+
+func (f *FlatBalanceTracker) GetBalance() (v int64) {
+	if f != nil {
+		v = f.Balance
+	}
+	return v
+}
+
+func (f *FlatBalanceTracker) GetVersion() (v uint64) {
+	if f != nil {
+		v = f.Version
+	}
+	return v
+}
+
+func (f *FlatBalanceTracker) GetAnsweredAt() (v uint64) {
+	if f != nil {
+		v = f.AnsweredAt
+	}
+	return v
+}
+
+func (f *FlatBalanceTracker) GetVersionAt() (v uint64) {
+	if f != nil {
+		v = f.VersionAt
+	}
+	return v
+}
+
+func (f *FlatBalanceTracker) GetFellAt() (v uint64) {
+	if f != nil {
+		v = f.FellAt
+	}
+	return v
+}
+
+func (f *FlatBalanceTracker) GetMovedAt() (v uint64) {
+	if f != nil {
+		v = f.MovedAt
+	}
+	return v
+}
+
+func (f *FlatBalanceTracker) GetDistrustedAt() (v uint64) {
+	if f != nil {
+		v = f.DistrustedAt
+	}
+	return v
+}
+
+func (f *FlatBalanceTracker) GetRunning() (v *Reconciliation) {
+	if f != nil {
+		v = f.Running
+	}
+	return v
+}
+
+func (f *FlatBalanceTracker) GetReconciledAt() (v uint64) {
+	if f != nil {
+		v = f.ReconciledAt
+	}
+	return v
+}
+
+func (f *FlatBalanceTracker) GetPendingDebits() (v int64) {
+	if f != nil {
+		v = f.PendingDebits
+	}
+	return v
+}
+
+func (f *FlatBalanceTracker) GetOwedDebits() (v int64) {
+	if f != nil {
+		v = f.OwedDebits
+	}
+	return v
+}
+
+func (f *FlatBalanceTracker) GetExclusive() (v uint64) {
+	if f != nil {
+		v = f.Exclusive
+	}
+	return v
+}
+
+func (f *FlatBalanceTracker) GetFloor() (v *int64) {
+	if f != nil {
+		v = f.Floor
+	}
+	return v
+}
+
+func (f *FlatBalanceTracker) GetCeiling() (v *int64) {
+	if f != nil {
+		v = f.Ceiling
+	}
+	return v
+}
+
+func (f *FlatBalanceTracker) GetUnanswered() (v uint32) {
+	if f != nil {
+		v = f.Unanswered
+	}
+	return v
+}
+
+func (f *FlatBalanceTracker) GetReissuedUndos() (v uint32) {
+	if f != nil {
+		v = f.ReissuedUndos
+	}
+	return v
+}
+
+func (f *FlatBalanceTracker) GetTrusted() (v bool) {
+	if f != nil {
+		v = f.Trusted
+	}
+	return v
+}
+
+func (f *FlatBalanceTracker) GetUnreconciled() (v bool) {
+	if f != nil {
+		v = f.Unreconciled
+	}
+	return v
+}
+
+func (f *FlatBalanceTracker) GetRefunds() (v []uint64) {
+	if f != nil && f.rare != nil {
+		v = f.rare.Refunds
+	}
+	return v
+}
+
+func (f *FlatBalanceTracker) SetRefunds(v []uint64) {
+	if f.rare == nil {
+		if !(len(v) > 0) {
+			return
+		}
+		f.rare = new(rareBalanceTracker)
+	}
+	f.rare.Refunds = v
+}
+
+func (f *FlatBalanceTracker) GetParked() (v []uint64) {
+	if f != nil && f.rare != nil {
+		v = f.rare.Parked
+	}
+	return v
+}
+
+func (f *FlatBalanceTracker) SetParked(v []uint64) {
+	if f.rare == nil {
+		if !(len(v) > 0) {
+			return
+		}
+		f.rare = new(rareBalanceTracker)
+	}
+	f.rare.Parked = v
+}
+
+// Overwrite makes f a shallow copy of a message.
+func (f *FlatBalanceTracker) Overwrite(m *BalanceTracker) {
+	f.rare = nil
+	if len(m.unknownFields) > 0 {
+		f.rare = &rareBalanceTracker{unknownFields: m.unknownFields}
+	}
+	f.Uncommitted = m.Uncommitted
+	f.UnansweredCredits = m.UnansweredCredits
+	f.Balance = m.Balance
+	f.Version = m.Version
+	f.AnsweredAt = m.AnsweredAt
+	f.VersionAt = m.VersionAt
+	f.FellAt = m.FellAt
+	f.MovedAt = m.MovedAt
+	f.DistrustedAt = m.DistrustedAt
+	f.Running = m.Running
+	f.ReconciledAt = m.ReconciledAt
+	f.PendingDebits = m.PendingDebits
+	f.OwedDebits = m.OwedDebits
+	f.Exclusive = m.Exclusive
+	f.Floor = m.Floor
+	f.Ceiling = m.Ceiling
+	f.Unanswered = m.Unanswered
+	f.ReissuedUndos = m.ReissuedUndos
+	f.Trusted = m.Trusted
+	f.Unreconciled = m.Unreconciled
+	f.SetRefunds(m.Refunds)
+	f.SetParked(m.Parked)
+}
+
+func (f *FlatBalanceTracker) copyTo(m *BalanceTracker) {
+	m.Uncommitted = f.Uncommitted
+	m.UnansweredCredits = f.UnansweredCredits
+	m.Balance = f.Balance
+	m.Version = f.Version
+	m.AnsweredAt = f.AnsweredAt
+	m.VersionAt = f.VersionAt
+	m.FellAt = f.FellAt
+	m.MovedAt = f.MovedAt
+	m.DistrustedAt = f.DistrustedAt
+	m.Running = f.Running
+	m.ReconciledAt = f.ReconciledAt
+	m.PendingDebits = f.PendingDebits
+	m.OwedDebits = f.OwedDebits
+	m.Exclusive = f.Exclusive
+	m.Floor = f.Floor
+	m.Ceiling = f.Ceiling
+	m.Unanswered = f.Unanswered
+	m.ReissuedUndos = f.ReissuedUndos
+	m.Trusted = f.Trusted
+	m.Unreconciled = f.Unreconciled
+	if f.rare != nil {
+		m.unknownFields = f.rare.unknownFields
+		m.Refunds = f.rare.Refunds
+		m.Parked = f.rare.Parked
+	}
+}
+
+// Message returns a shallow copy, or nil if f is nil.
+func (f *FlatBalanceTracker) Message() *BalanceTracker {
+	if f == nil {
+		return nil
+	}
+	m := new(BalanceTracker)
+	f.copyTo(m)
+	return m
+}
+
+func (f *FlatBalanceTracker) SizeVT() int {
+	m := new(BalanceTracker)
+	f.copyTo(m)
+	return m.SizeVT()
+}
+
+func (f *FlatBalanceTracker) MarshalToSizedBufferVT(b []byte) (int, error) {
+	m := new(BalanceTracker)
+	f.copyTo(m)
+	return m.MarshalToSizedBufferVT(b)
+}
+
+func (f *FlatBalanceTracker) UnmarshalVT(b []byte) error {
+	m := new(BalanceTracker)
+	err := m.UnmarshalVT(b)
+	f.Overwrite(m)
+	return err
+}
+
+// FlatOrderingKeyRow holds what OrderingKeyRow does, with its rare fields behind methods.
+type FlatOrderingKeyRow struct {
+	rare   *rareOrderingKeyRow
+	Key    string
+	Effect uint64
+	Home   uint32
+	Old    bool
+}
+
+type rareOrderingKeyRow struct {
+	unknownFields []byte
+}
+
+func (f *FlatOrderingKeyRow) GetKey() (v string) {
+	if f != nil {
+		v = f.Key
+	}
+	return v
+}
+
+func (f *FlatOrderingKeyRow) GetEffect() (v uint64) {
+	if f != nil {
+		v = f.Effect
+	}
+	return v
+}
+
+func (f *FlatOrderingKeyRow) GetHome() (v uint32) {
+	if f != nil {
+		v = f.Home
+	}
+	return v
+}
+
+func (f *FlatOrderingKeyRow) GetOld() (v bool) {
+	if f != nil {
+		v = f.Old
+	}
+	return v
+}
+
+// Overwrite makes f a shallow copy of a message.
+func (f *FlatOrderingKeyRow) Overwrite(m *OrderingKeyRow) {
+	f.rare = nil
+	if len(m.unknownFields) > 0 {
+		f.rare = &rareOrderingKeyRow{unknownFields: m.unknownFields}
+	}
+	f.Key = m.Key
+	f.Effect = m.Effect
+	f.Home = m.Home
+	f.Old = m.Old
+}
+
+func (f *FlatOrderingKeyRow) copyTo(m *OrderingKeyRow) {
+	m.Key = f.Key
+	m.Effect = f.Effect
+	m.Home = f.Home
+	m.Old = f.Old
+	if f.rare != nil {
+		m.unknownFields = f.rare.unknownFields
+	}
+}
+
+// Message returns a shallow copy, or nil if f is nil.
+func (f *FlatOrderingKeyRow) Message() *OrderingKeyRow {
+	if f == nil {
+		return nil
+	}
+	m := new(OrderingKeyRow)
+	f.copyTo(m)
+	return m
+}
+
+func (f *FlatOrderingKeyRow) SizeVT() int {
+	m := new(OrderingKeyRow)
+	f.copyTo(m)
+	return m.SizeVT()
+}
+
+func (f *FlatOrderingKeyRow) MarshalToSizedBufferVT(b []byte) (int, error) {
+	m := new(OrderingKeyRow)
+	f.copyTo(m)
+	return m.MarshalToSizedBufferVT(b)
+}
+
+func (f *FlatOrderingKeyRow) UnmarshalVT(b []byte) error {
+	m := new(OrderingKeyRow)
+	err := m.UnmarshalVT(b)
+	f.Overwrite(m)
+	return err
+}
+
+// FlatPendingCall holds what PendingCall does, with its rare fields behind methods.
+type FlatPendingCall struct {
+	rare                 *rarePendingCall
+	Name                 []byte
+	MadeClockUs          int64
+	Origin               uint64
+	ConfigurationVersion uint64
+	Effect               uint64
+	Service              string
+	Payload              []byte
+	Resources            []string
+	Delta                int64
+	Tool                 string
+	Commutes             []string
+	FreshForMs           int64
+	Result               *FlatResult
+	AnsweredAt           uint64
+	Floor                *int64
+	Ceiling              *int64
+	Account              bool
+	DescribesTrace       bool
+	LeavesTrace          bool
+	Exclusive            bool
+	SharesWithOpposites  bool
+	HasNeighbours        bool
+}
+
+type rarePendingCall struct {
+	unknownFields []byte
+	MadeWallMs    int64
+	UndoPaths     []string
+	UndoDigest    uint64
+	StandIn       uint64
+	OverByUs      int64
+}
+
+func (f *FlatPendingCall) GetName() (v []byte) {
+	if f != nil {
+		v = f.Name
+	}
+	return v
+}
+
+func (f *FlatPendingCall) GetMadeClockUs() (v int64) {
+	if f != nil {
+		v = f.MadeClockUs
+	}
+	return v
+}
+
+func (f *FlatPendingCall) GetOrigin() (v uint64) {
+	if f != nil {
+		v = f.Origin
+	}
+	return v
+}
+
+func (f *FlatPendingCall) GetConfigurationVersion() (v uint64) {
+	if f != nil {
+		v = f.ConfigurationVersion
+	}
+	return v
+}
+
+func (f *FlatPendingCall) GetEffect() (v uint64) {
+	if f != nil {
+		v = f.Effect
+	}
+	return v
+}
+
+func (f *FlatPendingCall) GetService() (v string) {
+	if f != nil {
+		v = f.Service
+	}
+	return v
+}
+
+func (f *FlatPendingCall) GetPayload() (v []byte) {
+	if f != nil {
+		v = f.Payload
+	}
+	return v
+}
+
+func (f *FlatPendingCall) GetResources() (v []string) {
+	if f != nil {
+		v = f.Resources
+	}
+	return v
+}
+
+func (f *FlatPendingCall) GetDelta() (v int64) {
+	if f != nil {
+		v = f.Delta
+	}
+	return v
+}
+
+func (f *FlatPendingCall) GetTool() (v string) {
+	if f != nil {
+		v = f.Tool
+	}
+	return v
+}
+
+func (f *FlatPendingCall) GetCommutes() (v []string) {
+	if f != nil {
+		v = f.Commutes
+	}
+	return v
+}
+
+func (f *FlatPendingCall) GetFreshForMs() (v int64) {
+	if f != nil {
+		v = f.FreshForMs
+	}
+	return v
+}
+
+func (f *FlatPendingCall) GetResult() (v *FlatResult) {
+	if f != nil {
+		v = f.Result
+	}
+	return v
+}
+
+func (f *FlatPendingCall) GetAnsweredAt() (v uint64) {
+	if f != nil {
+		v = f.AnsweredAt
+	}
+	return v
+}
+
+func (f *FlatPendingCall) GetFloor() (v *int64) {
+	if f != nil {
+		v = f.Floor
+	}
+	return v
+}
+
+func (f *FlatPendingCall) GetCeiling() (v *int64) {
+	if f != nil {
+		v = f.Ceiling
+	}
+	return v
+}
+
+func (f *FlatPendingCall) GetAccount() (v bool) {
+	if f != nil {
+		v = f.Account
+	}
+	return v
+}
+
+func (f *FlatPendingCall) GetDescribesTrace() (v bool) {
+	if f != nil {
+		v = f.DescribesTrace
+	}
+	return v
+}
+
+func (f *FlatPendingCall) GetLeavesTrace() (v bool) {
+	if f != nil {
+		v = f.LeavesTrace
+	}
+	return v
+}
+
+func (f *FlatPendingCall) GetExclusive() (v bool) {
+	if f != nil {
+		v = f.Exclusive
+	}
+	return v
+}
+
+func (f *FlatPendingCall) GetSharesWithOpposites() (v bool) {
+	if f != nil {
+		v = f.SharesWithOpposites
+	}
+	return v
+}
+
+func (f *FlatPendingCall) GetHasNeighbours() (v bool) {
+	if f != nil {
+		v = f.HasNeighbours
+	}
+	return v
+}
+
+func (f *FlatPendingCall) GetMadeWallMs() (v int64) {
+	if f != nil && f.rare != nil {
+		v = f.rare.MadeWallMs
+	}
+	return v
+}
+
+func (f *FlatPendingCall) SetMadeWallMs(v int64) {
+	if f.rare == nil {
+		if !(v != 0) {
+			return
+		}
+		f.rare = new(rarePendingCall)
+	}
+	f.rare.MadeWallMs = v
+}
+
+func (f *FlatPendingCall) GetUndoPaths() (v []string) {
+	if f != nil && f.rare != nil {
+		v = f.rare.UndoPaths
+	}
+	return v
+}
+
+func (f *FlatPendingCall) SetUndoPaths(v []string) {
+	if f.rare == nil {
+		if !(len(v) > 0) {
+			return
+		}
+		f.rare = new(rarePendingCall)
+	}
+	f.rare.UndoPaths = v
+}
+
+func (f *FlatPendingCall) GetUndoDigest() (v uint64) {
+	if f != nil && f.rare != nil {
+		v = f.rare.UndoDigest
+	}
+	return v
+}
+
+func (f *FlatPendingCall) SetUndoDigest(v uint64) {
+	if f.rare == nil {
+		if !(v != 0) {
+			return
+		}
+		f.rare = new(rarePendingCall)
+	}
+	f.rare.UndoDigest = v
+}
+
+func (f *FlatPendingCall) GetStandIn() (v uint64) {
+	if f != nil && f.rare != nil {
+		v = f.rare.StandIn
+	}
+	return v
+}
+
+func (f *FlatPendingCall) SetStandIn(v uint64) {
+	if f.rare == nil {
+		if !(v != 0) {
+			return
+		}
+		f.rare = new(rarePendingCall)
+	}
+	f.rare.StandIn = v
+}
+
+func (f *FlatPendingCall) GetOverByUs() (v int64) {
+	if f != nil && f.rare != nil {
+		v = f.rare.OverByUs
+	}
+	return v
+}
+
+func (f *FlatPendingCall) SetOverByUs(v int64) {
+	if f.rare == nil {
+		if !(v != 0) {
+			return
+		}
+		f.rare = new(rarePendingCall)
+	}
+	f.rare.OverByUs = v
+}
+
+// Overwrite makes f a shallow copy of a message.
+func (f *FlatPendingCall) Overwrite(m *PendingCall) {
+	f.rare = nil
+	if len(m.unknownFields) > 0 {
+		f.rare = &rarePendingCall{unknownFields: m.unknownFields}
+	}
+	f.Name = m.Name
+	f.MadeClockUs = m.MadeClockUs
+	f.Origin = m.Origin
+	f.ConfigurationVersion = m.ConfigurationVersion
+	f.Effect = m.Effect
+	f.Service = m.Service
+	f.Payload = m.Payload
+	f.Resources = m.Resources
+	f.Delta = m.Delta
+	f.Tool = m.Tool
+	f.Commutes = m.Commutes
+	f.FreshForMs = m.FreshForMs
+	if f.Result = nil; m.Result != nil {
+		f.Result = new(FlatResult)
+		f.Result.Overwrite(m.Result)
+	}
+	f.AnsweredAt = m.AnsweredAt
+	f.Floor = m.Floor
+	f.Ceiling = m.Ceiling
+	f.Account = m.Account
+	f.DescribesTrace = m.DescribesTrace
+	f.LeavesTrace = m.LeavesTrace
+	f.Exclusive = m.Exclusive
+	f.SharesWithOpposites = m.SharesWithOpposites
+	f.HasNeighbours = m.HasNeighbours
+	f.SetMadeWallMs(m.MadeWallMs)
+	f.SetUndoPaths(m.UndoPaths)
+	f.SetUndoDigest(m.UndoDigest)
+	f.SetStandIn(m.StandIn)
+	f.SetOverByUs(m.OverByUs)
+}
+
+func (f *FlatPendingCall) copyTo(m *PendingCall) {
+	m.Name = f.Name
+	m.MadeClockUs = f.MadeClockUs
+	m.Origin = f.Origin
+	m.ConfigurationVersion = f.ConfigurationVersion
+	m.Effect = f.Effect
+	m.Service = f.Service
+	m.Payload = f.Payload
+	m.Resources = f.Resources
+	m.Delta = f.Delta
+	m.Tool = f.Tool
+	m.Commutes = f.Commutes
+	m.FreshForMs = f.FreshForMs
+	m.AnsweredAt = f.AnsweredAt
+	m.Floor = f.Floor
+	m.Ceiling = f.Ceiling
+	m.Account = f.Account
+	m.DescribesTrace = f.DescribesTrace
+	m.LeavesTrace = f.LeavesTrace
+	m.Exclusive = f.Exclusive
+	m.SharesWithOpposites = f.SharesWithOpposites
+	m.HasNeighbours = f.HasNeighbours
+	if f.rare != nil {
+		m.unknownFields = f.rare.unknownFields
+		m.MadeWallMs = f.rare.MadeWallMs
+		m.UndoPaths = f.rare.UndoPaths
+		m.UndoDigest = f.rare.UndoDigest
+		m.StandIn = f.rare.StandIn
+		m.OverByUs = f.rare.OverByUs
+	}
+}
+
+// Message returns a shallow copy, or nil if f is nil.
+func (f *FlatPendingCall) Message() *PendingCall {
+	if f == nil {
+		return nil
+	}
+	m := new(PendingCall)
+	f.copyTo(m)
+	if f.Result != nil {
+		m.Result = new(Result)
+		f.Result.copyTo(m.Result)
+	}
+	return m
+}
+
+func (f *FlatPendingCall) SizeVT() int {
+	m := new(PendingCall)
+	f.copyTo(m)
+	if f.Result != nil {
+		m.Result = new(Result)
+		f.Result.copyTo(m.Result)
+	}
+	return m.SizeVT()
+}
+
+func (f *FlatPendingCall) MarshalToSizedBufferVT(b []byte) (int, error) {
+	m := new(PendingCall)
+	f.copyTo(m)
+	if f.Result != nil {
+		m.Result = new(Result)
+		f.Result.copyTo(m.Result)
+	}
+	return m.MarshalToSizedBufferVT(b)
+}
+
+func (f *FlatPendingCall) UnmarshalVT(b []byte) error {
+	m := new(PendingCall)
+	err := m.UnmarshalVT(b)
+	f.Overwrite(m)
+	return err
+}
+
+// FlatResourceRow holds what ResourceRow does, with its rare fields behind methods.
+type FlatResourceRow struct {
+	rare          *rareResourceRow
+	Name          string
+	Changed       uint64
+	ChangedBelow  uint64
+	LastWrite     uint64
+	Value         []byte
+	Version       uint64
+	Owed          uint32
+	OwedUndos     uint32
+	LastWriteHome uint32
+	Pins          uint32
+	Tracker       uint32
+	OnlyParked    bool
+	Known         bool
+	External      bool
+}
+
+type rareResourceRow struct {
+	unknownFields []byte
+	RepairTimesUs []int64
+	Deferred      []uint64
+	DeferredOps   uint32
+}
+
+func (f *FlatResourceRow) GetName() (v string) {
+	if f != nil {
+		v = f.Name
+	}
+	return v
+}
+
+func (f *FlatResourceRow) GetChanged() (v uint64) {
+	if f != nil {
+		v = f.Changed
+	}
+	return v
+}
+
+func (f *FlatResourceRow) GetChangedBelow() (v uint64) {
+	if f != nil {
+		v = f.ChangedBelow
+	}
+	return v
+}
+
+func (f *FlatResourceRow) GetLastWrite() (v uint64) {
+	if f != nil {
+		v = f.LastWrite
+	}
+	return v
+}
+
+func (f *FlatResourceRow) GetValue() (v []byte) {
+	if f != nil {
+		v = f.Value
+	}
+	return v
+}
+
+func (f *FlatResourceRow) GetVersion() (v uint64) {
+	if f != nil {
+		v = f.Version
+	}
+	return v
+}
+
+func (f *FlatResourceRow) GetOwed() (v uint32) {
+	if f != nil {
+		v = f.Owed
+	}
+	return v
+}
+
+func (f *FlatResourceRow) GetOwedUndos() (v uint32) {
+	if f != nil {
+		v = f.OwedUndos
+	}
+	return v
+}
+
+func (f *FlatResourceRow) GetLastWriteHome() (v uint32) {
+	if f != nil {
+		v = f.LastWriteHome
+	}
+	return v
+}
+
+func (f *FlatResourceRow) GetPins() (v uint32) {
+	if f != nil {
+		v = f.Pins
+	}
+	return v
+}
+
+func (f *FlatResourceRow) GetTracker() (v uint32) {
+	if f != nil {
+		v = f.Tracker
+	}
+	return v
+}
+
+func (f *FlatResourceRow) GetOnlyParked() (v bool) {
+	if f != nil {
+		v = f.OnlyParked
+	}
+	return v
+}
+
+func (f *FlatResourceRow) GetKnown() (v bool) {
+	if f != nil {
+		v = f.Known
+	}
+	return v
+}
+
+func (f *FlatResourceRow) GetExternal() (v bool) {
+	if f != nil {
+		v = f.External
+	}
+	return v
+}
+
+func (f *FlatResourceRow) GetRepairTimesUs() (v []int64) {
+	if f != nil && f.rare != nil {
+		v = f.rare.RepairTimesUs
+	}
+	return v
+}
+
+func (f *FlatResourceRow) SetRepairTimesUs(v []int64) {
+	if f.rare == nil {
+		if !(len(v) > 0) {
+			return
+		}
+		f.rare = new(rareResourceRow)
+	}
+	f.rare.RepairTimesUs = v
+}
+
+func (f *FlatResourceRow) GetDeferred() (v []uint64) {
+	if f != nil && f.rare != nil {
+		v = f.rare.Deferred
+	}
+	return v
+}
+
+func (f *FlatResourceRow) SetDeferred(v []uint64) {
+	if f.rare == nil {
+		if !(len(v) > 0) {
+			return
+		}
+		f.rare = new(rareResourceRow)
+	}
+	f.rare.Deferred = v
+}
+
+func (f *FlatResourceRow) GetDeferredOps() (v uint32) {
+	if f != nil && f.rare != nil {
+		v = f.rare.DeferredOps
+	}
+	return v
+}
+
+func (f *FlatResourceRow) SetDeferredOps(v uint32) {
+	if f.rare == nil {
+		if !(v != 0) {
+			return
+		}
+		f.rare = new(rareResourceRow)
+	}
+	f.rare.DeferredOps = v
+}
+
+// Overwrite makes f a shallow copy of a message.
+func (f *FlatResourceRow) Overwrite(m *ResourceRow) {
+	f.rare = nil
+	if len(m.unknownFields) > 0 {
+		f.rare = &rareResourceRow{unknownFields: m.unknownFields}
+	}
+	f.Name = m.Name
+	f.Changed = m.Changed
+	f.ChangedBelow = m.ChangedBelow
+	f.LastWrite = m.LastWrite
+	f.Value = m.Value
+	f.Version = m.Version
+	f.Owed = m.Owed
+	f.OwedUndos = m.OwedUndos
+	f.LastWriteHome = m.LastWriteHome
+	f.Pins = m.Pins
+	f.Tracker = m.Tracker
+	f.OnlyParked = m.OnlyParked
+	f.Known = m.Known
+	f.External = m.External
+	f.SetRepairTimesUs(m.RepairTimesUs)
+	f.SetDeferred(m.Deferred)
+	f.SetDeferredOps(m.DeferredOps)
+}
+
+func (f *FlatResourceRow) copyTo(m *ResourceRow) {
+	m.Name = f.Name
+	m.Changed = f.Changed
+	m.ChangedBelow = f.ChangedBelow
+	m.LastWrite = f.LastWrite
+	m.Value = f.Value
+	m.Version = f.Version
+	m.Owed = f.Owed
+	m.OwedUndos = f.OwedUndos
+	m.LastWriteHome = f.LastWriteHome
+	m.Pins = f.Pins
+	m.Tracker = f.Tracker
+	m.OnlyParked = f.OnlyParked
+	m.Known = f.Known
+	m.External = f.External
+	if f.rare != nil {
+		m.unknownFields = f.rare.unknownFields
+		m.RepairTimesUs = f.rare.RepairTimesUs
+		m.Deferred = f.rare.Deferred
+		m.DeferredOps = f.rare.DeferredOps
+	}
+}
+
+// Message returns a shallow copy, or nil if f is nil.
+func (f *FlatResourceRow) Message() *ResourceRow {
+	if f == nil {
+		return nil
+	}
+	m := new(ResourceRow)
+	f.copyTo(m)
+	return m
+}
+
+func (f *FlatResourceRow) SizeVT() int {
+	m := new(ResourceRow)
+	f.copyTo(m)
+	return m.SizeVT()
+}
+
+func (f *FlatResourceRow) MarshalToSizedBufferVT(b []byte) (int, error) {
+	m := new(ResourceRow)
+	f.copyTo(m)
+	return m.MarshalToSizedBufferVT(b)
+}
+
+func (f *FlatResourceRow) UnmarshalVT(b []byte) error {
+	m := new(ResourceRow)
+	err := m.UnmarshalVT(b)
+	f.Overwrite(m)
+	return err
+}
+
+// FlatResult holds what Result does, with its rare fields behind methods.
+type FlatResult struct {
+	rare        *rareResult
+	Value       []byte
+	Balance     *int64
+	Version     uint64
+	Kind        Result_Kind
+	Status      uint32
+	HoldExpired bool
+	HoldUnused  bool
+	HoldLeft    bool
+	Keyed       bool
+	Loaded      bool
+}
+
+type rareResult struct {
+	unknownFields      []byte
+	Reason             string
+	Verdict            *Verdict
+	RunningUntilWallMs int64
+	HoldLifetimeMs     int64
+	LoweredLifetimeMs  int64
+}
+
+func (f *FlatResult) GetValue() (v []byte) {
+	if f != nil {
+		v = f.Value
+	}
+	return v
+}
+
+func (f *FlatResult) GetBalance() (v *int64) {
+	if f != nil {
+		v = f.Balance
+	}
+	return v
+}
+
+func (f *FlatResult) GetVersion() (v uint64) {
+	if f != nil {
+		v = f.Version
+	}
+	return v
+}
+
+func (f *FlatResult) GetKind() (v Result_Kind) {
+	if f != nil {
+		v = f.Kind
+	}
+	return v
+}
+
+func (f *FlatResult) GetStatus() (v uint32) {
+	if f != nil {
+		v = f.Status
+	}
+	return v
+}
+
+func (f *FlatResult) GetHoldExpired() (v bool) {
+	if f != nil {
+		v = f.HoldExpired
+	}
+	return v
+}
+
+func (f *FlatResult) GetHoldUnused() (v bool) {
+	if f != nil {
+		v = f.HoldUnused
+	}
+	return v
+}
+
+func (f *FlatResult) GetHoldLeft() (v bool) {
+	if f != nil {
+		v = f.HoldLeft
+	}
+	return v
+}
+
+func (f *FlatResult) GetKeyed() (v bool) {
+	if f != nil {
+		v = f.Keyed
+	}
+	return v
+}
+
+func (f *FlatResult) GetLoaded() (v bool) {
+	if f != nil {
+		v = f.Loaded
+	}
+	return v
+}
+
+func (f *FlatResult) GetReason() (v string) {
+	if f != nil && f.rare != nil {
+		v = f.rare.Reason
+	}
+	return v
+}
+
+func (f *FlatResult) SetReason(v string) {
+	if f.rare == nil {
+		if !(len(v) > 0) {
+			return
+		}
+		f.rare = new(rareResult)
+	}
+	f.rare.Reason = v
+}
+
+func (f *FlatResult) GetVerdict() (v *Verdict) {
+	if f != nil && f.rare != nil {
+		v = f.rare.Verdict
+	}
+	return v
+}
+
+func (f *FlatResult) SetVerdict(v *Verdict) {
+	if f.rare == nil {
+		if !(v != nil) {
+			return
+		}
+		f.rare = new(rareResult)
+	}
+	f.rare.Verdict = v
+}
+
+func (f *FlatResult) GetRunningUntilWallMs() (v int64) {
+	if f != nil && f.rare != nil {
+		v = f.rare.RunningUntilWallMs
+	}
+	return v
+}
+
+func (f *FlatResult) SetRunningUntilWallMs(v int64) {
+	if f.rare == nil {
+		if !(v != 0) {
+			return
+		}
+		f.rare = new(rareResult)
+	}
+	f.rare.RunningUntilWallMs = v
+}
+
+func (f *FlatResult) GetHoldLifetimeMs() (v int64) {
+	if f != nil && f.rare != nil {
+		v = f.rare.HoldLifetimeMs
+	}
+	return v
+}
+
+func (f *FlatResult) SetHoldLifetimeMs(v int64) {
+	if f.rare == nil {
+		if !(v != 0) {
+			return
+		}
+		f.rare = new(rareResult)
+	}
+	f.rare.HoldLifetimeMs = v
+}
+
+func (f *FlatResult) GetLoweredLifetimeMs() (v int64) {
+	if f != nil && f.rare != nil {
+		v = f.rare.LoweredLifetimeMs
+	}
+	return v
+}
+
+func (f *FlatResult) SetLoweredLifetimeMs(v int64) {
+	if f.rare == nil {
+		if !(v != 0) {
+			return
+		}
+		f.rare = new(rareResult)
+	}
+	f.rare.LoweredLifetimeMs = v
+}
+
+// Overwrite makes f a shallow copy of a message.
+func (f *FlatResult) Overwrite(m *Result) {
+	f.rare = nil
+	if len(m.unknownFields) > 0 {
+		f.rare = &rareResult{unknownFields: m.unknownFields}
+	}
+	f.Value = m.Value
+	f.Balance = m.Balance
+	f.Version = m.Version
+	f.Kind = m.Kind
+	f.Status = m.Status
+	f.HoldExpired = m.HoldExpired
+	f.HoldUnused = m.HoldUnused
+	f.HoldLeft = m.HoldLeft
+	f.Keyed = m.Keyed
+	f.Loaded = m.Loaded
+	f.SetReason(m.Reason)
+	f.SetVerdict(m.Verdict)
+	f.SetRunningUntilWallMs(m.RunningUntilWallMs)
+	f.SetHoldLifetimeMs(m.HoldLifetimeMs)
+	f.SetLoweredLifetimeMs(m.LoweredLifetimeMs)
+}
+
+func (f *FlatResult) copyTo(m *Result) {
+	m.Value = f.Value
+	m.Balance = f.Balance
+	m.Version = f.Version
+	m.Kind = f.Kind
+	m.Status = f.Status
+	m.HoldExpired = f.HoldExpired
+	m.HoldUnused = f.HoldUnused
+	m.HoldLeft = f.HoldLeft
+	m.Keyed = f.Keyed
+	m.Loaded = f.Loaded
+	if f.rare != nil {
+		m.unknownFields = f.rare.unknownFields
+		m.Reason = f.rare.Reason
+		m.Verdict = f.rare.Verdict
+		m.RunningUntilWallMs = f.rare.RunningUntilWallMs
+		m.HoldLifetimeMs = f.rare.HoldLifetimeMs
+		m.LoweredLifetimeMs = f.rare.LoweredLifetimeMs
+	}
+}
+
+// Message returns a shallow copy, or nil if f is nil.
+func (f *FlatResult) Message() *Result {
+	if f == nil {
+		return nil
+	}
+	m := new(Result)
+	f.copyTo(m)
+	return m
+}
+
+func (f *FlatResult) SizeVT() int {
+	m := new(Result)
+	f.copyTo(m)
+	return m.SizeVT()
+}
+
+func (f *FlatResult) MarshalToSizedBufferVT(b []byte) (int, error) {
+	m := new(Result)
+	f.copyTo(m)
+	return m.MarshalToSizedBufferVT(b)
+}
+
+func (f *FlatResult) UnmarshalVT(b []byte) error {
+	m := new(Result)
+	err := m.UnmarshalVT(b)
+	f.Overwrite(m)
+	return err
+}

@@ -44,7 +44,8 @@ func (c *Table) Inherit(t *attempts.Attempt, scope []string, retryState *wire.Re
 	if retryState == nil {
 		return
 	}
-	t.Since, t.Contested = retryState.Since, retryState.Resource
+	t.SetSince(retryState.Since)
+	t.SetContested(retryState.Resource)
 	c.ClaimScope(t, scope)
 	c.TakeTimestamp(t)
 	if retryState.Resource != "" {

@@ -21,7 +21,7 @@ type orderingKeys struct {
 
 type youngKey struct {
 	table.Slot
-	wire.OrderingKeyRow
+	wire.FlatOrderingKeyRow
 	room [48]byte
 }
 
