@@ -39,10 +39,10 @@ func (m *Machine) requestApproval(t *attempts.Attempt, seal *wire.Seal) *claims.
 // turnOf returns what an attempt that ends for want of a yes leaves to the next one of its id, which
 // then need not lose a deadlock to learn that it must take turns.
 func turnOf(t *attempts.Attempt) *wire.RetryState {
-	if t.GetContested() == "" {
+	if t.Contested == "" {
 		return nil
 	}
-	return &wire.RetryState{Resource: t.GetContested()}
+	return &wire.RetryState{Resource: t.Contested}
 }
 
 // suspendForApproval drops all of an attempt's claims while a person decides (P7). Its scope is not claimed again.
@@ -132,7 +132,7 @@ func (m *Machine) makeWay(o *claims.Blocker) bool {
 		if !m.yield(t) {
 			break
 		}
-		t.SetYielded(strings.Clone(o.Resource))
+		t.Yielded = strings.Clone(o.Resource)
 		m.scratch.yields++
 	}
 	return true
@@ -153,7 +153,7 @@ func (m *Machine) yield(t *attempts.Attempt) bool {
 	}
 	t.Edit()
 	if seal := t.Seal(); seal != nil {
-		t.SetContested(cmp.Or(changesAndReads(t, seal), t.GetContested()))
+		t.Contested = cmp.Or(changesAndReads(t, seal), t.Contested)
 	}
 	m.undoAll(t)
 	return true
@@ -163,7 +163,7 @@ func (m *Machine) yield(t *attempts.Attempt) bool {
 // told the attempt before now must be asked again.
 func (m *Machine) endWaitForPerson(t *attempts.Attempt) {
 	t.Edit()
-	t.SetResumedAt(m.log.Position)
+	t.ResumedAt = m.log.Position
 	m.accounts.ExpireReadings(t)
 }
 

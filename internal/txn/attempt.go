@@ -64,7 +64,7 @@ func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
 	switch body := command.Body.(type) {
 	case *wire.Command_Begin:
 		begun(t, gateway)
-		standsBack := t.GetStandsBackUntilUs() != 0 && len(body.Begin.Scope) > 0
+		standsBack := t.StandsBackUntilUs != 0 && len(body.Begin.Scope) > 0
 		if !standsBack && m.awaitedAtBegin(t) == "" {
 			return m.begin(t, body.Begin)
 		}
@@ -94,7 +94,7 @@ func (m *Machine) begin(t *attempts.Attempt, begin *wire.Begin) *wire.Reply {
 	return m.withWhatWasKept(t, &wire.Reply{
 		PendingCalls: briefPendingCalls(t), Undoing: t.Undoing > 0, WorkflowName: m.submittedName(t.Id), FailedRead: m.submissions.Obstacle(t.Id).GetRead(),
 		Races:           m.submissions.Races(t.Id),
-		ApprovalRequest: m.approvals.Request(t).GetAsk().GetDigest(), ClockUs: m.log.ClockUs, Standing: t.GetStanding(),
+		ApprovalRequest: m.approvals.Request(t).GetAsk().GetDigest(), ClockUs: m.log.ClockUs, Standing: t.Standing,
 	})
 }
 
@@ -256,13 +256,13 @@ func (m *Machine) end(t *attempts.Attempt, outcome *api.Outcome) {
 	reply := m.blank()
 	reply.Outcome = outcome
 	m.endWaits(t, reply)
-	earlierUndo := t.GetLastUndo()
+	earlierUndo := t.LastUndo
 	m.undoAll(t)
 	if row := m.submissions.Get(t.Id.Workflow); row != nil {
-		if t.GetLastUndo() != earlierUndo {
+		if t.LastUndo != earlierUndo {
 			m.submissions.CountCompensated(row)
 		}
-		m.submissions.AttemptEnded(row, t.Id, t.GetLastUndo())
+		m.submissions.AttemptEnded(row, t.Id, t.LastUndo)
 	}
 	m.accounts.End(t)
 	m.intents.LeavePhase(t)

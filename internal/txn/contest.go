@@ -23,7 +23,7 @@ import (
 
 // queuesFor reports whether an attempt has yet to start its turn on a resource.
 func queuesFor(t *attempts.Attempt, resource string) bool {
-	return t.GetContested() != "" && len(t.PendingCalls) == 0 && frontier.Overlap(t.GetContested(), resource)
+	return t.Contested != "" && len(t.PendingCalls) == 0 && frontier.Overlap(t.Contested, resource)
 }
 
 // changesAndReads returns an account that has one of the attempt's entries and one of the seal's opaque reads, or "".
@@ -41,17 +41,17 @@ func changesAndReads(t *attempts.Attempt, seal *wire.Seal) string {
 // contestedBlocker returns an attempt that the first pending call must wait for, whatever resource that is on. An older
 // timestamp, such as an attempt has after its yes, puts it at the head of the queue but not in another's turn.
 func (m *Machine) contestedBlocker(t *attempts.Attempt) *claims.Blocker {
-	if !queuesFor(t, t.GetContested()) {
+	if !queuesFor(t, t.Contested) {
 		return nil
 	}
-	if o := m.claims.Blocker(t, t.GetContested(), frontier.LogCall); o != nil {
+	if o := m.claims.Blocker(t, t.Contested, frontier.LogCall); o != nil {
 		m.claims.TakeTimestamp(t)
 		return o
 	}
-	m.resources.Watch(t.GetContested())
-	o := m.holder(t, t.GetContested(), nil)
+	m.resources.Watch(t.Contested)
+	o := m.holder(t, t.Contested, nil)
 	if o != nil {
-		m.claims.ClaimQuiet(t, []string{t.GetContested()})
+		m.claims.ClaimQuiet(t, []string{t.Contested})
 	}
 	return o
 }

@@ -32,7 +32,7 @@ func (m *Machine) decline(t *attempts.Attempt, seal *wire.Seal) (*wire.Reply, *c
 			return nil, o
 		}
 		if reply, valid := m.validate(t, seal); !valid {
-			if t.GetSnapshotAt() != 0 { // so its repair would claim
+			if t.SnapshotAt != 0 { // so its repair would claim
 				if o := m.awaitRest(t, seal); o != nil {
 					return nil, o
 				}
@@ -100,7 +100,7 @@ func (m *Machine) acceptDecline(t *attempts.Attempt, seal *wire.Seal) {
 }
 
 func (m *Machine) repairDecline(t *attempts.Attempt, seal *wire.Seal, repair *wire.Reply) {
-	if t.GetSnapshotAt() != 0 {
+	if t.SnapshotAt != 0 {
 		m.startRepair(t, seal, repair)
 	} else {
 		m.keepHorizons(t, seal, repair)
@@ -111,14 +111,14 @@ func (m *Machine) repairDecline(t *attempts.Attempt, seal *wire.Seal, repair *wi
 }
 
 func (m *Machine) takeSnapshot(t *attempts.Attempt) {
-	t.SetSnapshotAt(m.log.Position)
+	t.SnapshotAt = m.log.Position
 	m.log.Next() // so that no value that is read later has the snapshot's position
 }
 
 func sawOnlyItsSnapshot(t *attempts.Attempt, seal *wire.Seal) bool {
 	opaque := func(effect uint64) bool { return !t.PendingCall(effect).Account }
-	otherMoment := func(a *wire.Access) bool { return a.Base.Position != t.GetSnapshotAt() }
-	return t.GetSnapshotAt() != 0 && len(seal.OpaqueReads)+len(seal.Searches)+len(seal.Refusals) == 0 &&
+	otherMoment := func(a *wire.Access) bool { return a.Base.Position != t.SnapshotAt }
+	return t.SnapshotAt != 0 && len(seal.OpaqueReads)+len(seal.Searches)+len(seal.Refusals) == 0 &&
 		!slices.ContainsFunc(seal.PendingCalls, opaque) && !slices.ContainsFunc(seal.Records, otherMoment)
 }
 

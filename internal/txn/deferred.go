@@ -32,7 +32,7 @@ func (m *Machine) mayDefer(a *wire.Access) bool {
 	}
 	waiting, copies := len(a.Ops), 0
 	if r := m.resources.Get(a.Base.Resource); r != nil {
-		waiting += int(r.GetDeferredOps())
+		waiting += int(r.DeferredOps)
 	}
 	for _, op := range a.Ops {
 		if op.Field != "" {
@@ -60,7 +60,7 @@ func (m *Machine) deferWrite(run sealedRun, a *wire.Access, r *resources.Row) {
 	switch {
 	case r.Known || r.External || !m.honors(r, run.seal.ConfigurationVersion):
 		m.parkDeferred(r, wire.Result_EXTERNAL_WRITE, "was found unfit for it while its workflow awaited a verdict")
-	case len(r.GetDeferred()) == 1:
+	case len(r.Deferred) == 1:
 		m.oweLoad(run, r, a.Service)
 	}
 }
@@ -79,7 +79,7 @@ func (m *Machine) oweLoad(run sealedRun, r *resources.Row, service string) {
 // loaded takes the end of a load. Its value is old if the record is no longer deferred, since writes have followed.
 func (m *Machine) loaded(r *resources.Row, result *wire.Result) {
 	switch {
-	case len(r.GetDeferred()) == 0:
+	case len(r.Deferred) == 0:
 	case result.Loaded:
 		m.learn(r, result.Value, result.Version)
 	default: // an operator's word is no value
@@ -91,7 +91,7 @@ func (m *Machine) loaded(r *resources.Row, result *wire.Result) {
 // A load from before the blind commit is good too, since nothing has been sent.
 func (m *Machine) offer(base *wire.Base, version uint64) {
 	r := m.resources.Get(base.GetResource())
-	if r != nil && len(r.GetDeferred()) > 0 && m.resources.Current(base) && m.honors(r, version) {
+	if r != nil && len(r.Deferred) > 0 && m.resources.Current(base) && m.honors(r, version) {
 		m.learn(r, base.Value, base.Version)
 	}
 }

@@ -93,10 +93,10 @@ func (m *Machine) forgetRefusals(t *attempts.Attempt) {
 	refused := func(c *attempts.Call) bool {
 		return c.Result != nil && c.Result.Kind != wire.Result_DONE && !m.approvals.KeepsRefusal(t, c)
 	}
-	t.SetRefusedBefore(nil)
+	t.RefusedBefore = nil
 	for _, c := range t.PendingCalls {
 		if refused(c) {
-			t.SetRefusedBefore(append(t.GetRefusedBefore(), bytes.Clone(c.Name)))
+			t.RefusedBefore = append(t.RefusedBefore, bytes.Clone(c.Name))
 		}
 	}
 	m.undo(t, refused)
@@ -105,7 +105,7 @@ func (m *Machine) forgetRefusals(t *attempts.Attempt) {
 // withWhatWasKept adds to the reply to a Begin what an adopted run needs in order to leave the attempt's calls standing.
 func (m *Machine) withWhatWasKept(t *attempts.Attempt, reply *wire.Reply) *wire.Reply {
 	if row := m.submissions.Get(t.Id.Workflow); row != nil && row.Attempt == t.Id.Attempt {
-		reply.BuriedReads, reply.RefusedBefore, reply.ApprovedAt = m.submissions.BuriedReads(row), t.GetRefusedBefore(), m.approvals.ApprovedAt(t)
+		reply.BuriedReads, reply.RefusedBefore, reply.ApprovedAt = m.submissions.BuriedReads(row), t.RefusedBefore, m.approvals.ApprovedAt(t)
 	}
 	return reply
 }

@@ -44,7 +44,7 @@ func describeFirstSend(e *wire.Effect, c *attempts.Call) {
 // callReply answers a LogCall. job may be nil.
 func (m *Machine) callReply(c *attempts.Call, job *wire.Job) *wire.Reply {
 	s, reply := &m.scratch, m.blank()
-	s.call = wire.PendingCall{Name: c.Name, Effect: c.Effect, Result: c.Result.Message(), Exclusive: c.Exclusive, Origin: c.Origin}
+	s.call = wire.PendingCall{Name: c.Name, Effect: c.Effect, Result: c.Result, Exclusive: c.Exclusive, Origin: c.Origin}
 	s.calls[0], reply.PendingCalls = &s.call, s.calls[:]
 	if c.Result == nil {
 		s.jobs[0], reply.Jobs = job, s.jobs[:]

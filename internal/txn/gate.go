@@ -118,7 +118,7 @@ func (m *Machine) cannotCommit(t *attempts.Attempt, seal *wire.Seal) *api.Error 
 		if p == nil || p.Result != nil && (p.Result.Kind == wire.Result_DONE) != slices.Contains(seal.PendingCalls, id) {
 			return api.Errorf(api.Error_SERVICE_FAILED, "a service changed its answer to reversible call %d", id)
 		}
-		if err := m.traces.CheckCall(t.Id.Workflow, &p.FlatPendingCall); err != nil {
+		if err := m.traces.CheckCall(t.Id.Workflow, &p.PendingCall); err != nil {
 			return err
 		}
 	}

@@ -22,7 +22,7 @@ func (m *Machine) passCheck(t *attempts.Attempt, seal *wire.Seal) *wire.Reply {
 		}
 	}
 	if seal.Standing != nil {
-		t.SetStanding(wire.Copy(seal.Standing))
+		t.Standing = wire.Copy(seal.Standing)
 	}
 	t.NextSeal, t.ActiveUs = seal.Number+1, m.log.ClockUs
 	m.takeSnapshot(t) // so that the seal which follows is valid under any configuration

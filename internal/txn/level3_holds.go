@@ -18,7 +18,7 @@ func (m *Machine) stillRenews() bool {
 		return false
 	}
 	for c := range m.attempts.Calls() {
-		if c.GetStandIn() != 0 {
+		if c.StandIn != 0 {
 			return true
 		}
 	}
@@ -27,20 +27,20 @@ func (m *Machine) stillRenews() bool {
 
 // describeRenewable adds what renewals need to an effect that has just been given a hold.
 func (m *Machine) describeRenewable(e *wire.Effect, hold *attempts.Call) {
-	if hold.GetStandIn() == 0 {
+	if hold.StandIn == 0 {
 		e.Links.Hold.HasNeighbours = m.renewsHolds() && hasNeighbours(hold.Attempt, hold)
 		return
 	}
-	m.outbox.Succeed(hold.GetStandIn(), e)
+	m.outbox.Succeed(hold.StandIn, e)
 	hold.Edit()
-	hold.SetStandIn(0)
+	hold.StandIn = 0
 }
 
 func (m *Machine) addStandIns(t *attempts.Attempt) {
 	seal := t.Seal()
 	aged := t.AgedHolds(seal, m.log)
 	for _, held := range seal.Held {
-		if seal.Decline != nil || held.Decided || !slices.Contains(aged, held.Hold) || t.PendingCall(held.Hold).GetStandIn() != 0 {
+		if seal.Decline != nil || held.Decided || !slices.Contains(aged, held.Hold) || t.PendingCall(held.Hold).StandIn != 0 {
 			continue
 		}
 		e := m.effectOf(sealedRun{t, t.Waits[0].Gateway, seal}, dispatch.BuiltIn, held.Service)
@@ -48,7 +48,7 @@ func (m *Machine) addStandIns(t *attempts.Attempt) {
 		m.describeHold(e, t, held)
 		c := t.PendingCall(held.Hold)
 		c.Edit()
-		c.SetStandIn(e.Id)
+		c.StandIn = e.Id
 		m.intents.PinToo(t, c.Resources) // for the reason of resourcesOwed: the call's own lock lets in a hold that commutes
 		m.outbox.StandIn(e)
 	}
@@ -56,14 +56,14 @@ func (m *Machine) addStandIns(t *attempts.Attempt) {
 
 // dismissStandIn ends the stand-in of a call that is being undone. Others wait on the call's resources until its spare holds are gone too.
 func (m *Machine) dismissStandIn(c *attempts.Call) {
-	e := m.outbox.Edit(c.GetStandIn())
+	e := m.outbox.Edit(c.StandIn)
 	for i, name := range c.Resources {
 		m.resources.Watch(holdPrefix)
 		m.resources.Owe(e, c.Row(i))
 		m.resources.Owe(e, m.resources.Use(holdPrefix+name))
 	}
 	e.Detach()
-	m.outbox.Dismiss(c.GetStandIn())
+	m.outbox.Dismiss(c.StandIn)
 }
 
 // hasNeighbours reports whether a call is a hold that expires, and another such hold may be on its resources at the same time.
@@ -81,7 +81,7 @@ func hasNeighbours(t *attempts.Attempt, hold *attempts.Call) bool {
 
 // homeOfHeld returns the home of a committed run's held effects.
 func (m *Machine) homeOfHeld(t *attempts.Attempt, seal *wire.Seal) uint32 {
-	if slices.ContainsFunc(t.PendingCalls, func(c *attempts.Call) bool { return m.outbox.IsRenewing(c.GetStandIn()) }) {
+	if slices.ContainsFunc(t.PendingCalls, func(c *attempts.Call) bool { return m.outbox.IsRenewing(c.StandIn) }) {
 		return dispatch.BuiltIn
 	}
 	return m.dispatch.HomeOfHeld(t.Id.Workflow, seal.Held)

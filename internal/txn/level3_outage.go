@@ -32,7 +32,7 @@ func (m *Machine) keepOverOutage(t *attempts.Attempt, outage *api.Error, reads .
 	if outage == nil || !m.keepsCallsOverOutages() || row.GetCompensated() < keepAfterCompensated || !m.mayKeep(t) {
 		return false
 	}
-	if t.GetLastUndo() != 0 { // to keep its calls has not helped, as when they have fresh request ids
+	if t.LastUndo != 0 { // to keep its calls has not helped, as when they have fresh request ids
 		m.submissions.CountCompensated(row)
 		return false
 	}

@@ -57,12 +57,12 @@ func (m *Machine) changedSince(t *attempts.Attempt, resources []string, since ui
 
 // busy returns an effect that overlaps resource and is not both settled and
 // delivered, apart from t's answered pending calls and those that may share it.
-func (m *Machine) busy(t *attempts.Attempt, resource string, shares func(*wire.FlatPendingCall) bool) *claims.Blocker {
+func (m *Machine) busy(t *attempts.Attempt, resource string, shares func(*wire.PendingCall) bool) *claims.Blocker {
 	if o := m.holder(t, resource, shares); o != nil {
 		return o
 	}
 	// Its gateway may have seen a refusal, while the job has gone to a relay that sends it again.
-	if t != nil && t.Locks(resource, func(p *wire.FlatPendingCall) bool { return p.Result != nil || shares != nil && shares(p) }) {
+	if t != nil && t.Locks(resource, func(p *wire.PendingCall) bool { return p.Result != nil || shares != nil && shares(p) }) {
 		return &claims.Blocker{Resource: resource, Holder: t}
 	}
 	return waitFor(m.resources.Undelivered(resource))
@@ -77,7 +77,7 @@ func waitFor(resource string, found bool) *claims.Blocker {
 }
 
 // holder returns the oldest other attempt with a pending call that overlaps resource and does not share it.
-func (m *Machine) holder(t *attempts.Attempt, resource string, shares func(*wire.FlatPendingCall) bool) *claims.Blocker {
+func (m *Machine) holder(t *attempts.Attempt, resource string, shares func(*wire.PendingCall) bool) *claims.Blocker {
 	if oldest := m.attempts.OldestLocker(t, resource, shares); oldest != nil {
 		return &claims.Blocker{Resource: resource, Holder: oldest, Holders: m.attempts.Lockers(t, resource, shares)}
 	}

@@ -21,7 +21,7 @@ func briefPendingCalls(t *attempts.Attempt) (brief []*wire.PendingCall) {
 	for _, p := range t.PendingCalls {
 		b := &wire.PendingCall{Name: p.Name, Effect: p.Effect, Resources: p.Resources, Account: p.Account, Tool: p.Tool, Exclusive: p.Exclusive}
 		if size < wire.PageBytes {
-			b.Result = p.Result.Message()
+			b.Result = p.Result
 		}
 		brief, size = append(brief, wire.Copy(b)), size+b.Result.SizeVT()
 	}
@@ -39,7 +39,7 @@ func (m *Machine) logCall(t *attempts.Attempt, gateway, command uint64, logCall 
 		return m.logCallAgain(c, gateway, command), nil
 	}
 	firstCopy := waited // a second is turned down here, and so never gets to wait
-	if gateway == t.GetRefusedGateway() && command <= t.GetRefusedCommand() && !firstCopy {
+	if gateway == t.RefusedGateway && command <= t.RefusedCommand && !firstCopy {
 		// It may be the second copy of one that was turned down, and then nobody waits for its job.
 		if r, _ := m.accounts.Debited(t, logCall); r != nil || logCall.Informed && p.Account {
 			return m.askService(p.Resources[0]), nil
@@ -50,9 +50,8 @@ func (m *Machine) logCall(t *attempts.Attempt, gateway, command uint64, logCall 
 		return nil, nil
 	}
 	refusal, o := m.admitCall(t, logCall, waited)
-	if refusal != nil && (gateway != t.GetRefusedGateway() || command > t.GetRefusedCommand()) {
-		t.SetRefusedGateway(gateway)
-		t.SetRefusedCommand(command)
+	if refusal != nil && (gateway != t.RefusedGateway || command > t.RefusedCommand) {
+		t.RefusedGateway, t.RefusedCommand = gateway, command
 	}
 	if refusal != nil || o != nil {
 		return refusal, o
@@ -61,7 +60,7 @@ func (m *Machine) logCall(t *attempts.Attempt, gateway, command uint64, logCall 
 	m.submissions.PassObstacle(t.Id)
 	m.noteAnswersBeneath(t, logCall.Beneath)
 	if c.FreshForMs != 0 {
-		c.SetMadeWallMs(m.log.WallMs)
+		c.MadeWallMs = m.log.WallMs
 	}
 	c.MadeClockUs = m.log.ClockUs
 	m.claims.EndQuiet(t)
@@ -209,8 +208,8 @@ func (m *Machine) admit(t *attempts.Attempt, p *wire.PendingCall) *claims.Blocke
 	return nil
 }
 
-func commutesWith(p *wire.PendingCall) func(*wire.FlatPendingCall) bool {
-	return func(other *wire.FlatPendingCall) bool {
+func commutesWith(p *wire.PendingCall) func(*wire.PendingCall) bool {
+	return func(other *wire.PendingCall) bool {
 		// The two lists agree within one version of the configuration. Across a change, either may have withdrawn the declaration.
 		says, otherSays := slices.Contains(p.Commutes, other.Tool), slices.Contains(other.Commutes, p.Tool)
 		return says && otherSays && !p.Exclusive && !accounts.Excludes(other)
@@ -222,7 +221,7 @@ func (m *Machine) answered(c *attempts.Call, result *wire.Result, at uint64) {
 	t := c.Attempt
 	m.attempts.Answer(c, result, at)
 	if c.FreshForMs != 0 {
-		c.SetOverByUs(m.log.ClockUs + max(2*c.FreshForMs, result.HoldLifetimeMs)*1000)
+		c.OverByUs = m.log.ClockUs + max(2*c.FreshForMs, result.HoldLifetimeMs)*1000
 	}
 	if c.Account && result.Kind != wire.Result_DONE && !m.accounts.Refused(c) {
 		m.dropCall(c)

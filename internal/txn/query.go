@@ -88,7 +88,7 @@ func (m *Machine) peek(id *wire.Attempt) *wire.Reply {
 	r := m.blank()
 	r.WorkflowName, r.FailedRead = m.submittedName(id), m.submissions.Obstacle(id).GetRead()
 	r.Races = m.submissions.Races(id)
-	r.HasCalls = t != nil && (len(t.PendingCalls) > 0 || t.Undoing > 0 || t.GetStanding() != nil)
+	r.HasCalls = t != nil && (len(t.PendingCalls) > 0 || t.Undoing > 0 || t.Standing != nil)
 	r.HasPlace = m.overflow.Has(id.Workflow)
 	return r
 }

@@ -25,10 +25,10 @@ const (
 
 // afterExpiry returns what an attempt whose request has expired leaves to the next one of its id, or nil.
 func afterExpiry(t *attempts.Attempt, request *wire.ApprovalRequest) *wire.RetryState {
-	if t.GetYielded() == "" {
+	if t.Yielded == "" {
 		return turnOf(t)
 	}
-	return &wire.RetryState{Resource: t.GetContested(), Yielded: t.GetYielded(), StandsBackUntilUs: request.SinceUs + standBackUs}
+	return &wire.RetryState{Resource: t.Contested, Yielded: t.Yielded, StandsBackUntilUs: request.SinceUs + standBackUs}
 }
 
 // inherit gives an attempt that has just opened the retry state of its id. scope is that of its first command.
@@ -38,29 +38,27 @@ func (m *Machine) inherit(t *attempts.Attempt, scope []string) {
 		m.claims.Inherit(t, scope, retryState)
 		return
 	}
-	t.SetContested(retryState.Resource)
-	t.SetYielded(retryState.Yielded)
-	t.SetStandsBackUntilUs(min(retryState.StandsBackUntilUs, m.log.ClockUs+max(0, t.Id.DeadlineUs-m.log.ClockUs)/4))
+	t.Contested, t.Yielded = retryState.Resource, retryState.Yielded
+	t.StandsBackUntilUs = min(retryState.StandsBackUntilUs, m.log.ClockUs+max(0, t.Id.DeadlineUs-m.log.ClockUs)/4)
 }
 
 // standBack returns a blocker if an attempt's command must wait for that reason. Otherwise the attempt takes its place.
 func (m *Machine) standBack(t *attempts.Attempt, command *wire.Command) *claims.Blocker {
-	if t.GetStandsBackUntilUs() == 0 {
+	if t.StandsBackUntilUs == 0 {
 		return nil
 	}
 	asksForTurn := command.GetBegin() != nil || command.GetLogCall() != nil || command.GetOpaqueRead() != nil
 	if asksForTurn && m.mustStandBack(t) {
 		return &claims.Blocker{Resource: otherWorkflows}
 	}
-	t.SetStandsBackUntilUs(0)
-	if t.GetContested() != "" {
+	if t.StandsBackUntilUs = 0; t.Contested != "" {
 		m.claims.Inherit(t, command.GetBegin().GetScope(), turnOf(t))
 	}
 	return nil
 }
 
 func (m *Machine) mustStandBack(t *attempts.Attempt) bool {
-	return m.log.ClockUs < t.GetStandsBackUntilUs() && t.Timestamp == 0 && m.claims.Frontier(t.GetYielded()) != nil
+	return m.log.ClockUs < t.StandsBackUntilUs && t.Timestamp == 0 && m.claims.Frontier(t.Yielded) != nil
 }
 
 // wakeThoseThatStandBack is part of each sweep.
@@ -74,9 +72,9 @@ func (m *Machine) noteLateAnswer(workflow string) {
 		m.dispatch.LeaveRetryState(workflow, &wire.RetryState{Resource: retryState.Resource})
 	}
 	for _, t := range m.attempts.Branches(workflow) {
-		if t.GetStandsBackUntilUs() != 0 {
+		if t.StandsBackUntilUs != 0 {
 			t.Edit()
-			t.SetStandsBackUntilUs(m.log.ClockUs)
+			t.StandsBackUntilUs = m.log.ClockUs
 		}
 	}
 }

@@ -25,12 +25,12 @@ func (m *Machine) noteAnswersBeneath(t *attempts.Attempt, answers []*wire.Told) 
 func (m *Machine) noteTrace(t *attempts.Attempt, c *attempts.Call) {
 	switch {
 	case m.mayLeaveUndescribedTrace(c):
-		m.traces.LeaveUndescribed(t.Id.Workflow, &c.FlatPendingCall)
+		m.traces.LeaveUndescribed(t.Id.Workflow, &c.PendingCall)
 	case !c.LeavesTrace:
 	case m.tracesTouchAll():
 		m.traces.LeaveOnAll(t.Id.Workflow, c.Tool)
 	default:
-		m.traces.Leave(t.Id.Workflow, &c.FlatPendingCall)
+		m.traces.Leave(t.Id.Workflow, &c.PendingCall)
 	}
 }
 

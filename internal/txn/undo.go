@@ -59,7 +59,7 @@ func (m *Machine) undo(t *attempts.Attempt, chosen func(*attempts.Call) bool) {
 			continue
 		}
 		if mayStand(c) {
-			t.SetLastUndo(m.compensate(t, c, t.GetLastUndo()))
+			t.LastUndo = m.compensate(t, c, t.LastUndo)
 		}
 		if c.Result == nil {
 			unanswered = append(unanswered, c.Effect)
@@ -94,16 +94,16 @@ func (m *Machine) compensate(t *attempts.Attempt, c *attempts.Call, after uint64
 	e.Links.OrderingKeys = undoOrderingKeys(t, c)
 	if c.FreshForMs != 0 {
 		e.Links.HoldLifetimeUs = 2 * c.FreshForMs * 1000
-		m.outbox.LimitUndo(e, attempts.Expiry(c.Flat(), m.log), cmp.Or(c.GetOverByUs(), m.log.ClockUs+e.Links.HoldLifetimeUs))
+		m.outbox.LimitUndo(e, attempts.Expiry(c.Message(), m.log), cmp.Or(c.OverByUs, m.log.ClockUs+e.Links.HoldLifetimeUs))
 	}
 	m.outbox.Prefer(e, after)
 	if c.Result == nil {
 		m.dispatch.Add(e, c.Effect) // outbox.Add keeps the undo from every relay until the call has finished
-	} else if c.GetStandIn() != 0 {
-		m.dispatch.Add(e, c.GetStandIn()) // whose result is the hold that has taken the place of the call's own
+	} else if c.StandIn != 0 {
+		m.dispatch.Add(e, c.StandIn) // whose result is the hold that has taken the place of the call's own
 		m.dismissStandIn(c)
 	} else {
-		result := wire.Copy(c.Result.Message())
+		result := wire.Copy(c.Result)
 		e.References, e.Links.BalanceAfterEntry = []*wire.Reference{{Result: result.Value}}, result.Balance
 		m.dispatch.Add(e, 0)
 	}

@@ -50,7 +50,7 @@ type Table struct {
 
 type tracker struct {
 	table.Slot
-	wire.FlatBalanceTracker
+	wire.BalanceTracker
 	floor, ceiling int64
 }
 
@@ -79,17 +79,17 @@ func Load(set *table.Set, log *cluster.State, owner Owner, parts Parts) *Table {
 }
 
 // tracker returns an account's balance tracker for editing, or nil if it has none.
-func (ac *Table) tracker(r *resources.Row) *wire.FlatBalanceTracker {
+func (ac *Table) tracker(r *resources.Row) *wire.BalanceTracker {
 	if r.Tracker == 0 {
 		return nil
 	}
 	k := ac.trackers.At(r.Tracker)
 	k.Edit()
-	return &k.FlatBalanceTracker
+	return &k.BalanceTracker
 }
 
 // track is tracker, but starts one if need be. That lasts until the account falls quiet.
-func (ac *Table) track(r *resources.Row) *wire.FlatBalanceTracker {
+func (ac *Table) track(r *resources.Row) *wire.BalanceTracker {
 	if r.Tracker == 0 {
 		k := ac.trackers.New()
 		k.Version = r.Version

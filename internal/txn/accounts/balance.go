@@ -73,7 +73,7 @@ func (ac *Table) reading(t *attempts.Attempt, r *resources.Row) *wire.Reading {
 	reading := readingOf(use, r)
 	if reading == nil {
 		reading = &wire.Reading{Account: strings.Clone(r.Name), AnsweredAt: ac.answeredAt(t, r)}
-		if reading.AnsweredAt <= t.GetResumedAt() {
+		if reading.AnsweredAt <= t.ResumedAt {
 			reading.AnsweredAt = 0 // its entry was answered before it waited for a person
 		}
 		use.Readings = append(use.Readings, reading)

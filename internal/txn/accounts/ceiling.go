@@ -45,7 +45,7 @@ func (ac *Table) awaitOppositeEntries(t *attempts.Attempt, p *wire.PendingCall, 
 }
 
 // refundsFit reports whether an account's ceiling leaves room for the refunds that it is owed.
-func refundsFit(k *wire.FlatBalanceTracker, refusal *wire.Result) bool {
+func refundsFit(k *wire.BalanceTracker, refusal *wire.Result) bool {
 	balance := k.Balance
 	if refusal.Balance != nil {
 		balance = *refusal.Balance

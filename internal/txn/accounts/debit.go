@@ -114,7 +114,7 @@ func (ac *Table) QueueDebit(t *attempts.Attempt, logCall *wire.LogCall, waited b
 	q := ac.debits[r.Name]
 	urgent := ac.contended(t) != ""
 	behind := q != nil && q.precedes(t, urgent) && !ac.claims.Awaited(t)
-	lostFunds := q != nil && t.GetSince() != 0 && t.GetContested() == "" // the loser of any other deadlock waits for its turn
+	lostFunds := q != nil && t.Since != 0 && t.Contested == "" // the loser of any other deadlock waits for its turn
 	newcomer := !logCall.Informed && !waited && !lostFunds
 	if newcomer && !(behind && ac.overtaken(q.first())) || !behind && !ac.crowded(t, r, need) {
 		return nil
@@ -215,7 +215,7 @@ func (ac *Table) contended(t *attempts.Attempt) (account string) {
 // The next attempt of the id may wait in either order, and keeps its age, so it wins in the end.
 func (ac *Table) giveWay(t *attempts.Attempt, account string) bool {
 	held := ac.contended(t)
-	if held <= account || t.GetSince() != 0 {
+	if held <= account || t.Since != 0 {
 		return false
 	}
 	ac.owner.Abort(t, api.Errorf(api.Error_DEADLOCK, "workflow %q would wait for %s while others wait for its funds in %s",

@@ -63,7 +63,7 @@ func (ac *Table) answered(r *resources.Row, q request, result *wire.Result) {
 }
 
 // takeBalance takes a balance that the service gave in answer to a request that was sent after sentAt.
-func (ac *Table) takeBalance(k *wire.FlatBalanceTracker, balance int64, version, sentAt uint64) {
+func (ac *Table) takeBalance(k *wire.BalanceTracker, balance int64, version, sentAt uint64) {
 	if wentBack(k, version, sentAt) {
 		// It may come from a copy that lags, or the versions may have started again. If it were merely
 		// ignored, a remembered 90 would count as confirmed by an answer that says 10.
@@ -85,12 +85,12 @@ func (ac *Table) takeBalance(k *wire.FlatBalanceTracker, balance int64, version,
 }
 
 // wentBack reports whether an answer has a lower version than one that was logged before its request was sent.
-func wentBack(k *wire.FlatBalanceTracker, version, sentAt uint64) bool {
+func wentBack(k *wire.BalanceTracker, version, sentAt uint64) bool {
 	return version < k.Version && sentAt >= k.VersionAt
 }
 
 // distrust sets aside the answers to all requests that have been sent so far.
-func (ac *Table) distrust(k *wire.FlatBalanceTracker) {
+func (ac *Table) distrust(k *wire.BalanceTracker) {
 	ac.wakeReaders(k)
 	k.Running, k.Trusted, k.DistrustedAt = nil, false, ac.log.Next()
 }
@@ -126,7 +126,7 @@ func (ac *Table) reconcile(r *resources.Row) {
 }
 
 // wakeReaders wakes the reads that wait for the running reconciliation.
-func (ac *Table) wakeReaders(k *wire.FlatBalanceTracker) {
+func (ac *Table) wakeReaders(k *wire.BalanceTracker) {
 	if k.Running != nil {
 		ac.claims.WakeWaitersOf(k.Running.StartedAt)
 	}

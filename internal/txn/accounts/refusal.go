@@ -13,7 +13,7 @@ import (
 // refused too, it keeps others out until its attempt ends, so the refusal stays true.
 
 // Excludes reports whether a pending call keeps out calls that would otherwise share its resources.
-func Excludes(p *wire.FlatPendingCall) bool {
+func Excludes(p *wire.PendingCall) bool {
 	return p.Exclusive && (p.Result == nil || p.Result.Kind != wire.Result_DONE)
 }
 
@@ -24,7 +24,7 @@ func (ac *Table) Admit(t *attempts.Attempt, p *wire.PendingCall) *claims.Blocker
 		return nil
 	}
 	other := ac.attempts.BornAt(ac.tracker(r).GetExclusive())
-	if other != nil && other != t && other.Locks(r.Name, func(p *wire.FlatPendingCall) bool { return !Excludes(p) }) {
+	if other != nil && other != t && other.Locks(r.Name, func(p *wire.PendingCall) bool { return !Excludes(p) }) {
 		return &claims.Blocker{Resource: r.Name, Holder: other}
 	}
 	if p.Delta < 0 && ac.tracker(r).GetReissuedUndos() > 0 {

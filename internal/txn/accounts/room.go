@@ -45,7 +45,7 @@ func (ac *Table) retryIfRoom(e *wire.Effect) bool {
 }
 
 // fits reports whether the bounds that an account's entries have declared allow an amount to be added to a balance.
-func fits(k *wire.FlatBalanceTracker, balance, amount int64) bool {
+func fits(k *wire.BalanceTracker, balance, amount int64) bool {
 	if amount < 0 {
 		return k.Floor == nil || balance+amount >= *k.Floor
 	}

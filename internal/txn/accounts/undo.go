@@ -19,7 +19,7 @@ func (ac *Table) Undoing(c *attempts.Call, undo *wire.Effect) {
 	if c.Delta < 0 {
 		k := ac.tracker(c.Row(0))
 		k.OwedDebits += c.Delta
-		k.SetRefunds(append(k.GetRefunds(), undo.Id))
+		k.Refunds = append(k.Refunds, undo.Id)
 	}
 }
 
@@ -35,7 +35,7 @@ func (ac *Table) UndoSent(e *wire.Effect) {
 // UndoAnswered takes the result of an entry's undo.
 func (ac *Table) UndoAnswered(e *wire.Effect, r *resources.Row, result *wire.Result) {
 	k := ac.tracker(r)
-	k.SetRefunds(slices.DeleteFunc(k.GetRefunds(), func(id uint64) bool { return id == e.Id }))
+	k.Refunds = slices.DeleteFunc(k.Refunds, func(id uint64) bool { return id == e.Id })
 	if e.Links.Reissued {
 		k.ReissuedUndos--
 	}
@@ -95,7 +95,7 @@ func (ac *Table) reissueUndo(e *wire.Effect) bool {
 		short = math.MaxInt64 // No answer shows how much is missing. With every debit refunded, another refusal is parked.
 	}
 	ac.refundDebits(r, short)
-	ac.outbox.Add(again, 0, k.GetRefunds()...)
+	ac.outbox.Add(again, 0, k.Refunds...)
 	return true
 }
 
@@ -128,7 +128,7 @@ func (ac *Table) MarkParked(parked *wire.Effect) {
 		if e.Links.Account {
 			r := ac.resources.Get(e.Links.Resources[0])
 			over := func(id uint64) bool { return id == parked.Id || ac.outbox.Parked(id) == nil }
-			ac.tracker(r).SetParked(append(slices.DeleteFunc(ac.tracker(r).GetParked(), over), parked.Id))
+			ac.tracker(r).Parked = append(slices.DeleteFunc(ac.tracker(r).Parked, over), parked.Id)
 			ac.wakeReaders(ac.tracker(r))
 			ac.resources.NoteFreed(r)
 		}

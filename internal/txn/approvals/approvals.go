@@ -190,7 +190,7 @@ func (ap *Table) Stale(t *attempts.Attempt, seal *wire.Seal, repair *wire.Stale)
 		repair.DeadlineUs = t.Id.DeadlineUs
 	}
 	for _, effect := range seal.Refusals {
-		if effect <= max(row.GetApprovedAt(), t.GetResumedAt()) && !ap.KeepsRefusal(t, t.PendingCall(effect)) {
+		if effect <= max(row.GetApprovedAt(), t.ResumedAt) && !ap.KeepsRefusal(t, t.PendingCall(effect)) {
 			repair.Aged, stale = append(repair.Aged, effect), true
 		}
 	}

@@ -73,9 +73,9 @@ func (ap *Table) move(t *attempts.Attempt, e turnEvent, resources []string) {
 	ap.byResource.Remove(t.Born, row.Turn.GetResources()...)
 	switch e {
 	case askedInTurn:
-		row.Turn = &wire.Turn{Phase: wire.Turn_ATTENDED, Resources: resources, UntilUs: ap.log.ClockUs + idleUs, After: t.GetResumedAt()}
+		row.Turn = &wire.Turn{Phase: wire.Turn_ATTENDED, Resources: resources, UntilUs: ap.log.ClockUs + idleUs, After: t.ResumedAt}
 	case askedEarly:
-		row.Turn = &wire.Turn{Phase: wire.Turn_EARLY, Resources: resources, UntilUs: ap.log.ClockUs + idleUs, After: t.GetResumedAt()}
+		row.Turn = &wire.Turn{Phase: wire.Turn_EARLY, Resources: resources, UntilUs: ap.log.ClockUs + idleUs, After: t.ResumedAt}
 	case askedOutOfTurn:
 		row.Turn = &wire.Turn{Phase: wire.Turn_QUEUED, Resources: resources}
 	case turnCame:

@@ -22,7 +22,7 @@ type Table struct {
 
 	byWorkflow, byBirth table.Index
 	firstSends          table.Index // the calls that have one, by effect
-	kinds               map[string]*wire.FlatPendingCall
+	kinds               map[string]*wire.PendingCall
 	deadlines           deadlines
 
 	branches []*Attempt
@@ -33,7 +33,7 @@ type Table struct {
 // Attempt is one open attempt of a workflow, or one of its branches.
 type Attempt struct {
 	table.Slot
-	wire.FlatAttemptRow
+	wire.AttemptRow
 
 	// PendingCalls is in the order in which they were logged.
 	PendingCalls []*Call
@@ -57,7 +57,7 @@ type Attempt struct {
 func Load(set *table.Set, log *cluster.State, resources *resources.Table) *Table {
 	a := &Table{
 		log: log, resources: resources, rows: table.LoadSlab[Attempt](set, 't'), calls: table.LoadSlab[Call](set, 'k'),
-		kinds: map[string]*wire.FlatPendingCall{}, deadlines: newDeadlines(), trips: &set.Trips,
+		kinds: map[string]*wire.PendingCall{}, deadlines: newDeadlines(), trips: &set.Trips,
 	}
 	for t := range a.rows.All() {
 		a.index(t)
@@ -160,7 +160,7 @@ func (t *Attempt) Age() frontier.Timestamp {
 }
 
 // Seniority is the attempt's rank in a deadlock: its birth, or the one that it has inherited.
-func (t *Attempt) Seniority() uint64 { return cmp.Or(t.GetSince(), t.Born) }
+func (t *Attempt) Seniority() uint64 { return cmp.Or(t.Since, t.Born) }
 
 // Seal returns the attempt's seal while that is waiting.
 func (t *Attempt) Seal() *wire.Seal {

@@ -16,7 +16,7 @@ import (
 // Call is a reversible call that has been logged, and is neither kept nor undone yet.
 type Call struct {
 	table.Slot
-	wire.FlatPendingCall
+	wire.PendingCall
 
 	// First is the call's first send, while that has no answer and the outbox has no row for it. Otherwise it is zero.
 	First FirstSend
@@ -30,7 +30,7 @@ type Call struct {
 	lockRoom       [1]resources.Lock
 	resourceRoom   [1]string
 	floor, ceiling int64
-	result wire.FlatResult
+	result         wire.Result
 	balance        int64
 	room           [256]byte
 }
@@ -49,7 +49,7 @@ func byEffect(a, b *Call) int { return cmp.Compare(a.Effect, b.Effect) }
 // AddCall logs a call under an effect id, and locks its resources. The caller then calls StartFirstSend.
 func (a *Table) AddCall(t *Attempt, p *wire.PendingCall, effect uint64) *Call {
 	c := a.calls.New()
-	c.Overwrite(p)
+	wire.Overwrite(&c.PendingCall, p)
 	c.attempt, c.Effect, c.Result, c.free = t.Number(), effect, nil, c.room[:]
 	c.Name, c.Service, c.Tool = c.free.Bytes(p.Name), c.free.String(p.Service), c.free.String(p.Tool)
 	c.Payload = c.free.Bytes(p.Payload)
@@ -91,10 +91,10 @@ func (a *Table) indexCall(t *Attempt, c *Call) {
 func (c *Call) keptBytes() int { return len(c.Payload) + len(c.Result.GetValue()) }
 
 // kindOf returns a call that stands for all of a tool's calls that are not exclusive.
-func (a *Table) kindOf(tool string) *wire.FlatPendingCall {
+func (a *Table) kindOf(tool string) *wire.PendingCall {
 	kind := a.kinds[tool]
 	if kind == nil {
-		kind = &wire.FlatPendingCall{Tool: strings.Clone(tool)}
+		kind = &wire.PendingCall{Tool: strings.Clone(tool)}
 		a.kinds[kind.Tool] = kind
 	}
 	return kind
@@ -133,7 +133,7 @@ func (a *Table) Calls() iter.Seq[*Call] { return a.calls.All() }
 func (a *Table) Answer(c *Call, result *wire.Result, at uint64) {
 	c.Edit()
 	a.log.CountKept(c.Attempt.Id.Workflow, len(result.Value)-len(c.Result.GetValue()))
-	c.result.Overwrite(result)
+	wire.Overwrite(&c.result, result)
 	c.result.Value, c.result.Balance = c.free.Bytes(result.Value), copyInto(&c.balance, result.Balance)
 	c.Result, c.AnsweredAt = &c.result, at
 }
@@ -163,23 +163,23 @@ func (t *Attempt) PendingCall(effect uint64) *Call {
 	return nil
 }
 
-// Flat returns what the call has of its message, or nil if there is no call.
-func (c *Call) Flat() *wire.FlatPendingCall {
+// Message returns the call as a message, or nil if there is no call.
+func (c *Call) Message() *wire.PendingCall {
 	if c == nil {
 		return nil
 	}
-	return &c.FlatPendingCall
+	return &c.PendingCall
 }
 
 // A stored call is its attempt's number and its First, followed by its message.
 const callHeaderBytes = 4 + 7*8
 
 // SizeVT implements table.Row.
-func (c *Call) SizeVT() int { return callHeaderBytes + c.FlatPendingCall.SizeVT() }
+func (c *Call) SizeVT() int { return callHeaderBytes + c.PendingCall.SizeVT() }
 
 // MarshalToSizedBufferVT implements table.Row.
 func (c *Call) MarshalToSizedBufferVT(b []byte) (int, error) {
-	size, err := c.FlatPendingCall.MarshalToSizedBufferVT(b)
+	size, err := c.PendingCall.MarshalToSizedBufferVT(b)
 	size += callHeaderBytes
 	header, f := binary.LittleEndian.AppendUint32(b[len(b)-size:][:0], c.attempt), &c.First
 	for _, n := range [...]uint64{f.Grant, f.Gateway, f.Command, f.Leadership, f.ConfigurationVersion, uint64(f.WallMs), f.SentAt} {
@@ -193,5 +193,5 @@ func (c *Call) UnmarshalVT(b []byte) error {
 	word := func(i int) uint64 { return binary.LittleEndian.Uint64(b[4+8*i:]) }
 	c.attempt = binary.LittleEndian.Uint32(b)
 	c.First = FirstSend{word(0), word(1), word(2), word(3), word(4), int64(word(5)), word(6)}
-	return c.FlatPendingCall.UnmarshalVT(b[callHeaderBytes:])
+	return c.PendingCall.UnmarshalVT(b[callHeaderBytes:])
 }

@@ -12,7 +12,7 @@ import (
 // commit, the customer would be charged, and the purchase would find no seat.
 func (t *Attempt) AgedHolds(seal *wire.Seal, log *cluster.State) (effects []uint64) {
 	for _, id := range seal.PendingCalls {
-		if p := t.PendingCall(id).Flat(); p.GetFreshForMs() != 0 && (ageMs(p, log) >= p.FreshForMs || p.GetStandIn() != 0) {
+		if p := t.PendingCall(id).Message(); p.GetFreshForMs() != 0 && (ageMs(p, log) >= p.FreshForMs || p.StandIn != 0) {
 			effects = append(effects, id)
 		}
 	}
@@ -21,7 +21,7 @@ func (t *Attempt) AgedHolds(seal *wire.Seal, log *cluster.State) (effects []uint
 
 // FreshMs returns what is left of the first half of the lifetime of a purchase's hold.
 func (t *Attempt) FreshMs(purchase *wire.Held, log *cluster.State) int64 {
-	hold := t.PendingCall(purchase.Hold).Flat()
+	hold := t.PendingCall(purchase.Hold).Message()
 	if hold == nil {
 		return 0
 	}
@@ -29,11 +29,11 @@ func (t *Attempt) FreshMs(purchase *wire.Held, log *cluster.State) int64 {
 }
 
 // ageMs goes by whichever clock says more. The log's stands still while there is no leader, and the time of day can be put back.
-func ageMs(p *wire.FlatPendingCall, log *cluster.State) int64 {
+func ageMs(p *wire.PendingCall, log *cluster.State) int64 {
 	if p.MadeClockUs == 0 {
-		return log.WallMs - p.GetMadeWallMs()
+		return log.WallMs - p.MadeWallMs
 	}
-	return max(log.WallMs-p.GetMadeWallMs(), (log.ClockUs-p.MadeClockUs)/1000)
+	return max(log.WallMs-p.MadeWallMs, (log.ClockUs-p.MadeClockUs)/1000)
 }
 
 // HoldOf returns what is needed to release the hold of a held effect, or nil if it has none.
@@ -46,7 +46,7 @@ func (t *Attempt) HoldOf(held *wire.Held) *wire.PendingCall {
 		return nil
 	}
 	return wire.Copy(&wire.PendingCall{
-		Service: p.Service, Payload: p.Payload, Resources: p.Resources, Result: p.Result.Message(), ConfigurationVersion: p.ConfigurationVersion,
+		Service: p.Service, Payload: p.Payload, Resources: p.Resources, Result: p.Result, ConfigurationVersion: p.ConfigurationVersion,
 	})
 }
 
@@ -56,11 +56,11 @@ func (t *Attempt) HoldExpiry(held *wire.Held, log *cluster.State) int64 {
 	if held.Hold == 0 {
 		return 0
 	}
-	return Expiry(t.PendingCall(held.Hold).Flat(), log)
+	return Expiry(t.PendingCall(held.Hold).Message(), log)
 }
 
 // Expiry is HoldExpiry for a pending call, which may be nil.
-func Expiry(p *wire.FlatPendingCall, log *cluster.State) int64 {
+func Expiry(p *wire.PendingCall, log *cluster.State) int64 {
 	if p.GetFreshForMs() == 0 {
 		return 0
 	}

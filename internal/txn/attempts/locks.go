@@ -11,10 +11,10 @@ import (
 
 // Locks reports whether the attempt has a pending call that overlaps a resource, and of which shares is false.
 // shares may be nil.
-func (t *Attempt) Locks(resource string, shares func(*wire.FlatPendingCall) bool) bool {
+func (t *Attempt) Locks(resource string, shares func(*wire.PendingCall) bool) bool {
 	for _, c := range t.PendingCalls {
 		overlaps := slices.ContainsFunc(c.Resources, func(held string) bool { return frontier.Overlap(held, resource) })
-		if overlaps && (shares == nil || !shares(&c.FlatPendingCall)) {
+		if overlaps && (shares == nil || !shares(&c.PendingCall)) {
 			return true
 		}
 	}
@@ -31,10 +31,10 @@ func (t *Attempt) LocksAll(resource string) bool {
 //
 // shares may also be asked about a call that has only a Tool. It must then be true only if it is
 // of every call of that tool that is not exclusive.
-func (a *Table) OldestLocker(t *Attempt, resource string, shares func(*wire.FlatPendingCall) bool) (oldest *Attempt) {
+func (a *Table) OldestLocker(t *Attempt, resource string, shares func(*wire.PendingCall) bool) (oldest *Attempt) {
 	a.resources.EachLock(resource, shares, func(l *resources.Lock) {
 		c := a.calls.At(l.Call)
-		if c.Attempt != t && (oldest == nil || c.Attempt.Born < oldest.Born) && (shares == nil || !shares(&c.FlatPendingCall)) {
+		if c.Attempt != t && (oldest == nil || c.Attempt.Born < oldest.Born) && (shares == nil || !shares(&c.PendingCall)) {
 			oldest = c.Attempt
 		}
 	})
@@ -42,11 +42,11 @@ func (a *Table) OldestLocker(t *Attempt, resource string, shares func(*wire.Flat
 }
 
 // Lockers yields the attempts of which OldestLocker returns the oldest, once for each of their locks.
-func (a *Table) Lockers(t *Attempt, resource string, shares func(*wire.FlatPendingCall) bool) iter.Seq[*Attempt] {
+func (a *Table) Lockers(t *Attempt, resource string, shares func(*wire.PendingCall) bool) iter.Seq[*Attempt] {
 	return func(yield func(*Attempt) bool) {
 		more := true
 		a.resources.EachLock(resource, shares, func(l *resources.Lock) {
-			if c := a.calls.At(l.Call); more && c.Attempt != t && (shares == nil || !shares(&c.FlatPendingCall)) {
+			if c := a.calls.At(l.Call); more && c.Attempt != t && (shares == nil || !shares(&c.PendingCall)) {
 				more = yield(c.Attempt)
 			}
 		})

@@ -44,8 +44,7 @@ func (c *Table) Inherit(t *attempts.Attempt, scope []string, retryState *wire.Re
 	if retryState == nil {
 		return
 	}
-	t.SetSince(retryState.Since)
-	t.SetContested(retryState.Resource)
+	t.Since, t.Contested = retryState.Since, retryState.Resource
 	c.ClaimScope(t, scope)
 	c.TakeTimestamp(t)
 	if retryState.Resource != "" {

@@ -72,7 +72,7 @@ func footprint(t *attempts.Attempt, seal *wire.Seal) iter.Seq2[string, frontier.
 			}
 		}
 		for id := range seal.Calls() {
-			if !each(t.PendingCall(id).Flat().GetResources(), frontier.Settle) {
+			if !each(t.PendingCall(id).Message().GetResources(), frontier.Settle) {
 				return
 			}
 		}

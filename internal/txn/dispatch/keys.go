@@ -21,7 +21,7 @@ type orderingKeys struct {
 
 type youngKey struct {
 	table.Slot
-	wire.FlatOrderingKeyRow
+	wire.OrderingKeyRow
 	room [48]byte
 }
 

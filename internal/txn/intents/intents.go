@@ -229,7 +229,7 @@ func (in *Table) PinToo(t *attempts.Attempt, names []string) {
 // PinHolds is PinToo for the resources of the holds whose purchases an intent would release, unless it has them already.
 func (in *Table) PinHolds(t *attempts.Attempt) {
 	for _, held := range t.Seal().Held {
-		hold := t.PendingCall(held.Hold).Flat()
+		hold := t.PendingCall(held.Hold).Message()
 		if held.Decided || hold.GetFreshForMs() == 0 {
 			continue
 		}

@@ -32,8 +32,8 @@ func (t *Table) remembered(name string) (*Row, memory) {
 
 func appendMemory(b []byte, r *Row) []byte {
 	b = binary.AppendUvarint(binary.AppendUvarint(b, r.Changed), r.ChangedBelow)
-	b = append(b, byte(8*len(r.GetRepairTimesUs())))
-	for _, us := range r.GetRepairTimesUs() {
+	b = append(b, byte(8*len(r.RepairTimesUs)))
+	for _, us := range r.RepairTimesUs {
 		b = binary.LittleEndian.AppendUint64(b, uint64(us))
 	}
 	if r.Known {
@@ -79,7 +79,7 @@ func (t *Table) NoteRepair(name string, us int64) {
 	}
 	r = t.Use(name)
 	r.Edit()
-	r.SetRepairTimesUs(cluster.KeepLast(r.GetRepairTimesUs(), us, repairTimesKept))
+	r.RepairTimesUs = cluster.KeepLast(r.RepairTimesUs, us, repairTimesKept)
 }
 
 // RepairTime is how long a repair of a record can be expected to take. It is the quickest of the last few, so that one
@@ -88,7 +88,7 @@ func (t *Table) RepairTime(name string) (us int64, known bool) {
 	r, m := t.remembered(name)
 	times := m.repairTimes()
 	if r != nil {
-		times = r.GetRepairTimesUs()
+		times = r.RepairTimesUs
 	}
 	if len(times) < repairTimesKept {
 		return 0, false

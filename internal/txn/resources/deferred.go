@@ -13,16 +13,13 @@ import (
 // Defer ties a committed effect to a record whose value is not known, behind those that are deferred already.
 func (t *Table) Defer(e *wire.Effect, r *Row) {
 	t.Owe(e, r)
-	r.SetDeferred(append(r.GetDeferred(), e.Id))
-	r.SetDeferredOps(r.GetDeferredOps()+uint32(len(e.Ops)))
+	r.Deferred, r.DeferredOps = append(r.Deferred, e.Id), r.DeferredOps+uint32(len(e.Ops))
 }
 
 // TakeDeferred returns a record's deferred effects, oldest first, and leaves it with none. They are still owed.
 func (r *Row) TakeDeferred() (effects []uint64) {
 	r.Edit()
-	effects = r.GetDeferred()
-	r.SetDeferred(nil)
-	r.SetDeferredOps(0)
+	effects, r.Deferred, r.DeferredOps = r.Deferred, nil, 0
 	return effects
 }
 
@@ -42,7 +39,7 @@ func (t *Table) WriteDeferred(r *Row, ops []*wire.Op, e *wire.Effect) (previous 
 // AllDeferred returns the records that are deferred, by name. It is slow.
 func (t *Table) AllDeferred() (rows []*Row) {
 	for r := range t.rows.All() {
-		if len(r.GetDeferred()) > 0 {
+		if len(r.Deferred) > 0 {
 			rows = append(rows, r)
 		}
 	}

@@ -6,7 +6,7 @@ import "sluice/internal/transport/wire"
 // Locks are an index: the caller takes them again after a load. A Lock must not move while it is taken.
 type Lock struct {
 	// Kind is the same for calls that share their resources with the same other calls. nil means nothing in particular.
-	Kind *wire.FlatPendingCall
+	Kind *wire.PendingCall
 	// Call is the caller's number for the call.
 	Call uint32
 
@@ -31,7 +31,7 @@ func (r *Row) Lock(l *Lock) {
 	case r.kinds != nil:
 		r.kinds[l.Kind]++
 	case len(r.locks) >= manyLocks && l.Kind != nil:
-		r.kinds = map[*wire.FlatPendingCall]int{}
+		r.kinds = map[*wire.PendingCall]int{}
 		for _, l := range r.locks {
 			r.kinds[l.Kind]++
 		}
@@ -84,7 +84,7 @@ func (r *Row) Locks() []*Lock { return r.locks }
 
 // EachLock visits the locks that overlap a resource, in no order, or none if the resource is not watched.
 // It may leave out those of whose Kind shares is true, so that thousands of calls that commute cost nothing.
-func (t *Table) EachLock(name string, shares func(*wire.FlatPendingCall) bool, visit func(*Lock)) {
+func (t *Table) EachLock(name string, shares func(*wire.PendingCall) bool, visit func(*Lock)) {
 	if !t.Watched(name) {
 		return
 	}
@@ -105,7 +105,7 @@ func (t *Table) EachLock(name string, shares func(*wire.FlatPendingCall) bool, v
 	}
 }
 
-func (r *Row) eachLockOnOrBelow(shares func(*wire.FlatPendingCall) bool, visit func(*Lock)) {
+func (r *Row) eachLockOnOrBelow(shares func(*wire.PendingCall) bool, visit func(*Lock)) {
 	r.eachLock(shares, visit)
 	if r.below != nil {
 		for _, child := range r.below.locked {
@@ -114,7 +114,7 @@ func (r *Row) eachLockOnOrBelow(shares func(*wire.FlatPendingCall) bool, visit f
 	}
 }
 
-func (r *Row) eachLock(shares func(*wire.FlatPendingCall) bool, visit func(*Lock)) {
+func (r *Row) eachLock(shares func(*wire.PendingCall) bool, visit func(*Lock)) {
 	if shares != nil && r.kinds != nil && r.allKinds(shares) {
 		return
 	}
@@ -123,7 +123,7 @@ func (r *Row) eachLock(shares func(*wire.FlatPendingCall) bool, visit func(*Lock
 	}
 }
 
-func (r *Row) allKinds(are func(*wire.FlatPendingCall) bool) bool {
+func (r *Row) allKinds(are func(*wire.PendingCall) bool) bool {
 	for kind, locks := range r.kinds {
 		if locks > 0 && (kind == nil || !are(kind)) {
 			return false

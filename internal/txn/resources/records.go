@@ -22,7 +22,7 @@ func (r *Row) Set(known bool, value []byte, version uint64) {
 // Adopt takes the value that a valid run loaded for the committed one, unless that is known.
 func (r *Row) Adopt(loaded *wire.Base) {
 	if !r.Known {
-		cluster.Assert(len(r.GetDeferred()) == 0, "a deferred record becomes known only together with its deferred writes")
+		cluster.Assert(len(r.Deferred) == 0, "a deferred record becomes known only together with its deferred writes")
 		r.Set(true, loaded.Value, loaded.Version)
 	}
 }
@@ -53,7 +53,7 @@ func (t *Table) base(had *wire.Base) (*wire.Base, *Row) {
 		b.Value, b.Version = committed.value, committed.version
 	case r != nil && r.Tracker != 0:
 		b.State = wire.Base_UNSETTLED
-	case r != nil && len(r.GetDeferred()) > 0: // what the asker has loaded lacks those writes
+	case r != nil && len(r.Deferred) > 0: // what the asker has loaded lacks those writes
 		b.State, b.Deferred = wire.Base_ASK_SERVICE, true
 	case t.Current(had):
 		b.Value, b.Version = had.Value, had.Version

@@ -42,7 +42,7 @@ type Table struct {
 // Row is a resource that is in use. Package accounts may set its Tracker.
 type Row struct {
 	table.Slot
-	wire.FlatResourceRow
+	wire.ResourceRow
 
 	hash   table.Hash
 	unused bool // it is in Table.unused
@@ -99,8 +99,7 @@ func (t *Table) Use(name string) *Row {
 	r := t.rows.New()
 	room := table.Room(r.nameRoom[:])
 	r.Name, r.hash = room.String(name), hash
-	r.Changed, r.ChangedBelow = was.changed, was.changedBelow
-	r.SetRepairTimesUs(was.repairTimes())
+	r.Changed, r.ChangedBelow, r.RepairTimesUs = was.changed, was.changedBelow, was.repairTimes()
 	r.Set(was.known, was.value, was.version)
 	t.byName.Add(hash, r.Number())
 	if isDeep(name) {
@@ -152,8 +151,7 @@ func (t *Table) noteUnused(r *Row) {
 func (t *Table) forget(r *Row) {
 	t.RaiseHorizon(r.Changed)
 	r.Set(false, nil, 0)
-	r.External, r.OnlyParked = false, false
-	r.SetRepairTimesUs(nil)
+	r.External, r.OnlyParked, r.RepairTimesUs = false, false, nil
 	t.dropTracker(r)
 	t.noteUnused(r)
 }

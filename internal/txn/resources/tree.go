@@ -18,7 +18,7 @@ type tree struct {
 	below  *subtree   // nil unless it has had children
 	place  int        // among its parent's locked children, while it is one
 	locks  []*Lock
-	kinds  map[*wire.FlatPendingCall]int // counts the locks by Kind, once there have been many
+	kinds  map[*wire.PendingCall]int // counts the locks by Kind, once there have been many
 	room   [1]*Lock
 }
 

@@ -21,7 +21,7 @@ func (tr *Table) LeaveOnAll(workflow, tool string) {
 }
 
 // LeaveUndescribed is Leave at level 4 for a call from level 3.
-func (tr *Table) LeaveUndescribed(workflow string, c *wire.FlatPendingCall) {
+func (tr *Table) LeaveUndescribed(workflow string, c *wire.PendingCall) {
 	tr.LeaveOnAll(workflow, toolOf(wire.PayloadRoute(c.Payload)))
 }
 

@@ -66,7 +66,7 @@ func (tr *Table) Know(workflow string, answers []*wire.Told) {
 }
 
 // Leave takes a call that leaves a trace, and is about to be undone.
-func (tr *Table) Leave(workflow string, c *wire.FlatPendingCall) {
+func (tr *Table) Leave(workflow string, c *wire.PendingCall) {
 	tr.change(workflow, func(row *wire.TraceRow) {
 		row.UndoneUs = tr.log.ClockUs
 		row.Routes, row.Resources = union(row.Routes, wire.PayloadRoute(c.Payload)), union(row.Resources, c.Resources...)
@@ -107,7 +107,7 @@ func (tr *Table) CheckAnswers(workflow string, answers []*wire.Told) *api.Error 
 
 // CheckCall says why a run may not keep a call, or returns nil. Some services answer a duplicate with "done", and
 // with the order that has been cancelled. That shows if the new call has the very undo that has been made already.
-func (tr *Table) CheckCall(workflow string, c *wire.FlatPendingCall) *api.Error {
+func (tr *Table) CheckCall(workflow string, c *wire.PendingCall) *api.Error {
 	if undo := undoOf(c); undo != 0 {
 		switch row := tr.get(workflow); {
 		case slices.Contains(row.GetUndos(), undo):
@@ -177,12 +177,12 @@ func knows(row *wire.TraceRow, told *wire.Told) bool {
 }
 
 // undoOf returns a digest of a call's undo, or 0 unless that takes something from the call's result.
-func undoOf(c *wire.FlatPendingCall) uint64 {
-	if len(c.GetUndoPaths()) == 0 || len(c.Result.GetValue()) == 0 || c.Result.Kind != wire.Result_DONE {
+func undoOf(c *wire.PendingCall) uint64 {
+	if len(c.UndoPaths) == 0 || len(c.Result.GetValue()) == 0 || c.Result.Kind != wire.Result_DONE {
 		return 0
 	}
-	undo := binary.BigEndian.AppendUint64(nil, c.GetUndoDigest())
-	for _, value := range gjson.GetManyBytes(c.Result.Value, c.GetUndoPaths()...) {
+	undo := binary.BigEndian.AppendUint64(nil, c.UndoDigest)
+	for _, value := range gjson.GetManyBytes(c.Result.Value, c.UndoPaths...) {
 		undo = append(append(undo, value.Raw...), 0)
 	}
 	digest := sha256.Sum256(undo)

@@ -39,14 +39,3 @@ var appended = map[string]string{
 	"Links":       "ordering_keys index referenced referenced_paths batched gateway resources exact_resources irreversible home tally",
 	"Write":       "resource version value",
 }
-
-// flat has the messages that the orderer keeps as rows, each with the fields that an ordinary row lacks.
-var flat = map[string]string{
-	"AttemptRow": "last_undo refused_gateway refused_command snapshot_at since contested resumed_at refused_before standing " +
-		"yielded stands_back_until_us",
-	"PendingCall":    "made_wall_ms over_by_us undo_paths undo_digest stand_in",
-	"Result":         "reason running_until_wall_ms hold_lifetime_ms lowered_lifetime_ms verdict",
-	"ResourceRow":    "repair_times_us deferred deferred_ops",
-	"BalanceTracker": "refunds parked",
-	"OrderingKeyRow": "",
-}

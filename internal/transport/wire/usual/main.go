@@ -1,4 +1,4 @@
-// Usual is a plugin of buf, which writes wire/usual.pb.go: how the messages of an ordinary workflow are decoded, encoded and kept.
+// Usual is a plugin of buf, which writes wire/usual.pb.go: how the messages of an ordinary workflow are decoded and encoded.
 //
 // Those messages have dozens of fields, of which a few are set. The code that vtprotobuf writes for them allocates, goes
 // over each twice, and is too large to stay in the processor's cache. This code knows only the fields in fields.go, and
@@ -43,9 +43,6 @@ func main() {
 		}
 		for _, name := range slices.Sorted(maps.Keys(appended)) {
 			g.encoder(messages[name])
-		}
-		for _, name := range slices.Sorted(maps.Keys(flat)) {
-			g.flatRow(messages[name])
 		}
 		return nil
 	})
