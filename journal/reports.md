@@ -31,7 +31,19 @@ So the author must say which reads are only input, and those become a workflow w
 
 Whatever goes wrong with the transaction, the answer is the same: the snapshot is validated as any run is. That works because a read of the transaction is also a good ordinary fact.
 
-RESULTS
+`BenchmarkOrdersBesideAReport` has 500 orders a second, two million shipments and a model of 20 s. Three replicas, two gateways, PostgreSQL and the load shared three cores of a machine whose other cores and disk were busy.
+The forms ran in turn, and each column is one round.
+
+| the orders' p99, in ms | 1 | 2 | 3 | 4 | 5 | 6 | 7 | median | model calls |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| no report | 32 | 16 | 28 | 19 | 22 | 146 | 27 | 27 | |
+| `tx.snapshot` | **1,598** | 22 | 40 | 21 | 31 | 32 | 34 | 32 | 1 |
+| `isolation = "snapshot"` | 29 | 32 | 35 | | | | | 32 | 1 |
+| `isolation = "claim"` | | | | 19,957 | | | | | 2 |
+
+The aim was twice the p99 without a report. `tx.snapshot` met that in six rounds of seven, and the tool's `isolation` in two of three, with 2.04 in the other.
+**The stall of 1.8 s in the first round is not explained.** It did not recur, and the machine also gave 146 ms with no report. The benchmark now says when its worst order was due, which would tell a stall during the report's reads from any other.
+It has not been run on a quiet machine.
 
 ### Where the starting design changed
 
@@ -52,7 +64,7 @@ Its first 60 seeds passed, and 21 of the next 1,500 failed.
 | 31000000101284 | each state of a database is one of the epoch order | intent 6 passed 5, which waited for its participant (I42). The snapshot had 5 and lacked 6 | the log vouches for no state while such an intent ends |
 | 31000000100035 | | the workload was wrong: a statement that nothing replays had changed what a lost commit had read | seeds with failovers leave those tools out, as they did before |
 
-The next 2,000 seeds passed.
+The next 2,800 seeds passed, of which the last 800 could also have promises.
 
 ## The bound on wide claims
 

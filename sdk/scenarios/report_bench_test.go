@@ -72,9 +72,9 @@ func timeOrdersBeside(b *testing.B, form string) {
 	must(b, err)
 	defer worker.Close()
 
-	warmUp := placeOrdersDuring(b, worker, func() { time.Sleep(3 * time.Second) })
+	warmUp, _ := placeOrdersDuring(b, worker, func() { time.Sleep(3 * time.Second) })
 	asked := 0
-	took := placeOrdersDuring(b, worker, func() { asked = report(b, worker, form) })
+	took, worstAt := placeOrdersDuring(b, worker, func() { asked = report(b, worker, form) })
 	if got, want := db.Text(b, "SELECT count(*), (SELECT sum(1000000 - qty) FROM stock) FROM shipments WHERE state = 'booked'"), len(warmUp)+len(took); got != fmt.Sprint(want, ",", want) {
 		b.Errorf("%d orders have committed, and the database has %s shipments and takes", want, got)
 	}
@@ -82,12 +82,14 @@ func timeOrdersBeside(b *testing.B, form string) {
 	for name, share := range map[string]float64{"p50-ms": 0.5, "p99-ms": 0.99, "worst-ms": 1} {
 		b.ReportMetric(took[int(share*float64(len(took)-1))].Seconds()*1000, name)
 	}
+	b.ReportMetric(worstAt.Seconds(), "worst-at-s")
 	b.ReportMetric(float64(len(took)), "orders")
 	b.ReportMetric(float64(asked), "model-calls")
 }
 
-// placeOrdersDuring returns how long each order took.
-func placeOrdersDuring(b *testing.B, worker *client.Client, job func()) (took []time.Duration) {
+// placeOrdersDuring returns how long each order took, and when the slowest was due.
+func placeOrdersDuring(b *testing.B, worker *client.Client, job func()) (took []time.Duration, worstAt time.Duration) {
+	began, worst := time.Now(), time.Duration(0)
 	var done atomic.Bool
 	var running sync.WaitGroup
 	var mu sync.Mutex
@@ -105,10 +107,13 @@ func placeOrdersDuring(b *testing.B, worker *client.Client, job func()) (took []
 			mu.Lock()
 			defer mu.Unlock()
 			took = append(took, time.Since(due))
+			if last := took[len(took)-1]; last > worst {
+				worst, worstAt = last, due.Sub(began)
+			}
 		})
 	}
 	running.Wait()
-	return took
+	return took, worstAt
 }
 
 func placeOrder(ctx context.Context, tx *client.Tx, id, sku string) error {
