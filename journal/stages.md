@@ -58,6 +58,8 @@ So both park as before, and note the id. The machine ends those after the comman
 - 22000000001534: the seeds with refusals had only bookings and mails for tools, so their rivals, which come every 75 ms, built a backlog. The seed's `drain_rate` of 4, over three homes, let it go at one a second,
   and 24 effects were left at the time limit. Those seeds now have no rivals.
 
+Since then, 1,200 seeds from 22000000001000 on pass, with 41,437 answers to signals, 119 refusals that were told, and 2,486 grants of handlers. A script notices each of the ten mutants in `mutants/stages.go`.
+
 The first 60 seeds reached no refused effect at all, since the services refuse too seldom. `mustReach` showed that, and those seeds now refuse a fifth of the held calls.
 
 The example's test hung in two of five runs. A gateway died with a declined charge on its way, and the example's configuration had no sign for a refusal, so the resend's 422 was rightly parked in doubt. A sign with only that status still hung in two of sixteen, since a bare status may be a proxy's. The sign now names a member of the body.
