@@ -120,13 +120,13 @@ func TestPromises(t *testing.T) {
 		"all three passes fold": func(l *lab) {
 			l.startPromising(shopSchema, shopConfig)
 			l.passes(pass(wire.Pass_PROMISE, 1, l.shipment("o1", 2)...), pass(wire.Pass_PROMISE, 2, l.shipment("o2", 2)...))
-			batch := l.batch(nil, nil, nil, steps{l.add("stock/a", -1)})
+			batch := l.batch(nil, nil, nil, steps{l.add("stock/a", -1)}, steps{l.add("stock/a", -3)})
 			for i, kind := range []wire.Pass_Kind{wire.Pass_APPLY, wire.Pass_RELEASE, wire.Pass_PROMISE} {
 				intent := pass(kind, uint64(i+1), l.shipment(fmt.Sprint("o", i+1), 2)...)
 				batch.Intents[i].Pass, batch.Intents[i].Steps = intent.Pass, intent.Steps
 			}
 			if verdicts, _ := l.driver.Fold(l.Context(), batch); !l.unfolded {
-				l.wantVerdicts(verdicts, "accepted accepted accepted accepted")
+				l.wantVerdicts(verdicts, "accepted accepted accepted accepted busy") // released units are free only in the next fold
 				l.want(shopState, "7/2 2 1 1 1")
 			}
 		},
