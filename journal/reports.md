@@ -95,3 +95,6 @@ The same trade would apply, a long turn followed by a rest. But that turn would 
 ## Tests
 
 No test was replaced or deleted. Two tests of the MCP server expect one more tool. Those whose read tool names a whole table now say `isolation = "claim"`, which is what they had.
+
+Without the rest, the simulator's orders waited for 84% of the time. Without the wait for verdicts, the first seed to fail is the 195th, so the test names three such seeds.
+**No test is known to catch the mutant `snapshot-of-another-server`:** 700 seeds passed with it. The other mutants of `mutants/snapshots.go` have not been run.

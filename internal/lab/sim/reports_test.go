@@ -7,7 +7,9 @@ import (
 
 func TestSeedsWithSnapshots(t *testing.T) {
 	t.Parallel()
-	play(t, seedsFrom(FirstSeedWithReports, 60), nil).mustReach(t,
+	// In these three, a state has an intent whose verdict is slow to reach the log. Few seeds have that.
+	seeds := append(seedsFrom(FirstSeedWithReports, 60), FirstSeedWithReports+194, FirstSeedWithReports+224, FirstSeedWithReports+225)
+	play(t, seeds, nil).mustReach(t,
 		"snapshot: taken", "snapshot: a call was one by itself", "snapshot: a view answered a read", "snapshot: a view missed a read",
 	)
 }
