@@ -35,6 +35,7 @@ The other way was to keep every stage's outcome for 30 days. That costs thirty t
 The price is that signals wait while their home is down. Such a stage could not begin then either.
 
 **Early signals have a table of their own.** As nameless rows on the shelf they would have shared its waker and its bound. But the shelf's lines are by name, and every caller of `Get` would have had to pass over them. With a bound of their own, 1 GiB, a misdirected webhook also cannot crowd out sleepers.
+The empty signals counted towards that bound at first, so about nine million timeouts in a month would have had every early signal refused. Like outcomes, they are now bounded only by their time.
 
 **A handler has no handler, and its own worker must offer it.** Otherwise two workflows could hand a failure back and forth for ever, and a worker could make names without bound.
 

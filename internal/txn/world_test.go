@@ -410,7 +410,7 @@ func (w *world) finish() {
 	w.settings.Services = nil
 	w.join(9)
 	w.cancelSubmissions()
-	if w.machine.log.Unclaimed.GetBytes() > 0 {
+	if w.machine.log.Unclaimed.GetRows() > 0 {
 		w.tick(30 * 24 * time.Hour)
 	}
 	w.tick(24 * time.Hour)

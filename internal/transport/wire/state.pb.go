@@ -1564,8 +1564,9 @@ func (x *UnclaimedRow) GetExpiresUs() int64 {
 // Unclaimed sums up the UnclaimedRows.
 type Unclaimed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bytes         int64                  `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Signals       int64                  `protobuf:"varint,2,opt,name=signals,proto3" json:"signals,omitempty"`                                 // those that have a digest, and
+	Rows          int64                  `protobuf:"varint,5,opt,name=rows,proto3" json:"rows,omitempty"`
+	Signals       int64                  `protobuf:"varint,2,opt,name=signals,proto3" json:"signals,omitempty"`                                 // those that have a digest,
+	Bytes         int64                  `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`                                     // their size, and
 	Dropped       uint64                 `protobuf:"varint,3,opt,name=dropped,proto3" json:"dropped,omitempty"`                                 // how many such have gone without a stage
 	NoneBeforeUs  int64                  `protobuf:"varint,4,opt,name=none_before_us,json=noneBeforeUs,proto3" json:"none_before_us,omitempty"` // no row expires before this
 	unknownFields protoimpl.UnknownFields
@@ -1602,9 +1603,9 @@ func (*Unclaimed) Descriptor() ([]byte, []int) {
 	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *Unclaimed) GetBytes() int64 {
+func (x *Unclaimed) GetRows() int64 {
 	if x != nil {
-		return x.Bytes
+		return x.Rows
 	}
 	return 0
 }
@@ -1612,6 +1613,13 @@ func (x *Unclaimed) GetBytes() int64 {
 func (x *Unclaimed) GetSignals() int64 {
 	if x != nil {
 		return x.Signals
+	}
+	return 0
+}
+
+func (x *Unclaimed) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
 	}
 	return 0
 }
@@ -6255,10 +6263,11 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\fUnclaimedRow\x12+\n" +
 	"\x06signal\x18\x01 \x01(\v2\x13.sluice.wire.SignalR\x06signal\x12\x1d\n" +
 	"\n" +
-	"expires_us\x18\x02 \x01(\x03R\texpiresUs\"{\n" +
-	"\tUnclaimed\x12\x14\n" +
+	"expires_us\x18\x02 \x01(\x03R\texpiresUs\"\x8f\x01\n" +
+	"\tUnclaimed\x12\x12\n" +
+	"\x04rows\x18\x05 \x01(\x03R\x04rows\x12\x18\n" +
+	"\asignals\x18\x02 \x01(\x03R\asignals\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\x12\x18\n" +
-	"\asignals\x18\x02 \x01(\x03R\asignals\x12\x18\n" +
 	"\adropped\x18\x03 \x01(\x04R\adropped\x12$\n" +
 	"\x0enone_before_us\x18\x04 \x01(\x03R\fnoneBeforeUs\"N\n" +
 	"\bListener\x12\x1a\n" +

@@ -1413,6 +1413,11 @@ func (m *Unclaimed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Rows != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rows))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.NoneBeforeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NoneBeforeUs))
 		i--
@@ -6122,6 +6127,9 @@ func (m *Unclaimed) SizeVT() (n int) {
 	}
 	if m.NoneBeforeUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NoneBeforeUs))
+	}
+	if m.Rows != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Rows))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11500,6 +11508,25 @@ func (m *Unclaimed) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NoneBeforeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rows", wireType)
+			}
+			m.Rows = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Rows |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -173,7 +173,7 @@ func (s *Table) Probed() (prefixes [2][]byte) {
 	if s.shelf.len() > 0 {
 		prefixes[0] = []byte{placesPrefix}
 	}
-	if s.log.Unclaimed.GetBytes() > 0 {
+	if s.log.Unclaimed.GetRows() > 0 {
 		prefixes[1] = append([]byte{unclaimedPrefix}, byID...)
 	}
 	return prefixes

@@ -64,7 +64,7 @@ func (s *Table) acceptSignal(row *Row, signal *wire.Signal) {
 }
 
 func (s *Table) unclaimedFor(workflow string) *wire.UnclaimedRow {
-	if s.log.Unclaimed.GetBytes() == 0 {
+	if s.log.Unclaimed.GetRows() == 0 {
 		return nil
 	}
 	value := s.unclaimed.Get(byID + workflow)
@@ -114,7 +114,7 @@ func (s *Table) takeEarly(row *Row) *wire.Signal {
 // DropOldSignals is called a few times a second. It reads the disk only once something may have expired.
 func (s *Table) DropOldSignals() {
 	total := s.log.Unclaimed
-	if total.GetBytes() == 0 || s.log.ClockUs < total.NoneBeforeUs {
+	if total.GetRows() == 0 || s.log.ClockUs < total.NoneBeforeUs {
 		return
 	}
 	var expired []string
@@ -138,11 +138,13 @@ func (s *Table) countUnclaimed(workflow string, u *wire.UnclaimedRow, sign int) 
 	if s.log.Unclaimed == nil {
 		s.log.Unclaimed = &wire.Unclaimed{}
 	}
+	s.log.Unclaimed.Rows += int64(sign)
+	if u.Signal.Digest == 0 { // or a month's timeouts would leave no room for early signals
+		return
+	}
 	owner, bytes := wire.OwnerOf(workflow), sign*(keyBytes+2*len(workflow)+len(u.Signal.ValueJson))
 	s.log.Unclaimed.Bytes += int64(bytes)
-	if u.Signal.Digest != 0 {
-		s.log.Unclaimed.Signals += int64(sign)
-	}
+	s.log.Unclaimed.Signals += int64(sign)
 	if own := s.unclaimedBytes(owner) + bytes; own == 0 {
 		s.unclaimed.Delete(byOwner + owner)
 	} else {

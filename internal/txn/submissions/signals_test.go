@@ -65,3 +65,15 @@ func TestAStageIsToldNoMoreThanFitsInAMessage(t *testing.T) {
 		t.Errorf("it is %v, and the first call beyond its bound is %v", row.State, e[256])
 	}
 }
+
+func TestStagesThatEndWithNoSignalLeaveRoomForEarlyOnes(t *testing.T) {
+	s := tableWithStages()
+	s.unclaimedLimit = 1
+	s.Add(&wire.Submit{Request: &api.SubmitRequest{Workflow: "silent", Name: "job", After: api.After_SIGNAL}})
+	s.End("silent", nil)
+	for id, want := range map[string]uint64{"silent": 0, "early": 1} {
+		if digest, err := s.Signal(id, &wire.Signal{ValueJson: "1", Digest: 1}); digest != want || err != nil {
+			t.Errorf("the signal for %s gets %d, %v", id, digest, err)
+		}
+	}
+}
