@@ -55,13 +55,14 @@ func (p *Pool) takeIntents(grant uint64, news *wire.Intents) {
 	}
 	l.issued, l.logged = max(l.issued, news.Issued), max(l.logged, news.Decided)
 	l.advance(news.Decided, news.DecidedId, news.Server)
+	now := p.relay.config.Clock.Now()
 	for _, intent := range news.Intents {
 		if intent.Number > l.last && !l.intents[intent.Number].GetRevoked() {
-			l.successors.note(intent)
+			l.successors.note(intent, now)
 			l.intents[intent.Number] = intent
 		}
 	}
-	l.wakeIfWork()
+	l.wakeIfWork(now)
 	p.takeAwaited(l, news.Awaited)
 	if news.Probe && !l.probing {
 		l.probing = true

@@ -25,7 +25,7 @@ func (p *Pool) permit(ctx context.Context, l *lane, database, server string) dri
 	if permitted == server || !p.relay.logKeepsTail() {
 		return driver.Answer{Kind: driver.Done}
 	}
-	p.awaitReported(l) // or the audit would not know of those commits
+	p.awaitReported(l)                                         // or the audit would not know of those commits
 	if _, err := p.relay.audit(l.life, database); err != nil { // it may take longer than any one request may
 		return driver.Answer{Kind: driver.Retry, Reason: "it is not yet known whether commits are lost: " + err.Error()}
 	}

@@ -22,23 +22,25 @@ const (
 	pauseBatches, maxPause = 2, 30 * time.Millisecond
 	// After maxMisses waits in a row that ran out, there is none for restAfterMisses. A row's repairs may call a model.
 	maxMisses, restAfterMisses = 4, 500 * time.Millisecond
-	// worthATrip is how many intents join an open batch ahead of the one that is expected, which may have to wait for their round trip.
+	// worthATrip is how many intents join an open batch when the one that is expected is nearly due, and may have to wait for their round trip.
 	worthATrip = 32
 )
 
 // successors is the intent that a lane expects, and how its last waits ended. The pool's lock guards it.
 type successors struct {
-	row   string // or "" if it expects none
-	until time.Time
-	wake  context.CancelFunc // or nil if the lane has never waited
+	row          string // or "" if it expects none
+	since, until time.Time
+	wake         context.CancelFunc // or nil if the lane has never waited
 
+	usual     time.Duration // in which an intent comes
 	misses    int
 	restUntil time.Time
 }
 
-func (s *successors) note(intent *wire.Intent) {
+func (s *successors) note(intent *wire.Intent, now time.Time) {
 	if s.row != "" && intent.CrowdedRow == s.row {
 		s.row, s.misses = "", 0
+		s.usual += (min(now.Sub(s.since).Abs(), maxPause) - s.usual) / 8
 	}
 }
 
@@ -49,20 +51,22 @@ func (l *lane) expectSuccessor(batch []*wire.Intent, began, now time.Time) {
 	if s.row != "" || busiest.SealsBehind < crowdedFrom || now.Before(s.restUntil) {
 		return
 	}
-	s.row, s.until = busiest.CrowdedRow, now.Add(min(pauseBatches*now.Sub(began), maxPause))
+	s.row, s.since, s.until = busiest.CrowdedRow, now, now.Add(min(pauseBatches*now.Sub(began), maxPause))
 	for n := l.taken + 1; l.intents[n] != nil; n++ {
-		s.note(l.intents[n])
+		s.note(l.intents[n], now)
 	}
 }
 
 // hasWork reports whether the lane should go on with the intents that it has not taken yet. The pool is locked.
-func (l *lane) hasWork() bool {
-	return l.successors.row == "" || l.issued >= l.taken+worthATrip || l.taken == l.last && l.issued > l.taken
+func (l *lane) hasWork(now time.Time) bool {
+	s := &l.successors
+	early := now.Sub(s.since) <= cmp.Or(s.usual, maxPause)*2/3
+	return s.row == "" || l.issued >= l.taken+worthATrip || early && l.issued > l.taken
 }
 
 // wakeIfWork follows new intents. The pool is locked.
-func (l *lane) wakeIfWork() {
-	if l.successors.wake != nil && l.hasWork() {
+func (l *lane) wakeIfWork(now time.Time) {
+	if l.successors.wake != nil && l.hasWork(now) {
 		l.successors.wake()
 	}
 }
@@ -74,7 +78,7 @@ func (p *Pool) awaitWork(l *lane) {
 		return
 	}
 	left := min(s.until.Sub(clock.Now()), maxPause) // the clock may have been set back
-	if left > 0 && !l.hasWork() {
+	if left > 0 && !l.hasWork(clock.Now()) {
 		pause, wake := context.WithCancel(l.life)
 		defer wake()
 		s.wake = wake

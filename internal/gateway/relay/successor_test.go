@@ -16,8 +16,8 @@ func TestALanePausesOnlyForACrowdedRowsNextIntent(t *testing.T) {
 			arrival := time.AfterFunc(4*time.Millisecond, func() {
 				p.mu.Lock()
 				defer p.mu.Unlock()
-				l.successors.note(next)
-				l.wakeIfWork()
+				l.successors.note(next, time.Now())
+				l.wakeIfWork(time.Now())
 			})
 			defer arrival.Stop()
 			began := time.Now()
@@ -42,12 +42,15 @@ func TestALanePausesOnlyForACrowdedRowsNextIntent(t *testing.T) {
 		want("after several that were late", pause(2, successor), 0)
 		time.Sleep(restAfterMisses)
 		want("later on", pause(2, successor), 4*time.Millisecond)
-		l.taken, l.issued = 1, worthATrip
-		want("in an open batch, with few other intents", pause(2, successor), 4*time.Millisecond)
-		l.issued++
-		want("with many other intents", pause(2, successor), 0)
+		l.issued = 1
+		want("with another intent", pause(2, successor), 0)
 		if l.successors.row != "db/x" {
-			t.Error("their batch is not open")
+			t.Error("its batch is not open")
+		}
+		nearlyDue := time.Now().Add(3 * time.Millisecond)
+		few := l.hasWork(nearlyDue)
+		if l.issued = worthATrip; few || !l.hasWork(nearlyDue) {
+			t.Error("only many intents may go ahead of one that is nearly due")
 		}
 	})
 }
