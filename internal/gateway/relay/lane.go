@@ -106,7 +106,7 @@ func (p *Pool) next(l *lane) *laneBatch {
 		b.taken = nil
 	}
 	l.dispatching = len(b.taken) > 0
-	if l.successors.row != "" {
+	if l.successors.expected() {
 		b.more = func(fits func(*wire.Intent) bool) bool { return p.more(l, b, fits) }
 	}
 	name := p.relay.laneName(l.service, l.incarnation)
@@ -124,7 +124,7 @@ func (p *Pool) more(l *lane, b *laneBatch, fits func(*wire.Intent) bool) (open b
 	for p.awaitWork(l); l.intents[l.taken+1] != nil && fits(l.intents[l.taken+1]); l.taken++ {
 		b.taken = append(b.taken, l.intents[l.taken+1])
 	}
-	return l.successors.row != "" && l.taken == l.issued && l.life.Err() == nil
+	return l.successors.expected() && l.taken == l.issued && l.life.Err() == nil
 }
 
 // laneName is what a database calls a lane.

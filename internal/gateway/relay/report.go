@@ -21,7 +21,7 @@ const (
 // report tells the log what came of a request, in as many commands as that takes.
 func (p *Pool) report(l *lane, verdicts []*wire.Verdict, answer driver.Answer) {
 	p.mu.Lock()
-	size, paced, sending := len(verdicts), l.successors.row != "", len(l.unreported) > 0
+	size, paced, sending := len(verdicts), l.successors.expected(), len(l.unreported) > 0
 	if paced {
 		size = max(minPart, (size+maxParts-1)/maxParts)
 	}

@@ -36,6 +36,9 @@ func TestALanePausesOnlyForACrowdedRowsNextIntent(t *testing.T) {
 		want("for a row that is not crowded", pause(1, successor), 0)
 		want("for a successor that comes", pause(2, successor), 4*time.Millisecond)
 		want("beside a less crowded row, whose successor is late", pause(9, successor), 4*time.Millisecond)
+		l.successors.usual = 4 * time.Millisecond
+		want("beside that row, once it knows when successors come", pause(9, successor), 4*time.Millisecond*4/3)
+		want("for a successor that comes", pause(2, successor), 4*time.Millisecond)
 		for range maxMisses {
 			want("for one that is late", pause(2, other), 2*batch)
 		}
@@ -44,12 +47,12 @@ func TestALanePausesOnlyForACrowdedRowsNextIntent(t *testing.T) {
 		want("later on", pause(2, successor), 4*time.Millisecond)
 		l.issued = 1
 		want("with another intent", pause(2, successor), 0)
-		if l.successors.row != "db/x" {
+		if !l.successors.expected() {
 			t.Error("its batch is not open")
 		}
 		nearlyDue := time.Now().Add(3 * time.Millisecond)
 		few := l.hasWork(nearlyDue)
-		if l.issued = worthATrip; few || !l.hasWork(nearlyDue) {
+		if l.issued = worthALateTrip; few || !l.hasWork(nearlyDue) {
 			t.Error("only many intents may go ahead of one that is nearly due")
 		}
 	})
