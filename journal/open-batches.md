@@ -1,0 +1,67 @@
+# Open batches: the lane's load leaves a popular row's turn
+
+**The problem.** `real-day.toml` had a p99 of 37 to 60 s. Its top manifest gets 34 overwrites a second, and took one in each batch of its lane. [Those were 37 ms apart](popular-row.md#at-the-full-rate).
+
+## The rooflines
+
+A link that is set to 1 ms measures 1.4, and a flush takes about 0.5 ms.
+
+| a submitted `ship` waits for | round trips | flushes |
+| --- | --- | --- |
+| its submission and its grant | 3 | 1 |
+| ten calls to its gateway | 10 | |
+| loads: six before, and three now | 3 | |
+| the quote, and a hold that is logged first | 4 | 1 |
+| the seal, half a batch, its own batch, the verdict and the caller's answer | 11 | 6.5 |
+| **all** | **31, or 43 ms** | **4 ms** |
+
+At a twentieth of the load, with six loads, its median was 69 ms against a roofline of 52. About 6 ms of the rest are the load generator's late timers. An earlier 97 ms had been taken on starved cores.
+
+A turn cannot be shorter than one commit, because the next function must be given a committed value. That is a load, the worker, two trips for the log, and the database's read, prepare and commit:
+6.5 round trips and three flushes, or 10.6 ms. With nearly empty batches those steps added up to 15.7 ms. A p99 of 200 needs about 22.
+
+Even then little room is left. `rebalance-hot` thinks under a claim, which by arithmetic delays about 0.5% of all workflows past 200 ms, and other models that think again are 0.15%.
+
+## The options
+
+| | |
+| --- | --- |
+| give the successor the value that the intent will write | the only way to several overwrites in one commit. But another program spoils 3% of those intents, and the successor's function would then have seen an aborted write |
+| a lane for the crowded rows | nearly every intent adds to the revenue account, which both lanes would lock for three trips |
+| halve the cost of an intent | not enough. Under load it is 0.17 ms, and half of that still gives a turn of 28 ms |
+| read, write and prepare the last fold in one trip | it gains 2.5 ms. About one such fold in seven has a refusal, and a prepared participant can only start again, which costs 24 |
+| pipeline the folds on one connection | by arithmetic 4 ms better than the next row. It needs a second way to talk to the server, with its own time-outs. Not built |
+| **keep the batch open, and fold what comes meanwhile** | one transaction takes several folds, and only the last is in the turn |
+
+## What each change gained
+
+Single runs of `real-day.toml --for 40s` on 32 cores, with a stamp on every step. Each pair was timed in turn. The first pair's host was busy, and others had lowered the CPU before the second.
+
+| | median | p99 | `ship-hot`'s median | the ledger's CPU, s |
+| --- | --- | --- | --- | --- |
+| before | 249 | 17.3 s | 829 | 57 |
+| blind writes load nothing, and adds follow a repair | 179 | 16.9 s | 251 | 34 |
+| the same, on a quiet host | 130 | 11.7 s | 197 | 35 |
+| and open batches, with unread inserts | 96 | 1.9 s | 129 | 33 |
+
+- **Blind writes load nothing.** Three of a `ship`'s loads served only to vet a put or an unbounded add. They are left out only if no row could change the answer, so every error still comes at its call.
+- **Adds follow a repair.** A `recount-hot` kept its claim until its verdict, so it held the hot row for two passes of the lane, 82% of the time by arithmetic. And a backlog drained in the order of its timestamps, with a few adds in each turn.
+- **Unread inserts** took `BenchmarkJointLane` from 4,930 to 5,980 intents a second in batches of 25, and from 8,930 to 9,160 in batches of 256, in one run each.
+
+**Our wrong guess** was that the rest of the turn would stay as it is on an idle cluster. It was still 30.5 ms, since the way from the seal to the relay took 13.3 and not 5. That seal reached the log just behind the 92 verdicts of its predecessor's batch, and had to wait for the last of them.
+Now the verdicts leave in five parts, a millisecond apart. And a seal that has loaded the very value which the intents leave follows them at once, since the database checks that read anyway.
+
+## The collapse at 2 ms was a decline
+
+`postgres.toml --rtt 2ms` had a median turn of 23 ms, and yet its top manifest took 11 a second. We had blamed the batch for that too. A small load showed the row standing still for a second or two at a time.
+
+A decline is validated by its database, and then asks its ledger, with no claim. But the log watched its answers meanwhile, as it does for a commit, and a popular row had always changed.
+So the decline was repaired, claimed the row, asked the ledger again under that claim, and went round once more. The two seals already show that all answers were true at the verdict, so no watch bears on them now.
+With one row at 47 overwrites a second on five cores, `ship-split`'s p99 fell from 39.6 s to 179 ms, in one run each. The two changes above were in that build too.
+
+## What checks it
+
+- `TestFoldsAgreeWithTheStepper` gives three quarters of its seeds their batches in pieces, and `raceOutsiders` two thirds of its rounds. Their assertions are unchanged.
+- No simulator seed had ever crowded a row. Those from 35·10^12 do. In their first 1,500, one found that an attempt which follows a lost deadlock begins without its call, and could be turned away a second time.
+  Another found a lock that a killed wait left open. The simulated database waits for a whole batch, so only the driver's tests have several folds.
+- `TestALanePausesOnlyForACrowdedRowsNextIntent` calls the new functions, with all its old cases.
