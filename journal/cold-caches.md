@@ -1,5 +1,22 @@
 # A gateway and a Go worker wait for memory
 
+**All three aims are missed, and the runtime's by far.** Against 7b7186fe the Go workers use three quarters of the CPU, the runtime as much as before, and with `--durable` 0.94.
+Without `--durable` a gateway uses 6 to 18% more.
+
+`tidewater.toml --gateways 1 --for 30s`, with a warm-up of 12 s, at `--scale 0.2`, or 0.12 with `--durable`. The two versions took turns on four cores of a shared VM, which the runs nearly filled. No run had a violation.
+Each cell is 7b7186fe, then 074ee982, in ms for each commit. **The full rate on 32 idle cores was not run.** There each commit bears less of the replicas' syncs, and the old workers contended for a lock, so the ratios may be better.
+
+| seed | gateway | runtime | ratio | workers | ratio |
+| --- | --- | --- | --- | --- | --- |
+| 23113 | 1.18, 1.39 | 3.28, 3.56 | 1.09 | 1.07, 0.82 | 0.77 |
+| 12197 | 1.05, 1.17 | 3.20, 3.25 | 1.02 | 1.10, 0.80 | 0.73 |
+| 21842 | 1.07, 1.13 | 3.06, 3.15 | 1.03 | 1.04, 0.78 | 0.75 |
+| 23113, `--durable` | 1.82, 1.74 | 5.52, 5.30 | 0.96 | 1.76, 1.41 | 0.80 |
+| 12197, `--durable` | 1.87, 1.60 | 5.54, 5.10 | 0.92 | 1.76, 1.37 | 0.78 |
+| 21842, `--durable` | 1.75, 1.76 | 5.51, 5.20 | 0.94 | 1.72, 1.32 | 0.77 |
+
+In one more pair, side by side under `perf`, the new gateway used 5% more. No function of ours explains a tenth of that. Keys as UUIDs, rates and the checks of answers have each added a little, and together more than the changes below took away.
+
 ## The problem
 
 A submitted workflow cost the runtime 3.3 ms. On `real-day.toml` a commit took 2.6 ms in the gateways and 1.7 in the Go workers, which filled 32 cores.
@@ -28,8 +45,8 @@ The plan had four steps for the gateway, with these estimates: arenas and a whee
 | Go's scheduler and poller | 11 | 9 | 9 | 23 |
 | allocation and collection | 9 | 10 | 11 | 9 |
 
-The other half is in hundreds of functions, and their instructions do not explain it. Eighteen lookups in a map of twelve tools took 28 µs of a worker's workflow, or 1.5 µs each.
-A workflow sleeps for 50 ms or more between two events. By then the core's 1 MB of cache has been overwritten many times, so **each pointer that it follows is a trip to memory.**
+The other half is in hundreds of functions, and their instructions do not explain it. Some eighteen lookups in a map of a dozen tools took 28 µs of a worker's workflow, or 1.5 µs each.
+A workflow sleeps for 50 ms or more between two events. By then the core's 1 MB of cache has been overwritten many times, so **each pointer that it follows is a trip to memory.** That is inferred from the samples, since the VM has no hardware counters.
 What pays is fewer objects touched for each event, and fewer events.
 
 ## What each change gained

@@ -115,7 +115,7 @@ Four quotas of 2 to 12 s met a key with a rate of 3 a second, in eleven runs on 
 | the second alone | 4 to 13 | 4.1% | 9.2% |
 | **both** | 27 or more in all | 6.1% | 11.1% |
 
-With both, the trial drained in 91 s at that seed, in its one run.
+With both, the trial drained in 91 s at that seed, and in 90 s at a fresh one. Each ran once.
 The price: a real low limit that is not configured draws more 429s in its first thousand requests. The five limiters of 100 a second drew 1.0 to 1.4%, as before.
 
 ## At full size
