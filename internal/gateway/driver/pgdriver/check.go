@@ -96,7 +96,7 @@ func (d *Driver) checkPromising(ctx context.Context, records *catalog.Records) (
 	err := d.borrow(ctx, func(conn *pgconn.PgConn) error {
 		p, err := promisingOf(ctx, sendOn(conn), t)
 		if err == nil {
-			mistakes = p.mistakes()
+			mistakes = p.mistakes(t)
 		}
 		return err
 	})

@@ -27,6 +27,7 @@ type foldedTable struct {
 	*folding
 	described *table
 	promising *promising // if it has a held column, or a pass reserves its rows
+	promised  arrays     // the rows that promises would insert
 	part      *foldPart
 	rows      []*foldedRow
 	spellings map[assignment]string // how the server stores a member
@@ -238,7 +239,7 @@ func (p *foldPart) write(doubts []doubt, logged []loggedWrite) (queries []query)
 	if len(inserts) > 0 {
 		inserts = append(inserts, query{sql: checkConstraintsSQL})
 	}
-	return slices.Concat(queries, inserts, deletes, p.reservations.makings(), guards)
+	return slices.Concat(queries, inserts, p.rehearseInserts(), deletes, p.reservations.makings(), guards)
 }
 
 // unaltered returns the queries that follow a transaction's last writes. They fail if a table has been altered.

@@ -31,12 +31,12 @@ func (p *promising) statements(t *table) (s pinStatements) {
 		names, values = append(names, quote(c.name)), append(values, c.like.fromText(fmt.Sprint("u.c", i)))
 	}
 	counted := func(change, sign string) string {
-		if p.held == nil {
+		if p.HeldColumn == "" { // and not if it is unfit or missing, or pins would end while their units stay held
 			return change
 		}
 		return fmt.Sprintf("WITH pins AS (%s RETURNING *) UPDATE %s t SET %s = greatest(0, t.%[3]s %s sums.held) "+
 			"FROM (SELECT %s, sum(held) AS held FROM pins WHERE held > 0 GROUP BY %[5]s) sums WHERE %s",
-			change, t.Qualified, p.held.quoted, sign, strings.Join(ownPins, ", "), strings.Join(isOwn, " AND "))
+			change, t.Qualified, quote(p.HeldColumn), sign, strings.Join(ownPins, ", "), strings.Join(isOwn, " AND "))
 	}
 	s.make = counted(fmt.Sprintf("INSERT INTO %s (cluster, promise, held, %s) SELECT u.cluster, u.promise, u.held, %s FROM %s",
 		p.Pins, strings.Join(names, ", "), strings.Join(values, ", "), unnest(inputs)), "+")

@@ -171,7 +171,9 @@ func (p *promising) missingPins() string {
 				clauses = append(clauses, "ADD COLUMN IF NOT EXISTS "+quote(c.name)+" "+c.like.Base)
 			}
 		}
-		clauses = append(clauses, fmt.Sprintf("ADD FOREIGN KEY (%s) REFERENCES %s (%s)", list(key.Pins), key.Parent, list(key.To)))
+		// Without RESTRICT, one statement could delete a row and insert another under its key, with no units held.
+		clauses = append(clauses, fmt.Sprintf("ADD FOREIGN KEY (%s) REFERENCES %s (%s) ON DELETE RESTRICT ON UPDATE RESTRICT",
+			list(key.Pins), key.Parent, list(key.To)))
 	}
 	switch {
 	case len(clauses) > 0:
@@ -289,8 +291,8 @@ func (p *promising) judgeTable(t *table) {
 			"declare never_refuses = true if that cannot refuse a write which it allowed a moment before"
 	}
 	p.unshared, p.unexclusive = joinReasons(p.missingPins(), p.unheld, code), code
-	if len(p.Parents) > 0 {
-		p.unexclusive = joinReasons(p.missingPins(), code)
+	if len(p.Parents) > 0 || p.PinsExist { // which every second pass then uses
+		p.unexclusive = p.unshared
 	}
 	if p.Rival != "" {
 		p.unexclusive = joinReasons(p.unexclusive, "through "+p.Rival+", another row could come to rule out a put; a unique index must have "+
@@ -320,6 +322,9 @@ func (p *promising) judgeColumns(t *table) {
 			p.uncredited[c.Name] = "the check " + b.ceiling + " gives the column " + c.quoted + " an upper bound, so an add needs a tool with a max, and sole_writer"
 		}
 		p.limits[c.Name] = c.greatest()
+		if p.unadded[c.Name] == "" && c.greatest()/2 < maxSharers {
+			p.uncredited[c.Name] = mayOverflow(c.Name)
+		}
 	}
 }
 
@@ -335,13 +340,17 @@ func (c *column) greatest() int64 {
 // maxSharers is more promises than a cluster lets one row have. Their credits together fit in the upper half of a column's range.
 const maxSharers = 1 << 16
 
+func mayOverflow(column string) string {
+	return "promised adds could overflow the column " + quote(column) + "; make it a bigint"
+}
+
 // checkShared says why a promise cannot add so much in all to a column that holds n.
 func (p *promising) checkShared(field string, n, added int64) error {
 	reason := joinReasons(p.unshared, p.unadded[field])
 	if half := p.limits[field] / 2; reason == "" && added > 0 {
 		reason = p.uncredited[field]
 		if n > half || added > half/maxSharers {
-			reason = "promised adds could overflow the column " + quote(field) + "; make it a bigint"
+			reason = mayOverflow(field)
 		}
 	}
 	return p.refuse(reason)
@@ -366,7 +375,7 @@ func (p *promising) refuse(reason string) error {
 }
 
 // mistakes says what keeps a table from doing what its collection declares.
-func (p *promising) mistakes() (reasons []string) {
+func (p *promising) mistakes(t *table) (reasons []string) {
 	if p.Pinned {
 		reasons = append(reasons, p.unshared, p.unadded[p.HeldField])
 	}
@@ -377,6 +386,12 @@ func (p *promising) mistakes() (reasons []string) {
 	}
 	if p.SoleWriter || p.OwnKeys {
 		reasons = append(reasons, p.unexclusive)
+	}
+	for _, c := range t.All {
+		refers := slices.ContainsFunc(p.Parents, func(key *pinnedKey) bool { return slices.Contains(key.From, c.Name) })
+		if p.OwnKeys && refers && c.HasDefault && !t.isConfigured(c) {
+			reasons = append(reasons, "no pin can keep the row that the default of the column "+c.quoted+" refers to; list it in columns")
+		}
 	}
 	return slices.Compact(slices.Sorted(strings.FieldsFuncSeq(joinReasons(reasons...), func(r rune) bool { return r == '\n' })))
 }

@@ -21,11 +21,16 @@ import (
 // errHeld says that a step's answer depends on how some promises end.
 var errHeld = errors.New("a row is promised to workflows whose deciding calls have no answer yet")
 
+var (
+	beginRehearsal = query{sql: "SAVEPOINT rehearsal"}
+	endRehearsal   = []query{{sql: "ROLLBACK TO rehearsal"}, {sql: "RELEASE rehearsal"}}
+)
+
 // meetsAPin reports whether a delete, or a change of a key, has failed only because a promise refers to its row.
 func meetsAPin(err error) bool {
-	const foreignKeyViolation = "23503"
+	const foreignKeyViolation, restrictViolation = "23503", "23001"
 	failure, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && failure.Code == foreignKeyViolation && strings.HasPrefix(failure.TableName, pinsPrefix)
+	return ok && hasPrefix(failure.Code, foreignKeyViolation, restrictViolation) && strings.HasPrefix(failure.TableName, pinsPrefix)
 }
 
 func heldVerdict(step int) *wire.Verdict {
@@ -78,19 +83,23 @@ type pin struct {
 // pinsOf returns what a promise whose steps have all held must insert, or else an error and its step. rows has nothing for an unreserved step.
 func pinsOf(steps []driver.Step, rows []promisedRow) (pins []pin, at int, err error) {
 	for i, step := range steps {
-		var next pin
+		var next, present pin
 		switch r := rows[i]; {
 		case step.Reservation == wire.Reservation_SHARED && i == r.firstStep:
 			next, err = r.share(steps, rows)
 		case step.Reservation == wire.Reservation_EXCLUSIVE && record.Writes(step.Op):
-			next, err = r.pinParents(step.Op, steps, rows)
+			if next, err = r.pinParents(step.Op, steps, rows); err == nil {
+				present, err = r.pinPresentParents(next)
+			}
 		}
 		if err != nil {
 			return nil, i, err
 		}
-		if len(next.values) > 0 {
-			next.step = i
-			pins = append(pins, next)
+		for _, p := range []pin{next, present} {
+			if len(p.values) > 0 {
+				p.step = i
+				pins = append(pins, p)
+			}
 		}
 	}
 	return pins, 0, nil
@@ -150,6 +159,31 @@ func (r promisedRow) pinParents(op *wire.Op, steps []driver.Step, rows []promise
 			if !hasParent(key, values, steps, rows) {
 				p.values[key.Pins[i]] = value
 			}
+		}
+	}
+	return p, nil
+}
+
+// pinPresentParents keeps those that another pin does not, and whose change a foreign key would pass on to the record. Otherwise:
+//
+//	a promise reads an order, and moves it from Ann to Bob     Ann is deleted, which sets the order's customer to NULL
+//	the call is accepted                                       the apply finds another order than was read
+func (r promisedRow) pinPresentParents(other pin) (pin, error) {
+	p := pin{of: r.promising, values: map[string][]byte{}}
+	isMember := func(name string) bool { return slices.Contains(r.records.Table.Columns, name) }
+	for _, key := range r.Parents {
+		if r.before == nil || key.Restricts || !slices.ContainsFunc(key.From, isMember) {
+			continue
+		}
+		values, err := r.valuesOf(&wire.Op{Kind: wire.Op_PUT, Value: r.before}, key.From)
+		if err != nil {
+			return pin{}, err
+		}
+		if slices.EqualFunc(key.Pins, values, func(name string, value []byte) bool { return slices.Equal(other.values[name], value) }) {
+			continue
+		}
+		for i, value := range values {
+			p.values[key.Pins[i]] = value
 		}
 	}
 	return p, nil

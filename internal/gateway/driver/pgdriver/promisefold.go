@@ -2,6 +2,7 @@ package pgdriver
 
 import (
 	"context"
+	"slices"
 
 	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
@@ -9,7 +10,7 @@ import (
 
 // A fold judges held units itself, and its probes evaluate every version as if none were held. It ends its reservations
 // before its writes, and makes its new ones after them, so the table's own check holds after every statement.
-// A promise's rehearsal is the probes of its versions, and its pins check what those leave to an insert.
+// A promise's updates are rehearsed by the probes of their versions, and its inserts are made and rolled back.
 
 // stepFunc is fold.apply or fold.foresee.
 type stepFunc = func(*driver.Step, *usage, *foldedRow) error
@@ -57,6 +58,7 @@ func (f *fold) forgetPasses() {
 	for _, p := range f.parts {
 		p.reservations = nil
 		for _, t := range p.tables {
+			t.promised = arrays{}
 			for _, r := range t.rows {
 				r.held = r.heldAtStart
 			}
@@ -80,19 +82,43 @@ func (f *fold) applyPass(in *foldedIntent, apply stepFunc, before []version) (st
 		return step, err
 	}
 	f.logged = logged
-	for i, u := range in.distinct {
-		in.rows[u.firstStep].now = before[i]
-	}
+	defer func() {
+		for i, u := range in.distinct {
+			in.rows[u.firstStep].now = before[i]
+		}
+	}()
 	if isForecast := in.rows[0].state == 0; isForecast {
 		return 0, nil
 	}
 	pins, step, err := pinsOf(in.Steps, rows)
+	if err != nil {
+		return step, err
+	}
+	for i, u := range in.distinct {
+		if r := in.rows[u.firstStep]; before[i].value == nil && r.now.value != nil {
+			r.in.promised.version(r.row, r.now)
+		}
+	}
 	for _, p := range pins {
 		r := in.rows[p.step]
 		r.held += p.held
 		r.in.part.reservations.make(in.Pass, p)
 	}
-	return step, err
+	return 0, nil
+}
+
+// rehearseInserts follows the fold's own inserts. No probe evaluates a default or a generated column, or asks for a privilege. Otherwise:
+//
+//	an order's generated total overflows     its probe finds no flaw, and it is promised
+//	the call is accepted                     its insert fails
+func (p *foldPart) rehearseInserts() (inserts []query) {
+	for _, t := range p.parentsFirst() {
+		inserts = t.promised.appendQuery(inserts, query{sql: t.sql.insert})
+	}
+	if len(inserts) == 0 {
+		return nil
+	}
+	return slices.Concat([]query{beginRehearsal}, inserts, []query{{sql: checkConstraintsSQL}}, endRehearsal)
 }
 
 // endReservation judges a second pass. An apply needs no test of held units, since its own are among those. They stay counted

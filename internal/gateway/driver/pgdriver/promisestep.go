@@ -2,6 +2,7 @@ package pgdriver
 
 import (
 	"context"
+	"slices"
 	"strconv"
 
 	"sluice/internal/gateway/driver"
@@ -39,7 +40,7 @@ func (s *stepper) applyPass(ctx context.Context) error {
 
 // promise rehearses the steps, and leaves only their pins.
 func (s *stepper) promise(ctx context.Context, rows []promisedRow) error {
-	if _, err := s.send(ctx, query{sql: "SAVEPOINT rehearsal"}); err != nil {
+	if _, err := s.send(ctx, beginRehearsal); err != nil {
 		return err
 	}
 	if err := s.applyAll(ctx); err != nil {
@@ -52,13 +53,14 @@ func (s *stepper) promise(ctx context.Context, rows []promisedRow) error {
 	}
 	var changes reservations
 	changes.make(s.Pass, pins...)
-	_, err = s.send(ctx, append([]query{{sql: "ROLLBACK TO rehearsal"}, {sql: "RELEASE rehearsal"}}, changes.makings()...)...)
+	_, err = s.send(ctx, slices.Concat(endRehearsal, changes.makings())...)
 	return err
 }
 
 // checkHeld is promising.checkHeld for a row that is locked. A rehearsal asks what a step would find if no promise were applied, so it clears the holds.
+// An apply waits for no units, since it has had its own. If those were lost, the table's check refuses it, and it is parked.
 func (s *stepper) checkHeld(ctx context.Context, step *driver.Step, u *usage, after []byte) error {
-	if !u.mayBeHeld() || step.Op.Kind == wire.Op_GET {
+	if !u.mayBeHeld() || step.Op.Kind == wire.Op_GET || s.Pass.Kind == wire.Pass_APPLY {
 		return nil
 	}
 	p, err := promisingOf(ctx, s.send, u.table)

@@ -1,0 +1,79 @@
+//go:build integration
+
+package pgdriver_test
+
+import (
+	"testing"
+
+	"sluice/internal/transport/wire"
+)
+
+const (
+	keptSchema = `CREATE TABLE parent (id int PRIMARY KEY); INSERT INTO parent VALUES (1), (2);
+		CREATE TABLE t (k text PRIMARY KEY, n int NOT NULL, m int); INSERT INTO t VALUES ('a', 5, 1);`
+	soleWriter, heldUnits = "sole_writer = true\n", "held = { n = 'held' }\n"
+)
+
+var keptConfig = collection("t", "n", "m")
+
+func TestAnInsertThatWouldFailIsNotPromised(t *testing.T) {
+	checks := map[string]func(*lab){}
+	for name, c := range map[string]struct{ schema, declared, grants, want string }{
+		"a generated column overflows": {schema: "ALTER TABLE t ADD total int GENERATED ALWAYS AS (n * m) STORED", want: "22003"},
+		"a sequence has run out":       {schema: "ALTER TABLE t ADD id smallserial; SELECT setval('t_id_seq', 32767)", want: "2200H"},
+		"a sequence is not granted":    {schema: "ALTER TABLE t ADD id serial", grants: "GRANT ALL ON t TO who", want: "42501"},
+		"the pins are not granted":     {declared: "pinned = true\n", grants: "GRANT ALL ON t TO who", want: "SELECT, INSERT and DELETE"},
+	} {
+		checks[name] = func(l *lab) {
+			l.startPromising(keptSchema+c.schema, keptConfig+soleWriter+c.declared)
+			if c.grants != "" {
+				l.asRole(c.grants)
+			}
+			l.wantIn(l.pass("refused", wire.Pass_PROMISE, 1, exclusive(l.put("t/b", `{"n":100000,"m":100000}`))).Reason, c.want)
+		}
+	}
+	runAll(t, checks)
+}
+
+func TestAPromiseIsKept(t *testing.T) {
+	runAll(t, map[string]func(*lab){
+		"no foreign key changes an exclusive row": func(l *lab) {
+			l.startPromising(keptSchema+"ALTER TABLE t ADD FOREIGN KEY (m) REFERENCES parent ON DELETE SET NULL ON UPDATE CASCADE", keptConfig+soleWriter)
+			for _, write := range (steps{l.add("t/a", -1), l.put("t/a", `{"n":5,"m":2}`)}) {
+				both := steps{exclusive(l.get("t/a")), exclusive(write)}
+				l.pass("accepted", wire.Pass_PROMISE, 1, both...)
+				l.wantFailure("DELETE FROM parent WHERE id = 1", "sluice_pins_t")
+				l.wantFailure("UPDATE parent SET id = 7 WHERE id = 1", "sluice_pins_t")
+				l.pass("accepted", wire.Pass_APPLY, 1, both...)
+			}
+		},
+		"one statement cannot replace a pinned row": func(l *lab) {
+			l.startPromising(keptSchema, keptConfig+heldUnits)
+			l.pass("accepted", wire.Pass_PROMISE, 1, shared(l.add("t/a", -5)))
+			l.wantFailure("WITH old AS (DELETE FROM t RETURNING k) INSERT INTO t SELECT k, 0 FROM old", "sluice_pins_t")
+		},
+		"a migration of the held column leaves no units held": func(l *lab) {
+			l.startPromising(keptSchema, keptConfig+heldUnits)
+			take := shared(l.add("t/a", -2))
+			l.pass("accepted", wire.Pass_PROMISE, 1, take)
+			l.db.Run(l, "ALTER TABLE t ALTER held DROP DEFAULT; ALTER TABLE t RENAME held TO kept")
+			l.pass("refused", wire.Pass_RELEASE, 1, take)
+			l.db.Run(l, "ALTER TABLE t RENAME kept TO held")
+			l.pass("accepted", wire.Pass_RELEASE, 1, take)
+			l.want("SELECT held FROM t", "0")
+		},
+		"an apply whose pin has gone does not wait for its own units": func(l *lab) {
+			l.startPromising(keptSchema, keptConfig+heldUnits)
+			take := shared(l.add("t/a", -5))
+			l.pass("accepted", wire.Pass_PROMISE, 1, take)
+			l.db.Run(l, "TRUNCATE sluice_pins_t")
+			l.pass("refused", wire.Pass_APPLY, 1, take)
+		},
+		"a check names what no promise could get past": func(l *lab) {
+			l.startPromising(keptSchema+"ALTER TABLE t ALTER n TYPE smallint, ADD site int DEFAULT 1 REFERENCES parent",
+				keptConfig+"own_keys = true\npinned = true\n[tools.add]\nrecords = 't'\nkey = '{k}'\nop = 'add'\nfield = 'n'\namount = 'n'\n")
+			l.wantIn(l.unmet(), "make it a bigint")
+			l.wantIn(l.unmet(), `the column "site"`)
+		},
+	})
+}
