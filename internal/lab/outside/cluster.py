@@ -148,8 +148,8 @@ class Cluster:
             text = text.replace(word, value)
         return text
 
-    def boot(self):
-        (self.folder / "sluice.toml").write_text(self.configuration())
+    def boot(self, configuration=None):
+        (self.folder / "sluice.toml").write_text(configuration or self.configuration())
         self.run("network", self.tools.lab, "network", self.address("network"))
         self.run("services", self.tools.lab, "services", self.folder, self.address("services"), self.seed)
         assert until(lambda: post(self.address("network") + "/cut", {}) == {}, 30), "the network did not start"

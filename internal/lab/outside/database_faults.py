@@ -2,6 +2,7 @@
 
 import random
 import time
+from contextlib import AbstractContextManager
 from signal import SIGCONT, SIGSTOP
 from typing import Any
 
@@ -98,6 +99,9 @@ class Databases(Lane):
         database.make_standby()
 
     def lose_commits(self) -> None:
+        self.replay_lost(self.c.people.away())
+
+    def replay_lost(self, alone: AbstractContextManager[None]) -> None:
         """A standby that is behind is promoted, and an operator replays what it lacks."""
         database = self.c.databases[0]
 
@@ -106,7 +110,7 @@ class Databases(Lane):
             self.c.log("replay", done=done, said=said)
             return self.commits(database)
 
-        with self.c.people.away():
+        with alone:
             self.c.cut(self.name, [database.standby], [database.primary])
             time.sleep(self.rng.uniform(0.5, 3))
             self.c.kill(self.chosen(database.primary))
