@@ -228,6 +228,8 @@ type Tool struct {
 	Decides bool
 	// Rechecked says that a read is made again in its workflow's SQL transaction, and must get the same answer.
 	Rechecked bool
+	// ReadCollections has those whose tables its statement names, if it is such a read.
+	ReadCollections []string
 	// Isolation says how an opaque read stands to its workflow. It is empty if the tool does not say, which means Claim.
 	Isolation Isolation
 	// Completes says that it is the tool of a Call.Completion, or with Checks of a Call.WorkerCheck.

@@ -71,6 +71,7 @@ func ParseWith(name string, data []byte, declarations []*api.Declaration) (_ *Ca
 	c.digestTerms(file)
 	c.findNewKeys(file)
 	c.findBlindAdds()
+	c.findReadCollections()
 	c.listUnitAdds()
 	return c, nil
 }

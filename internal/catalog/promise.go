@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 
 	"sluice/internal/transport/wire"
@@ -91,9 +92,28 @@ func (t *Tool) CheckPromisable() error {
 	return nil
 }
 
-// TouchesPromises reports whether the tool is a statement that could use a row which is promised.
+// findReadCollections notes the collections whose tables each SQL read names. A promise keeps those whole, whatever the
+// read's resources, since a write of a record is known only by its key. Otherwise, with a limit of one order for each customer:
+//
+//	A counts none under customer/ann, puts orders/1, and calls     B counts none either, puts orders/2, and calls
+func (c *Catalog) findReadCollections() {
+	for _, records := range inOrder(c.Records) {
+		if records.Table == nil {
+			continue
+		}
+		table := records.Table.Name[len(records.Table.Name)-1]
+		named := regexp.MustCompile(`(?i)\W` + regexp.QuoteMeta(table) + `(\W|$)`)
+		for _, tool := range c.Tools {
+			if tool.Rechecked && tool.Searches == nil && tool.Service == records.Service && named.MatchString(tool.Request.Statement.SQL) {
+				tool.ReadCollections = append(tool.ReadCollections, records.Name)
+			}
+		}
+	}
+}
+
+// TouchesPromises reports whether the tool is a statement that could use a row which a promise has reserved, or has only read.
 func (t *Tool) TouchesPromises() bool {
-	return t.InLane() && t.Records == nil && !t.sparesRecords && t.Service.MakesPromises()
+	return t.InLane() && t.Records == nil && !t.sparesRecords
 }
 
 // MakesPromises reports whether a database has a collection whose rows can be reserved.

@@ -238,6 +238,7 @@ func (t *Attempt) addDecider(seal *wire.Seal) (calls []*Call) {
 	default:
 		t.reserveRows(seal, steps)
 		t.nameDecider(seal, calls, steps)
+		seal.Decider.ReadCollections = readCollections(calls)
 		seal.Decider.CallMs = max(1, t.calls[i].Tool.Service.Timeout.Milliseconds())
 	}
 	return calls

@@ -60,6 +60,14 @@ func (t *Attempt) reserveRows(seal *wire.Seal, steps *wire.Steps) {
 	}
 }
 
+func readCollections(calls []*Call) (names []string) {
+	for _, c := range calls {
+		names = append(names, c.Tool.ReadCollections...)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
 // reservation leaves it to the database to refuse an exclusive write that its collection does not allow.
 // A row that is known not to exist cannot be shared. A blind add learns that from a stale verdict.
 func (t *Attempt) reservation(a *wire.Access) wire.Reservation {

@@ -5214,7 +5214,7 @@ type Held struct {
 	Decided         bool                   `protobuf:"varint,9,opt,name=decided,proto3" json:"decided,omitempty"`                                        // it is among the decider's steps, or is the deciding call
 	Refusable       bool                   `protobuf:"varint,130,opt,name=refusable,proto3" json:"refusable,omitempty"`                                  // as in Access
 	Irreversible    bool                   `protobuf:"varint,131,opt,name=irreversible,proto3" json:"irreversible,omitempty"`
-	TouchesRecords  bool                   `protobuf:"varint,1320,opt,name=touches_records,json=touchesRecords,proto3" json:"touches_records,omitempty"` // it is a statement that may use any table, in a database that makes promises
+	TouchesRecords  bool                   `protobuf:"varint,1320,opt,name=touches_records,json=touchesRecords,proto3" json:"touches_records,omitempty"` // it is a statement that may use any table
 	Hold            uint64                 `protobuf:"varint,91,opt,name=hold,proto3" json:"hold,omitempty"`                                             // the pending call that was made for it, by effect, or 0
 	// For a purchase, which is a call that is sent after the commit, on a hold that expires. See txn/purchase.go.
 	RequestMs     int64 `protobuf:"varint,1020,opt,name=request_ms,json=requestMs,proto3" json:"request_ms,omitempty"`            // how long one request to its service may take
@@ -6219,9 +6219,10 @@ type Decider struct {
 	Databases    []string `protobuf:"bytes,1100,rep,name=databases,proto3" json:"databases,omitempty"`
 	Coordinators []string `protobuf:"bytes,1101,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
 	// Unless 0, the lane only promises the steps, and the seal's deciding call has the last word. It is that call's time-out.
-	CallMs        int64 `protobuf:"varint,1320,opt,name=call_ms,json=callMs,proto3" json:"call_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CallMs          int64    `protobuf:"varint,1320,opt,name=call_ms,json=callMs,proto3" json:"call_ms,omitempty"`
+	ReadCollections []string `protobuf:"bytes,1321,rep,name=read_collections,json=readCollections,proto3" json:"read_collections,omitempty"` // of a promise: those whose tables its SQL reads name
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Decider) Reset() {
@@ -6301,6 +6302,13 @@ func (x *Decider) GetCallMs() int64 {
 		return x.CallMs
 	}
 	return 0
+}
+
+func (x *Decider) GetReadCollections() []string {
+	if x != nil {
+		return x.ReadCollections
+	}
+	return nil
 }
 
 // Intents tells a lane's relay of some or all of the intents that have no verdict.
@@ -11814,7 +11822,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1d\n" +
 	"\n" +
 	"timeout_us\x18\x03 \x01(\x03R\ttimeoutUs\x12\x13\n" +
-	"\x04most\x18\xf9\b \x01(\rR\x04most\"\x82\x02\n" +
+	"\x04most\x18\xf9\b \x01(\rR\x04most\"\xae\x02\n" +
 	"\aDecider\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.sluice.wire.Decider.KindR\x04kind\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x14\n" +
@@ -11823,7 +11831,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\tdatabases\x18\xcc\b \x03(\tR\tdatabases\x12#\n" +
 	"\fcoordinators\x18\xcd\b \x03(\tR\fcoordinators\x12\x18\n" +
 	"\acall_ms\x18\xa8\n" +
-	" \x01(\x03R\x06callMs\"%\n" +
+	" \x01(\x03R\x06callMs\x12*\n" +
+	"\x10read_collections\x18\xa9\n" +
+	" \x03(\tR\x0freadCollections\"%\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04LANE\x10\x00\x12\t\n" +
 	"\x05STORE\x10\x01\x12\b\n" +

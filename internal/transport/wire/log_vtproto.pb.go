@@ -6835,6 +6835,17 @@ func (m *Decider) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ReadCollections) > 0 {
+		for iNdEx := len(m.ReadCollections) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ReadCollections[iNdEx])
+			copy(dAtA[i:], m.ReadCollections[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReadCollections[iNdEx])))
+			i--
+			dAtA[i] = 0x52
+			i--
+			dAtA[i] = 0xca
+		}
+	}
 	if m.CallMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallMs))
 		i--
@@ -14827,6 +14838,12 @@ func (m *Decider) SizeVT() (n int) {
 	}
 	if m.CallMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CallMs))
+	}
+	if len(m.ReadCollections) > 0 {
+		for _, s := range m.ReadCollections {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -32314,6 +32331,38 @@ func (m *Decider) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1321:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadCollections", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReadCollections = append(m.ReadCollections, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -69,6 +69,7 @@ func promiseUses(timestamp frontier.Timestamp, seal *wire.Seal) (uses []frontier
 		}
 	}
 	if isPromise(seal) {
+		add(frontier.Read, seal.Decider.ReadCollections...)
 		for _, service := range databasesOf(seal.Decider) {
 			add(frontier.Add, wholeDatabase+service)
 		}

@@ -1,0 +1,67 @@
+//go:build integration
+
+package node_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"sluice/internal/replica"
+)
+
+const promisedStatements = `
+[tools.tally]
+service = 'db'
+tier = 'read'
+resources = ['size/{n}']
+request = { sql = 'SELECT count(*) FROM Parcels WHERE n = $1', params = ['{n}'] }
+[tools.empty]
+service = 'db'
+resources = []
+request = { sql = 'UPDATE counts SET n = 0' }
+`
+
+// Each writer would otherwise get an earlier epoch than a booking which rests on what it changes.
+func TestAWriterWaitsForAPromiseThatHasReadItsRow(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		edit                     *strings.Replacer
+		read, write, waitsBehind string
+	}{
+		"a SQL read": {strings.NewReplacer(), "tally", "pack", "parcels/a"},
+		"a statement, where nothing is declared": {
+			strings.NewReplacer("held = { n = 'held' }", "", "own_keys = true", ""), "look", "empty", "(database)/db",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const arguments = "{'key':'a','n':3,'value':{'n':3}}"
+			c := preparePromising(t, ownURL)
+			c.text = test.edit.Replace(c.text) + promisedStatements
+			c.configure()
+			c.launch(replica.Config{Found: true}, vfs.NewMem())
+			arrived, release := c.shop.stall("/sit")
+			t.Cleanup(release)
+			reader, writer, outcomes := c.begin("reader"), c.begin("writer"), make(chan response, 2)
+			reader.call(test.read, arguments).has("answer.kind", "OK")
+			reader.call("ship", "{'key':'7'}")
+			go func() { outcomes <- reader.commit() }()
+			<-arrived
+
+			writer.call(test.write, arguments)
+			go func() { outcomes <- writer.commit() }()
+			c.await("the writer waits", func() bool {
+				if len(outcomes) > 0 {
+					t.Fatalf("the writer has passed the call: %s", (<-outcomes).Raw)
+				}
+				return strings.Contains(c.curl("ListWorkflows", "{'workflow':'writer'}").Raw, test.waitsBehind)
+			})
+			c.once("bystander", "refill", "{'key':'b','n':1}")
+			release()
+			for range 2 {
+				(<-outcomes).has("outcome.state", "COMMITTED")
+			}
+		})
+	}
+}
