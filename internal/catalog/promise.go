@@ -72,7 +72,7 @@ func (r *Records) Reservation(ops []*wire.Op) (wire.Reservation, error) {
 	case s.SoleWriter || s.OwnKeys:
 		return wire.Reservation_EXCLUSIVE, nil
 	case !record.Monotone(ops) || r.Documents:
-		return 0, fmt.Errorf("to put a row, to add to one that has been read, or to add with a max, records.%s must declare sole_writer, "+
+		return 0, fmt.Errorf("to put a row, to add to one that has been read or has refused a call, or to add with a max, records.%s must declare sole_writer, "+
 			"or own_keys if the row is new", r.Name)
 	case unheld >= 0:
 		return 0, fmt.Errorf(`records.%s must declare held = { %s = "held" }`, r.Name, ops[unheld].Field)

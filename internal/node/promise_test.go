@@ -268,6 +268,16 @@ func TestALostPromiseIsReplayedBeforeAnybodyTakesItsUnits(t *testing.T) {
 	c.want("4 0 2 0")
 }
 
+func TestAStoppedLaneSaysThatAnApplyHasItsBooking(t *testing.T) {
+	c := startPromising(t)
+	answer := c.callOut("first", "7")
+	c.db.Run(t, "UPDATE sluice_progress SET decided = decided + 5") // as a copy of the cluster would
+	answer()
+	c.resolveAfterTimeout("RETRY", c.awaitOneParked("service shop has accepted its call"))
+	c.delivered("sit 7", "mail ref-7")
+	c.want("7 0 1 0")
+}
+
 func TestARestoreReleasesTheLostHistorysReservations(t *testing.T) {
 	c := preparePromising(t, ownURL)
 	stopReplicas := c.launchForBackups()

@@ -252,10 +252,17 @@ func (in *Table) markOrphans(l *lane) {
 	in.lanes.Edit(l.Service).OrphansBefore = oldest
 }
 
-// ExplainParked tells an operator what rests on a promise's call that has been parked.
+// ExplainParked tells an operator what rests on a promise's call that has been parked, or on its apply in a stopped lane.
 func (in *Table) ExplainParked(e *wire.Effect) {
-	if t := in.promises[e.Links.Intent]; t != nil && in.rows.Get(t.Born).Promise.Stage == wire.Promise_CALLING {
+	t := in.promises[e.Links.Intent]
+	if t == nil {
+		return
+	}
+	switch in.rows.Get(t.Born).Promise.Stage {
+	case wire.Promise_CALLING:
 		e.Parked.Reason += fmt.Sprintf("; its rows in %s stay reserved until you say done, which makes its writes, or give up, which releases them",
 			strings.Join(databasesOf(t.Seal().Decider), " and "))
+	case wire.Promise_APPLYING:
+		e.Parked.Reason += fmt.Sprintf("; service %s has accepted its call, so cancel that yourself if you give up", DecidingCall(t.Seal()).Service)
 	}
 }

@@ -15,6 +15,9 @@ import (
 
 // This file has the statements on tables of pins. A held column changes only together with the pins that account for it (I47).
 
+// noUnitsSQL fails, and quotes its text, if one of the pins holds units. A forced change of configuration can leave such a pin.
+const noUnitsSQL = `SELECT (held || ' units are held, and their collection no longer declares held')::int FROM pins WHERE held > 0`
+
 // pinStatements are one table's.
 type pinStatements struct{ make, end, endOrphans string }
 
@@ -31,8 +34,11 @@ func (p *promising) statements(t *table) (s pinStatements) {
 		names, values = append(names, quote(c.name)), append(values, c.like.fromText(fmt.Sprint("u.c", i)))
 	}
 	counted := func(change, sign string) string {
-		if p.HeldColumn == "" { // and not if it is unfit or missing, or pins would end while their units stay held
+		switch { // on the declaration, since a column that is unfit or missing must not let pins end while their units stay held
+		case p.HeldColumn == "" && sign == "+":
 			return change
+		case p.HeldColumn == "":
+			return "WITH pins AS (" + change + " RETURNING held) " + noUnitsSQL
 		}
 		return fmt.Sprintf("WITH pins AS (%s RETURNING *) UPDATE %s t SET %s = greatest(0, t.%[3]s %s sums.held) "+
 			"FROM (SELECT %s, sum(held) AS held FROM pins WHERE held > 0 GROUP BY %[5]s) sums WHERE %s",

@@ -62,6 +62,15 @@ func TestAPromiseIsKept(t *testing.T) {
 			l.pass("accepted", wire.Pass_RELEASE, 1, take)
 			l.want("SELECT held FROM t", "0")
 		},
+		"a release needs the declaration of the units that it holds": func(l *lab) {
+			l.startPromising(keptSchema, keptConfig+heldUnits)
+			l.pass("accepted", wire.Pass_PROMISE, 1, shared(l.add("t/a", -2)))
+			l.start("SELECT", keptConfig)
+			l.wantIn(l.pass("refused", wire.Pass_RELEASE, 1, shared(l.add("t/a", -2))).Reason, "no longer declares held")
+			l.start("SELECT", keptConfig+heldUnits)
+			l.pass("accepted", wire.Pass_RELEASE, 1, shared(l.add("t/a", -2)))
+			l.want("SELECT held FROM t", "0")
+		},
 		"an apply whose pin has gone does not wait for its own units": func(l *lab) {
 			l.startPromising(keptSchema, keptConfig+heldUnits)
 			take := shared(l.add("t/a", -5))
