@@ -27,7 +27,7 @@ type foldedTable struct {
 	*folding
 	described *table
 	promising *promising // if it has a held column, or a pass reserves its rows
-	promised  arrays     // the rows that promises would insert
+	promised  arrays     // the inserts of promises that are to be rehearsed
 	part      *foldPart
 	rows      []*foldedRow
 	spellings map[assignment]string // how the server stores a member

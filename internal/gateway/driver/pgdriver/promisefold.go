@@ -94,17 +94,32 @@ func (f *fold) applyPass(in *foldedIntent, apply stepFunc, before []version) (st
 	if err != nil {
 		return step, err
 	}
-	for i, u := range in.distinct {
-		if r := in.rows[u.firstStep]; before[i].value == nil && r.now.value != nil {
-			r.in.promised.version(r.row, r.now)
-		}
-	}
+	in.noteInserts(before)
 	for _, p := range pins {
 		r := in.rows[p.step]
 		r.held += p.held
 		r.in.part.reservations.make(in.Pass, p)
 	}
 	return 0, nil
+}
+
+// noteInserts has a promise's inserts rehearsed, unless an earlier promise's will show all that their probes do not.
+// It takes all or none, since one may refer to another.
+func (in *foldedIntent) noteInserts(before []version) {
+	var inserted []*foldedRow
+	for i, u := range in.distinct {
+		if r := in.rows[u.firstStep]; before[i].value == nil && r.now.value != nil {
+			inserted = append(inserted, r)
+		}
+	}
+	mayFailAlone := func(r *foldedRow) bool {
+		return r.in.promised.params == nil || r.hasHiddenDefault(func(c *column) bool { return c.Generated || r.in.Columns[c.Name].Indexed })
+	}
+	if slices.ContainsFunc(inserted, mayFailAlone) {
+		for _, r := range inserted {
+			r.in.promised.version(r.row, r.now)
+		}
+	}
 }
 
 // rehearseInserts follows the fold's own inserts. No probe evaluates a default or a generated column, or asks for a privilege. Otherwise:

@@ -29,7 +29,9 @@ func TestAnInsertThatWouldFailIsNotPromised(t *testing.T) {
 			if c.grants != "" {
 				l.asRole(c.grants)
 			}
-			l.wantIn(l.pass("refused", wire.Pass_PROMISE, 1, exclusive(l.put("t/b", `{"n":100000,"m":100000}`))).Reason, c.want)
+			small, large := exclusive(l.put("t/b", `{"n":1,"m":1}`)), exclusive(l.put("t/c", `{"n":100000,"m":100000}`))
+			verdicts := l.passes(pass(wire.Pass_PROMISE, 1, small), pass(wire.Pass_PROMISE, 2, large))
+			l.wantIn(l.wantVerdicts(verdicts[1:], "refused")[0].Reason, c.want)
 		}
 	}
 	runAll(t, checks)
