@@ -55,18 +55,45 @@ So each priority has a line, and rows with keys share room for 50,000. A line fo
 ## Measurements
 
 ```sh
-bin/sluice bench workloads/tidewater.toml --durable --asleep 20000000 --asleep-rate 45000 --stampede 1000000
+bin/sluice bench workloads/tidewater.toml --durable --asleep 20000000 --asleep-rate 46000 --stampede 1000000
 ```
 
 **The first run at full size failed.** On 32 cores it was offered 75,000 sleepers a second, took about 45,000, and was stopped at its time limit during the restarts.
-Two replicas passed 2.7 GB within the first minute, and one reached 3.8 GB. The sleepers on disk were not the cause. Each new one keeps about 1 kB until a checkpoint has
+Two replicas passed 2.7 GB early in the load, and one reached 3.8 GB. It was not profiled, but the sizes fit this cause. Each new sleeper keeps about 1 kB until a checkpoint has
 saved and released it, and a busy machine gave a checkpoint one step for each task until the next was due, 4 s later.
 So 50,000 shelved rows now bring a checkpoint forward, and such a one gets half of the machine's time.
 
 **Warming the store's cache was not enough.** In a stampede among 2.5 million, the two reads of each wake still took 55% of the machine's time, at about 13 µs each.
 So the waker now hands over the bytes that it has read.
 
-With 2.5 million on three shared cores, a replica had 550 MB of checkpoint and at most 1,055 MB of memory. It was back 0.6 to 1.1 s after a kill, and caught up from an empty disk in 14 s.
+**The second run** had both changes, which were not measured apart. It loaded 20 million stages in 435 s, on 32 cores, with the disk in the page cache.
+Tidewater had no violation. Each of the million that timed out started once, and none early, though every replica was killed and one emptied meanwhile. It is one run.
+
+| | target | measured | |
+| --- | --- | --- | --- |
+| the replicas' peak memory | 1.5 GB | 1.62, 1.31 and 1.26 GB | missed by one |
+| back after a kill | 10 s | 0.8, 1.9 and 1.0 s | met |
+| an empty replica | catches up | in 97 s, for 4.8 GB of checkpoint | met |
+| Tidewater's p99 beside the sleepers | 1.25 times | 187 ms, with a median of 23 | not shown |
+| the same in the stampede | twice | 351 ms, with a median of 84 | not shown |
+| how late the million started | | first 0.03 s, median 103 s, last 227 s | |
+
+The busiest replica was seen at 1.55 GB during the load, which is fifteen times Tidewater's intake, and at 1.5 GB in the stampede. Between the two it had 1.2 GB, and with no sleepers 0.9 GB.
+
+**The p99 has no good baseline.** The machine's cores waited 309 s for their host during this run, and 340 s during the much shorter run with no sleepers just before it.
+That one had a median of 56 ms and a p99 of 199 ms, by which both targets would pass. An earlier build on a quiet host had 23 and 55 ms, by which they miss at 3.4 and 6.4 times.
+Beside the sleepers the median equals the quiet one, and about a third of the seconds have a p99 under 60 ms, so they seem to cost little. The rest may be the host, or checkpoints and compactions.
+The stampede's cost is real: the median rose about fourfold and stayed there, as the orderer went from 3,000 to 7,700 commits a second.
+Next, repeat this on a quiet host. If the stampede still misses, let the waker's pace yield to the orderer's load.
+
+**100 million,** by extrapolation, take 24 GB on each replica, and eight minutes to copy to an empty one. With inputs like these the bound of 32 GiB comes first, at about 90 million.
+The filter of ids would reach its limit of 256 MB. After a restart it would take 13 minutes to fill, during which each new id reads the store.
+
+## Left over
+
+- A signal, a cancel or a question about one sleeper reads its row on the state machine's thread: two reads, which may be cold.
+- The first list after a stampede crosses its tombstones there, too.
+- Nothing was measured with a cold page cache, and no backup of millions was timed.
 
 ## Tests that changed
 
