@@ -5,6 +5,8 @@ In the benchmark its thread takes 22 to 28 µs a workflow, which is about a quar
 In a real leader the thread takes about 40 µs on our large machine, and 65 µs on an 8-core VM. So it is still what stops a cluster:
 at about 24,000 workflows a second on the first, and 14,000 on the second. No part of it is over a fifth any more, and three further changes each gained under a tenth.
 
+[flat-rows.md](flat-rows.md) has the next attempt.
+
 ## The problem
 
 One thread spent [100 µs on a workflow](state-machine-cost.md), mostly in dependent trips to memory, and tuning had stopped helping.

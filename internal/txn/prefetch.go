@@ -7,7 +7,7 @@ import (
 
 // Most of a command's time would be spent waiting for its rows to come from memory, one after another. So the rows of
 // a few commands are first asked for together, and those trips overlap. Nothing here changes the state or a reply:
-// a wrong or a missing guess costs only time. journal/orderer.md has what it is worth.
+// a wrong or a missing guess costs only time. journal/orderer.md and flat-rows.md have what it is worth.
 
 // prefetchedAtOnce is how many commands that is. All that they use must fit in the processor's own cache.
 const prefetchedAtOnce = 32
