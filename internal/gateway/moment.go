@@ -46,8 +46,19 @@ func (t *Attempt) readerOf(c *Call) reader {
 	return t.gateway.Relay
 }
 
-// openMoment returns a moment of a call's database, which must be closed, or nil if the log does not vouch for the present state.
-func (t *Attempt) openMoment(ctx context.Context, c *Call) (*moment, error) {
+// openMoment waits for a moment of a call's database, which must be closed. The attempt's deadline ends that wait.
+// Validation is no way round it, since the lane may be on the same wrong server.
+func (t *Attempt) openMoment(ctx context.Context, c *Call) (m *moment, err error) {
+	for pause := firstLanePause; err == nil; pause, err = t.pauseForLanes(ctx, pause) {
+		if m, err = t.tryMoment(ctx, c); m != nil || err != nil {
+			break
+		}
+	}
+	return m, err
+}
+
+// tryMoment returns nil if the log does not vouch for the present state.
+func (t *Attempt) tryMoment(ctx context.Context, c *Call) (*moment, error) {
 	before, err := t.askLanes(ctx)
 	if err == nil {
 		err = t.awaitConfiguration(ctx, before.ConfigurationVersion)
@@ -81,8 +92,7 @@ func (t *Attempt) askLanes(ctx context.Context) (*wire.Reply, error) {
 
 // awaitVerdicts waits until the log has concluded every intent that a state has, and reports whether it vouches for the state.
 func (t *Attempt) awaitVerdicts(ctx context.Context, m *moment, before []*wire.LaneState) (bool, error) {
-	lacksCommits := func(lane *wire.LaneState) bool { return lane.Service == m.service && m.Reach(lane) < lane.Decided }
-	if slices.ContainsFunc(before, lacksCommits) {
+	if !m.Audited || slices.ContainsFunc(before, m.lacksCommitsOf) || slices.ContainsFunc(before, m.isSucceededIn) {
 		return false, nil
 	}
 	for pause := firstLanePause; ; {
@@ -97,6 +107,24 @@ func (t *Attempt) awaitVerdicts(ctx context.Context, m *moment, before []*wire.L
 			return false, err
 		}
 	}
+}
+
+// lacksCommitsOf reports whether the state is behind its own lane, or behind another's last write to it. Otherwise:
+//
+//	A commits in both databases     the participant's standby, which lacks A, is promoted. Its own lane has lost nothing
+func (m *moment) lacksCommitsOf(lane *wire.LaneState) bool {
+	if lane.Service == m.service {
+		return m.Reach(lane) < lane.Decided
+	}
+	return slices.ContainsFunc(lane.Written, func(last *wire.ParticipantMark) bool { return last.Service == m.service && m.Reach(lane) < last.Number })
+}
+
+// isSucceededIn reports whether the state is of a server that its lane has left. The numbers need not show that:
+//
+//	a primary accepts A, and that verdict is lost     its successor refuses A, under the same number
+func (m *moment) isSucceededIn(lane *wire.LaneState) bool {
+	i := slices.Index(lane.Servers, m.Server)
+	return lane.Service == m.service && i >= 0 && i < len(lane.Servers)-1
 }
 
 func (t *Attempt) pauseForLanes(ctx context.Context, pause time.Duration) (next time.Duration, err error) {

@@ -37,9 +37,6 @@ func (t *Attempt) readAtAMoment(ctx context.Context, read *Call) (_ *wire.Result
 		if read.moment, err = t.openMoment(ctx, read); err != nil {
 			break
 		}
-		if read.moment == nil {
-			continue
-		}
 		result, err := t.readAgain(ctx, read)
 		if read.moment.Close(); err != nil || !read.moment.Missed() {
 			return result, err

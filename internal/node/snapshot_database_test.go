@@ -71,11 +71,11 @@ func TestSnapshotsOfADatabase(t *testing.T) {
 	w.call("glance", "{}").fails(400, "INVALID", "call it first")
 	w.commit().has("outcome.state", "COMMITTED")
 
-	t.Log("the log vouches for no state that lacks a commit, so those reads are left to validation")
+	t.Log("the log vouches for no state that lacks a commit, so a snapshot waits for that commit")
 	db.Run(t, "UPDATE sluice_progress SET decided = decided - 1; UPDATE bins SET n = 0 WHERE id = 'c'")
-	s = c.snapshot("behind", "")
-	s.call("total", "{}").has(sum, "27")
-	db.Run(t, "UPDATE bins SET n = 6 WHERE id = 'a'")
-	s.call("get_bin", "{'id':'a'}").has("answer.value.n", "6")
-	s.send("Abort", "")
+	c.snapshot("behind", "'timeout_ms':500,").call("total", "{}").has(sum, "")
+	db.Run(t, "UPDATE sluice_progress SET decided = decided + 1; UPDATE bins SET n = 1 WHERE id = 'c'")
+	s = c.snapshot("caught-up", "")
+	s.call("total", "{}").has(sum, "28")
+	s.commit().has("outcome.state", "COMMITTED")
 }

@@ -105,6 +105,8 @@ func (m *Machine) replay(command uint64, step *wire.Replay) *wire.Reply {
 	case step.Step == wire.Replay_SETTLE:
 		m.settleStopped(step)
 		return &wire.Reply{}
+	case step.Step == wire.Replay_NEXT:
+		m.intents.NoteServer(strings.Clone(step.Database), step.Server)
 	}
 	if e := m.outbox.Parked(m.losses.Decide(step)); e != nil {
 		m.concludeLost(e, step)

@@ -6,6 +6,7 @@ import (
 
 	"sluice/internal/catalog"
 	"sluice/internal/transport/wire"
+	"sluice/internal/txn/record"
 )
 
 // Decider is the Driver of a service that decides commits. The log records an intent, "this workflow
@@ -149,6 +150,14 @@ type Step struct {
 	// Searched is set if that read is a search of this collection that follows the run's own writes. Result's value is then
 	// the search.Digest of what the run was told, and the intent is refused if the earlier steps make the search find anything else.
 	Searched *catalog.Records
+}
+
+// Writes reports whether the step changes its service.
+func (s *Step) Writes() bool {
+	if s.Call != nil {
+		return s.Result == nil
+	}
+	return record.Writes(s.Op) || s.Reservation != wire.Reservation_UNRESERVED
 }
 
 // Service returns the service that applies the step.

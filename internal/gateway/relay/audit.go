@@ -57,10 +57,14 @@ func (c *Relay) AuditDatabases(ctx context.Context, found func(database string, 
 			if last, _ := c.audited.Swap(name, place); last == place {
 				continue
 			}
-			if lost, err := c.audit(ctx, name); err != nil {
+			lost, err := c.audit(ctx, name)
+			if err != nil {
 				c.audited.Delete(name)
 				_ = c.Sleep(ctx, 2*firstBackoff) // the loop's own pause notices the end
-			} else if lost > 0 {
+				continue
+			}
+			c.cleared.Store(name, place.server)
+			if lost > 0 {
 				found(name, lost)
 			}
 		}

@@ -192,6 +192,7 @@ func (e *retryLoop) askLane(ctx context.Context, name string, b *laneBatch) ([]*
 	if answer.Kind != driver.Done {
 		return nil, answer
 	}
+	nameWritten(writeSet.Intents, verdicts)
 	return verdicts, answer
 }
 

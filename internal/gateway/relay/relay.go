@@ -52,6 +52,7 @@ type Relay struct {
 	leaving  *atomic.Bool
 	day      *timeOfDay
 	audited  *sync.Map // a database's name to the place at which it was last audited
+	cleared  *sync.Map // and to the server whose audit was the last to end
 	latest   *atomic.Pointer[Relay]
 }
 
@@ -62,7 +63,7 @@ func New(config Config) *Relay {
 	}
 	c := &Relay{config: config, breakers: map[string]*health{}, leaving: new(atomic.Bool), latest: new(atomic.Pointer[Relay])}
 	c.day = new(timeOfDay)
-	c.audited = new(sync.Map)
+	c.audited, c.cleared = new(sync.Map), new(sync.Map)
 	c.latest.Store(c)
 	for name := range config.Catalog.Services {
 		if config.Drivers[name] == nil {

@@ -144,7 +144,7 @@ func (db databaseClient) endPrepared(ctx context.Context, lane string, participa
 }
 
 func (db databaseClient) replayAll(ctx context.Context, replayer, only uint64, counts *api.ResolveResponse) error {
-	for step := (&wire.Replay{Database: db.service.Name, Step: wire.Replay_NEXT}); ; {
+	for step := (&wire.Replay{Database: db.service.Name, Step: wire.Replay_NEXT, Server: db.Server()}); ; {
 		step.Replayer, step.Only = replayer, only
 		reply, err := db.logReplay(ctx, step)
 		if err != nil || reply.Replay == nil {

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +15,8 @@ import (
 // View reads one state of a database. A read that the state cannot answer is made in the ordinary way, and the view has then Missed.
 type View struct {
 	Server string
+	// Audited says that the log had been told what that server has lost, by the time that the view was open.
+	Audited bool
 
 	relay   *Relay
 	service *catalog.Service
@@ -37,7 +40,21 @@ func (c *Relay) OpenView(ctx context.Context, service *catalog.Service) (*View, 
 		return nil, e.waits, failure
 	}
 	v.Server, v.reaches = answer.Server, e.ownLanes(v.state.Lanes())
+	cleared, _ := c.cleared.Load(service.Name)
+	v.Audited = v.Server == "" || cleared == v.Server
 	return v, e.waits, nil
+}
+
+// nameWritten has each accepted verdict name the participants whose votes must show it. One that was only read has no record of it.
+func nameWritten(intents []driver.Intent, verdicts []*wire.Verdict) {
+	for i, v := range verdicts {
+		for _, participant := range intents[i].Participants {
+			writes := func(step driver.Step) bool { return step.Service().Name == participant && step.Writes() }
+			if v.Kind == wire.Verdict_ACCEPTED && slices.ContainsFunc(intents[i].Steps, writes) {
+				v.Written = append(v.Written, participant)
+			}
+		}
+	}
 }
 
 // Reach returns the number of the last of a lane's intents that the state has.

@@ -3844,6 +3844,8 @@ type LaneState struct {
 	Server        string                 `protobuf:"bytes,5,opt,name=server,proto3" json:"server,omitempty"`        // that gave the last verdict
 	Stopped       bool                   `protobuf:"varint,6,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	PassedAt      uint64                 `protobuf:"varint,7,opt,name=passed_at,json=passedAt,proto3" json:"passed_at,omitempty"` // as in LaneRow
+	Written       []*ParticipantMark     `protobuf:"bytes,8,rep,name=written,proto3" json:"written,omitempty"`                    // likewise
+	Servers       []string               `protobuf:"bytes,9,rep,name=servers,proto3" json:"servers,omitempty"`                    // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3925,6 +3927,20 @@ func (x *LaneState) GetPassedAt() uint64 {
 		return x.PassedAt
 	}
 	return 0
+}
+
+func (x *LaneState) GetWritten() []*ParticipantMark {
+	if x != nil {
+		return x.Written
+	}
+	return nil
+}
+
+func (x *LaneState) GetServers() []string {
+	if x != nil {
+		return x.Servers
+	}
+	return nil
 }
 
 // LogCall logs the intent of a reversible call. The reply has the pending call, and a
@@ -6957,6 +6973,7 @@ type Verdict struct {
 	AwaitsShare bool   `protobuf:"varint,870,opt,name=awaits_share,json=awaitsShare,proto3" json:"awaits_share,omitempty"` // it is busy only because slow intents have used up their share of the lane
 	// If accepted, the participants in which its subordinate may not have committed yet. If busy, those that cannot be reached.
 	Awaited       []string `protobuf:"bytes,1100,rep,name=awaited,proto3" json:"awaited,omitempty"`
+	Written       []string `protobuf:"bytes,1300,rep,name=written,proto3" json:"written,omitempty"` // if accepted, the participants to which it has written
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7050,6 +7067,13 @@ func (x *Verdict) GetAwaitsShare() bool {
 func (x *Verdict) GetAwaited() []string {
 	if x != nil {
 		return x.Awaited
+	}
+	return nil
+}
+
+func (x *Verdict) GetWritten() []string {
+	if x != nil {
+		return x.Written
 	}
 	return nil
 }
@@ -11572,7 +11596,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	" \x01(\rR\aclaimMs\x12 \n" +
 	"\vends_claims\x18\x96\n" +
 	" \x01(\bR\n" +
-	"endsClaims\"\xce\x01\n" +
+	"endsClaims\"\xa0\x02\n" +
 	"\tLaneState\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -11580,7 +11604,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\tconcluded\x18\x04 \x01(\x04R\tconcluded\x12\x16\n" +
 	"\x06server\x18\x05 \x01(\tR\x06server\x12\x18\n" +
 	"\astopped\x18\x06 \x01(\bR\astopped\x12\x1b\n" +
-	"\tpassed_at\x18\a \x01(\x04R\bpassedAt\"\x90\x01\n" +
+	"\tpassed_at\x18\a \x01(\x04R\bpassedAt\x126\n" +
+	"\awritten\x18\b \x03(\v2\x1c.sluice.wire.ParticipantMarkR\awritten\x12\x18\n" +
+	"\aservers\x18\t \x03(\tR\aservers\"\x90\x01\n" +
 	"\aLogCall\x12;\n" +
 	"\fpending_call\x18\x01 \x01(\v2\x18.sluice.wire.PendingCallR\vpendingCall\x12\x1a\n" +
 	"\binformed\x18x \x01(\bR\binformed\x12,\n" +
@@ -11895,7 +11921,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	" \x01(\x0e2\x18.sluice.wire.ReservationR\vreservation\x12\x18\n" +
 	"\apayload\x18\x05 \x01(\fR\apayload\x12+\n" +
 	"\x06result\x18\x06 \x01(\v2\x13.sluice.wire.ResultR\x06result\x12\x1a\n" +
-	"\bsearched\x18\a \x01(\tR\bsearched\"\xec\x02\n" +
+	"\bsearched\x18\a \x01(\tR\bsearched\"\x87\x03\n" +
 	"\aVerdict\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.sluice.wire.Verdict.KindR\x04kind\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x16\n" +
@@ -11905,7 +11931,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05found\x18\x06 \x01(\fR\x05found\x12\x1d\n" +
 	"\tretryable\x18\xd2\x01 \x01(\bR\tretryable\x12\"\n" +
 	"\fawaits_share\x18\xe6\x06 \x01(\bR\vawaitsShare\x12\x19\n" +
-	"\aawaited\x18\xcc\b \x03(\tR\aawaited\"T\n" +
+	"\aawaited\x18\xcc\b \x03(\tR\aawaited\x12\x19\n" +
+	"\awritten\x18\x94\n" +
+	" \x03(\tR\awritten\"T\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\f\n" +
 	"\bACCEPTED\x10\x01\x12\t\n" +
@@ -12653,114 +12681,115 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	44,  // 119: sluice.wire.Watched.search:type_name -> sluice.wire.Search
 	24,  // 120: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
 	24,  // 121: sluice.wire.OpaqueRead.caller:type_name -> sluice.wire.Attempt
-	36,  // 122: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	39,  // 123: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
-	105, // 124: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
-	43,  // 125: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	32,  // 126: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
-	44,  // 127: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
-	46,  // 128: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	53,  // 129: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	136, // 130: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	42,  // 131: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	59,  // 132: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	57,  // 133: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
-	41,  // 134: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
-	39,  // 135: sluice.wire.Seal.told:type_name -> sluice.wire.Told
-	39,  // 136: sluice.wire.Answers.told:type_name -> sluice.wire.Told
-	113, // 137: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	152, // 138: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	26,  // 139: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	45,  // 140: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	153, // 141: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
-	2,   // 142: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	67,  // 143: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	48,  // 144: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
-	136, // 145: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	91,  // 146: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
-	136, // 147: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
-	57,  // 148: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	154, // 149: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	117, // 150: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	57,  // 151: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	32,  // 152: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	105, // 153: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	155, // 154: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	3,   // 155: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	62,  // 156: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	61,  // 157: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
-	156, // 158: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
-	67,  // 159: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	61,  // 160: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
-	66,  // 161: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	0,   // 162: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
-	45,  // 163: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	153, // 164: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
-	105, // 165: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	4,   // 166: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	68,  // 167: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	81,  // 168: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	80,  // 169: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	157, // 170: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	81,  // 171: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	71,  // 172: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	78,  // 173: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	76,  // 174: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	72,  // 175: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	83,  // 176: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	158, // 177: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	77,  // 178: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	78,  // 179: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	76,  // 180: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	71,  // 181: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	73,  // 182: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	159, // 183: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	159, // 184: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	81,  // 185: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	76,  // 186: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	84,  // 187: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	83,  // 188: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	82,  // 189: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	52,  // 190: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
-	160, // 191: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
-	86,  // 192: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	107, // 193: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	108, // 194: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
-	87,  // 195: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	161, // 196: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	162, // 197: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	102, // 198: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	98,  // 199: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	5,   // 200: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	0,   // 201: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
-	94,  // 202: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	95,  // 203: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	105, // 204: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	104, // 205: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	93,  // 206: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	45,  // 207: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	121, // 208: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
-	36,  // 209: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	6,   // 210: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	92,  // 211: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	60,  // 212: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	88,  // 213: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	7,   // 214: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
-	100, // 215: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
-	105, // 216: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	103, // 217: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	104, // 218: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	105, // 219: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	8,   // 220: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	67,  // 221: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	26,  // 222: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	32,  // 223: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	105, // 224: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	225, // [225:225] is the sub-list for method output_type
-	225, // [225:225] is the sub-list for method input_type
-	225, // [225:225] is the sub-list for extension type_name
-	225, // [225:225] is the sub-list for extension extendee
-	0,   // [0:225] is the sub-list for field type_name
+	61,  // 122: sluice.wire.LaneState.written:type_name -> sluice.wire.ParticipantMark
+	36,  // 123: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
+	39,  // 124: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
+	105, // 125: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	43,  // 126: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	32,  // 127: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
+	44,  // 128: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
+	46,  // 129: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	53,  // 130: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	136, // 131: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	42,  // 132: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	59,  // 133: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	57,  // 134: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	41,  // 135: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
+	39,  // 136: sluice.wire.Seal.told:type_name -> sluice.wire.Told
+	39,  // 137: sluice.wire.Answers.told:type_name -> sluice.wire.Told
+	113, // 138: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	152, // 139: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	26,  // 140: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	45,  // 141: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	153, // 142: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
+	2,   // 143: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	67,  // 144: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	48,  // 145: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
+	136, // 146: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	91,  // 147: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
+	136, // 148: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	57,  // 149: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
+	154, // 150: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	117, // 151: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	57,  // 152: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	32,  // 153: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	105, // 154: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	155, // 155: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	3,   // 156: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	62,  // 157: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	61,  // 158: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
+	156, // 159: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
+	67,  // 160: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	61,  // 161: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
+	66,  // 162: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	0,   // 163: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
+	45,  // 164: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	153, // 165: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
+	105, // 166: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	4,   // 167: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	68,  // 168: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	81,  // 169: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	80,  // 170: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	157, // 171: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	81,  // 172: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	71,  // 173: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	78,  // 174: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	76,  // 175: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	72,  // 176: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	83,  // 177: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	158, // 178: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	77,  // 179: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	78,  // 180: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	76,  // 181: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	71,  // 182: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	73,  // 183: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	159, // 184: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	159, // 185: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	81,  // 186: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	76,  // 187: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	84,  // 188: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	83,  // 189: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	82,  // 190: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	52,  // 191: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
+	160, // 192: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
+	86,  // 193: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	107, // 194: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	108, // 195: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
+	87,  // 196: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	161, // 197: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	162, // 198: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	102, // 199: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	98,  // 200: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	5,   // 201: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	0,   // 202: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
+	94,  // 203: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	95,  // 204: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	105, // 205: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	104, // 206: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	93,  // 207: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	45,  // 208: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	121, // 209: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
+	36,  // 210: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	6,   // 211: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	92,  // 212: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	60,  // 213: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	88,  // 214: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	7,   // 215: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
+	100, // 216: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
+	105, // 217: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	103, // 218: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	104, // 219: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	105, // 220: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	8,   // 221: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	67,  // 222: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	26,  // 223: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	32,  // 224: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	105, // 225: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	226, // [226:226] is the sub-list for method output_type
+	226, // [226:226] is the sub-list for method input_type
+	226, // [226:226] is the sub-list for extension type_name
+	226, // [226:226] is the sub-list for extension extendee
+	0,   // [0:226] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }

@@ -863,6 +863,7 @@ type Replay struct {
 	Reason        string                 `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
 	Only          uint64                 `protobuf:"varint,10,opt,name=only,proto3" json:"only,omitempty"`         // unless 0, the replay is an operator's retry of this effect, and ends with it
 	Replayer      uint64                 `protobuf:"fixed64,9,opt,name=replayer,proto3" json:"replayer,omitempty"` // from the reply to START
+	Server        string                 `protobuf:"bytes,1300,opt,name=server,proto3" json:"server,omitempty"`    // with NEXT: the one that takes the replay
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -965,6 +966,13 @@ func (x *Replay) GetReplayer() uint64 {
 		return x.Replayer
 	}
 	return 0
+}
+
+func (x *Replay) GetServer() string {
+	if x != nil {
+		return x.Server
+	}
+	return ""
 }
 
 type ReplayReply struct {
@@ -1280,7 +1288,7 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\adecided\x18\a \x01(\x04R\adecided\x12\x1d\n" +
 	"\n" +
 	"decided_id\x18\b \x01(\x04R\tdecidedId\x12\x18\n" +
-	"\acurrent\x18\t \x01(\x04R\acurrent\"\x81\x03\n" +
+	"\acurrent\x18\t \x01(\x04R\acurrent\"\x9a\x03\n" +
 	"\x06Replay\x12\x1a\n" +
 	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12,\n" +
 	"\x04step\x18\x02 \x01(\x0e2\x18.sluice.wire.Replay.StepR\x04step\x12\x0e\n" +
@@ -1292,7 +1300,9 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\x06reason\x18\b \x01(\tR\x06reason\x12\x12\n" +
 	"\x04only\x18\n" +
 	" \x01(\x04R\x04only\x12\x1a\n" +
-	"\breplayer\x18\t \x01(\x06R\breplayer\"c\n" +
+	"\breplayer\x18\t \x01(\x06R\breplayer\x12\x17\n" +
+	"\x06server\x18\x94\n" +
+	" \x01(\tR\x06server\"c\n" +
 	"\x04Step\x12\t\n" +
 	"\x05START\x10\x00\x12\n" +
 	"\n" +

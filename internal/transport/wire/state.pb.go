@@ -3368,6 +3368,8 @@ type LaneRow struct {
 	OrphansBefore uint64                `protobuf:"varint,1320,opt,name=orphans_before,json=orphansBefore,proto3" json:"orphans_before,omitempty"` // every promise below this had ended when the lane started
 	Server        string                `protobuf:"bytes,1250,opt,name=server,proto3" json:"server,omitempty"`                                     // the one that gave the verdict on `decided`
 	PassedAt      uint64                `protobuf:"varint,1300,opt,name=passed_at,json=passedAt,proto3" json:"passed_at,omitempty"`                // the position at which its last intent ended that had been set aside, and so may have been passed
+	Written       []*ParticipantMark    `protobuf:"bytes,1301,rep,name=written,proto3" json:"written,omitempty"`                                   // the last concluded intent that wrote to each participant
+	Servers       []string              `protobuf:"bytes,1302,rep,name=servers,proto3" json:"servers,omitempty"`                                   // the last few that have given verdicts or taken a replay, in that order, and in any incarnation
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3603,6 +3605,20 @@ func (x *LaneRow) GetPassedAt() uint64 {
 		return x.PassedAt
 	}
 	return 0
+}
+
+func (x *LaneRow) GetWritten() []*ParticipantMark {
+	if x != nil {
+		return x.Written
+	}
+	return nil
+}
+
+func (x *LaneRow) GetServers() []string {
+	if x != nil {
+		return x.Servers
+	}
+	return nil
 }
 
 // AwaitedParticipant is a database that a lane's relay has failed to reach.
@@ -6430,7 +6446,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1d\n" +
 	"\n" +
 	"failing_us\x18\x02 \x01(\x03R\tfailingUs\x12\x19\n" +
-	"\bprobe_us\x18\x03 \x01(\x03R\aprobeUs\"\xa3\a\n" +
+	"\bprobe_us\x18\x03 \x01(\x03R\aprobeUs\"\xf7\a\n" +
 	"\aLaneRow\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -6471,7 +6487,11 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	" \x01(\x04R\rorphansBefore\x12\x17\n" +
 	"\x06server\x18\xe2\t \x01(\tR\x06server\x12\x1c\n" +
 	"\tpassed_at\x18\x94\n" +
-	" \x01(\x04R\bpassedAt\"\xb2\x01\n" +
+	" \x01(\x04R\bpassedAt\x127\n" +
+	"\awritten\x18\x95\n" +
+	" \x03(\v2\x1c.sluice.wire.ParticipantMarkR\awritten\x12\x19\n" +
+	"\aservers\x18\x96\n" +
+	" \x03(\tR\aservers\"\xb2\x01\n" +
 	"\x12AwaitedParticipant\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x19\n" +
 	"\bsince_us\x18\x02 \x01(\x03R\asinceUs\x12\x1a\n" +
@@ -6818,13 +6838,14 @@ var file_internal_transport_wire_state_proto_goTypes = []any{
 	(*Watched)(nil),              // 87: sluice.wire.Watched
 	(*api.Error)(nil),            // 88: sluice.v1.Error
 	(*Verdict)(nil),              // 89: sluice.wire.Verdict
-	(*Ask)(nil),                  // 90: sluice.wire.Ask
-	(*Op)(nil),                   // 91: sluice.wire.Op
-	(*Command)(nil),              // 92: sluice.wire.Command
-	(*api.Outcome)(nil),          // 93: sluice.v1.Outcome
-	(*Effect)(nil),               // 94: sluice.wire.Effect
-	(Result_Kind)(0),             // 95: sluice.wire.Result.Kind
-	(*Offers)(nil),               // 96: sluice.wire.Offers
+	(*ParticipantMark)(nil),      // 90: sluice.wire.ParticipantMark
+	(*Ask)(nil),                  // 91: sluice.wire.Ask
+	(*Op)(nil),                   // 92: sluice.wire.Op
+	(*Command)(nil),              // 93: sluice.wire.Command
+	(*api.Outcome)(nil),          // 94: sluice.v1.Outcome
+	(*Effect)(nil),               // 95: sluice.wire.Effect
+	(Result_Kind)(0),             // 96: sluice.wire.Result.Kind
+	(*Offers)(nil),               // 97: sluice.wire.Offers
 }
 var file_internal_transport_wire_state_proto_depIdxs = []int32{
 	67, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
@@ -6878,22 +6899,23 @@ var file_internal_transport_wire_state_proto_depIdxs = []int32{
 	89, // 48: sluice.wire.Promise.verdict:type_name -> sluice.wire.Verdict
 	66, // 49: sluice.wire.PhaseRow.uses:type_name -> sluice.wire.PhaseRow.Use
 	38, // 50: sluice.wire.LaneRow.awaited:type_name -> sluice.wire.AwaitedParticipant
-	90, // 51: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
-	91, // 52: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	92, // 53: sluice.wire.Wait.command:type_name -> sluice.wire.Command
-	49, // 54: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
-	93, // 55: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
-	39, // 56: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
-	18, // 57: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
-	94, // 58: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
-	95, // 59: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
-	96, // 60: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
-	60, // 61: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	90, // 51: sluice.wire.LaneRow.written:type_name -> sluice.wire.ParticipantMark
+	91, // 52: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
+	92, // 53: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	93, // 54: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	49, // 55: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
+	94, // 56: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	39, // 57: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
+	18, // 58: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
+	95, // 59: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
+	96, // 60: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
+	97, // 61: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	60, // 62: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_state_proto_init() }

@@ -191,6 +191,7 @@ func (in *Table) TakeVerdicts(report *wire.Verdicts) {
 		l.ProbedUs = 0
 		if l.Server != report.Server {
 			l.Server = strings.Clone(report.Server)
+			in.NoteServer(l.Service, l.Server)
 		}
 		in.remove(l, t)
 		in.spendTurn(l)
@@ -259,10 +260,10 @@ func (in *Table) leaveStoppedLane(t *attempts.Attempt) {
 }
 
 func (in *Table) restartLane(l *lane) {
-	service := l.Service
+	service, servers := l.Service, l.Servers
 	in.lanes.Edit(service)
 	*l = lane{}
-	l.Service, l.Incarnation = service, in.log.Next()
+	l.Service, l.Servers, l.Incarnation = service, servers, in.log.Next()
 	in.markOrphans(l)
 }
 

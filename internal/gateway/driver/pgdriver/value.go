@@ -160,12 +160,7 @@ func runsUserCode(step *driver.Step, u *usage) bool {
 }
 
 // writes reports whether a step may change something.
-func writes(step driver.Step) bool {
-	if step.Call != nil {
-		return step.Result == nil
-	}
-	return record.Writes(step.Op) || step.Reservation != wire.Reservation_UNRESERVED
-}
+func writes(step driver.Step) bool { return step.Writes() }
 
 // fieldColumn returns the position of the column that holds a check's or an add's number, or -1.
 func (t *table) fieldColumn(op *wire.Op) int {
