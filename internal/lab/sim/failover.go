@@ -43,6 +43,9 @@ type primary struct {
 
 	// lostKeys has whether the operator has been shown each lost statement. Only its key is taken away, which is all that an audit sees.
 	lostKeys map[string]bool
+
+	scans  map[string]bool // those of the accepted intents, with their answers
+	byHand map[uint64]bool // whether the operator has been shown each lost commit that a statement has kept from being replayed, by its effect
 }
 
 type laneRow struct {
@@ -55,6 +58,7 @@ const closedGrant = math.MaxUint64
 // startFailovers counts as a fault until the gateways have had some calm in which to audit.
 func (w *world) startFailovers() {
 	w.primary = primary{lanes: map[string]laneRow{}, verdicts: map[uint64]wire.Verdict_Kind{}, keys: map[string]bool{}, lostKeys: map[string]bool{}}
+	w.primary.scans, w.primary.byHand = map[string]bool{}, map[uint64]bool{}
 	w.broken++
 	var calm time.Duration
 	w.every(nil, operateEvery, func() {
@@ -107,7 +111,12 @@ func (w *world) replayThrough(f *front) {
 // investigateLost returns nil for what a replay must end.
 func (w *world) investigateLost(e *wire.Effect) *api.ResolveRequest {
 	if strings.Contains(e.Parked.Reason, "not replayed") {
-		w.fail("%s is parked, though nobody else writes to the database: %s", e.Workflow, e.Parked.Reason)
+		if _, overtaken := w.primary.byHand[e.Id]; !overtaken {
+			w.fail("%s is parked, though nothing has changed what it read: %s", e.Workflow, e.Parked.Reason)
+		}
+		w.primary.byHand[e.Id] = true
+		w.count("operator: made a lost commit's writes by hand")
+		return &api.ResolveRequest{Effect: e.Id, Action: api.ResolveRequest_DONE, Round: e.Round()}
 	}
 	key := e.Links.Lost.GetKey()
 	if key == "" {
@@ -125,6 +134,11 @@ func (w *world) checkLostStatements() {
 	for _, key := range slices.Sorted(maps.Keys(w.primary.lostKeys)) {
 		if !w.primary.lostKeys[key] && !w.primary.keys[key] {
 			w.fail("the statement %s is lost, and nobody was told", key)
+		}
+	}
+	for _, effect := range slices.Sorted(maps.Keys(w.primary.byHand)) {
+		if !w.primary.byHand[effect] {
+			w.fail("the commit of effect %d was not replayed, and nobody was told", effect)
 		}
 	}
 }
@@ -254,8 +268,48 @@ func (c replicatedCaller) decideOrRecall(batch *driver.Batch, intent driver.Inte
 	if !intent.Revoked {
 		v = c.transact(intent)
 		w.checkPromiseKept(intent, v)
+		if strings.Contains(batch.Lane, wire.ReplayLane("store")) {
+			v = c.finishByHand(intent, v)
+		} else if v.Kind == wire.Verdict_ACCEPTED {
+			p.noteScans(intent)
+		}
 	}
 	v.Number, p.verdicts[name] = intent.Number, v.Kind
 	p.lanes[batch.Lane] = laneRow{driver.Progress{Number: intent.Number, ID: intent.ID}, batch.Grant}
+	return v
+}
+
+func isScan(step driver.Step) bool { return step.Call != nil && step.Call.Tool.Name == "scan" }
+
+func scanOf(step driver.Step) string {
+	return fmt.Sprint(step.Call.Arguments, step.Result.Kind, step.Result.Value)
+}
+
+func (p *primary) noteScans(accepted driver.Intent) {
+	for _, step := range accepted.Steps {
+		if isScan(step) {
+			p.scans[scanOf(step)] = true
+		}
+	}
+}
+
+// finishByHand takes the verdict on a replay. Statements change the cells outside the lane, so a scan that once held may rightly be stale:
+//
+//	A scans 15, and commits     B's statement makes that 17     A is lost, and its replay scans 17
+//
+// The operator then makes A's writes before the next is replayed, so the database must still end as the commits in epoch order leave it.
+func (c replicatedCaller) finishByHand(intent driver.Intent, v *wire.Verdict) *wire.Verdict {
+	p := &c.world.primary
+	if _, made := p.byHand[intent.ID]; made || v.Kind != wire.Verdict_STALE || v.Step == 0 {
+		return v
+	}
+	if stale := intent.Steps[v.Step-1]; !isScan(stale) || !p.scans[scanOf(stale)] {
+		return v
+	}
+	intent.Steps = slices.DeleteFunc(slices.Clone(intent.Steps), isScan)
+	if rest := c.transact(intent); rest.Kind != wire.Verdict_ACCEPTED {
+		return &wire.Verdict{Kind: rest.Kind, Reason: rest.Reason}
+	}
+	p.byHand[intent.ID] = false
 	return v
 }

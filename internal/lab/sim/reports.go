@@ -38,10 +38,7 @@ func (p *plan) drawReports(seed uint64) {
 	}
 	p.Deciding.OtherEvery, p.Ledger.Outsider = 0, false
 	p.Reports = reportsPlan{Snapshots: pick(d, 0.2, 0.5), Isolated: some(d, 0.5, []string{"total", "scan"})}
-	p.Tools = append(p.Tools, "total", "restock", "put")
-	if !p.Failovers { // or a scan could rightly keep a lost commit from being replayed
-		p.Tools = append(p.Tools, "scan", "bump")
-	}
+	p.Tools = append(p.Tools, "total", "restock", "put", "scan", "bump")
 }
 
 func (p reportsPlan) configure(c *catalog.Catalog) {

@@ -9,6 +9,8 @@ func TestSeedsWithSnapshots(t *testing.T) {
 	t.Parallel()
 	// In these three, a state has an intent whose verdict is slow to reach the log. Few seeds have that.
 	seeds := append(seedsFrom(FirstSeedWithReports, 60), FirstSeedWithReports+194, FirstSeedWithReports+224, FirstSeedWithReports+225)
+	// These have failed after a failover: see journal/reports.md.
+	seeds = append(seeds, FirstSeedWithReports+100035, FirstSeedWithReports+100992, FirstSeedWithReports+100136, FirstSeedWithReports+101049)
 	play(t, seeds, nil).mustReach(t,
 		"snapshot: taken", "snapshot: a call was one by itself", "snapshot: a view answered a read", "snapshot: a view missed a read",
 	)
