@@ -11,6 +11,8 @@ from collections import Counter, defaultdict
 from pathlib import Path
 from types import SimpleNamespace
 
+import reports.rules
+
 HELD = {"note", "mail", "fax", "wire", "pay", "book", "h_set", "h_once", "h_pay"}
 REVERSIBLE = {"debit", "credit", "swap", "bump", "hold", "h_swap", "h_poke"}
 SERVICE_OF = {"debit": "bank", "credit": "bank", "swap": "board", "bump": "board", "h_swap": "h_swap"}
@@ -219,6 +221,8 @@ class Check:
     def __init__(self, record):
         self.r, self.counts, self.violations, self.figures = record, Counter(), defaultdict(list), Counter()
         self.harness()
+        if record.harness[0].get("name") == "reports":
+            reports.rules.apply(self)
         if record.state:
             self.commits = sorted(
                 (o for o in record.outcomes.values() if o.get("state") == "COMMITTED"), key=lambda o: o["epoch"]

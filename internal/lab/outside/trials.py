@@ -12,6 +12,7 @@ import builds
 import corners
 import directed
 import probes
+import reports.trial
 import shipments
 from check import BOARD_RATE, VENUE_RATE
 from cluster import GATEWAYS, Cluster, members, remove, until
@@ -21,7 +22,7 @@ from people import People
 
 WORKERS = ["go1", "go2", "go3", "py1", "ts1"]
 DRAIN_LIMIT = 150
-PROBES = probes.PROBES | corners.PROBES | directed.PROBES | shipments.TRIALS
+PROBES = probes.PROBES | corners.PROBES | directed.PROBES | shipments.TRIALS | reports.trial.PROBES
 
 
 def load(c, rate, noise, postgres=0.15, keys=None, **mix):
