@@ -109,13 +109,10 @@ func (t *Attempt) awaitVerdicts(ctx context.Context, m *moment, before []*wire.L
 	}
 }
 
-// lacksCommitsOf reports whether the state is behind its own lane, or behind another's last write to it. Otherwise:
+// lacksCommitsOf reports whether the state is behind a lane's last commit in its database. Otherwise:
 //
 //	A commits in both databases     the participant's standby, which lacks A, is promoted. Its own lane has lost nothing
 func (m *moment) lacksCommitsOf(lane *wire.LaneState) bool {
-	if lane.Service == m.service {
-		return m.Reach(lane) < lane.Decided
-	}
 	return slices.ContainsFunc(lane.Written, func(last *wire.ParticipantMark) bool { return last.Service == m.service && m.Reach(lane) < last.Number })
 }
 
@@ -147,7 +144,7 @@ func (m *moment) brokeOff(before, now []*wire.LaneState) bool {
 // wasJudgedElsewhere reports whether the state has intents that had no verdict before it, and the log has since got its verdicts from
 // another server. That may have judged them anew.
 func (m *moment) wasJudgedElsewhere(before, now []*wire.LaneState) bool {
-	hadAll := func(lane *wire.LaneState) bool { return lane.Service == m.service && m.Reach(lane) == lane.Decided }
+	hadAll := func(lane *wire.LaneState) bool { return lane.Service == m.service && m.Reach(lane) <= lane.Decided }
 	elsewhere := func(lane *wire.LaneState) bool {
 		return lane.Service == m.service && m.Reach(lane) > 0 && lane.Server != m.Server
 	}

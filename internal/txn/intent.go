@@ -104,7 +104,7 @@ func (m *Machine) conclude(t *attempts.Attempt, v *wire.Verdict, result []byte) 
 	seal, gateway := t.Seal(), t.Waits[0].Gateway
 	if v.Kind == wire.Verdict_ACCEPTED && v.Number != 0 && seal.Decider.Kind == wire.Decider_LANE {
 		m.confirmIntent(t)
-		m.intents.NoteWritten(seal.Decider.Service, v)
+		m.intents.NoteWritten(seal, v)
 	}
 	v, result, ends := m.intents.Advance(t, v, result)
 	if !ends {

@@ -11,9 +11,9 @@ func init() {
 	}
 	mutants = append(mutants,
 		one("snapshot-awaits-no-verdict", moment, "lane.Concluded < m.Reach(lane)", "false"),
-		one("snapshot-lacks-commits", moment, "m.Reach(lane) < lane.Decided", "false"),
+		one("snapshot-lacks-commits", moment, "m.Reach(lane) < last.Number", "false"),
 		one("snapshot-of-another-server", moment, " && lane.Server != m.Server", " && false"),
-		one("snapshot-lacks-a-joint-commit", moment, "m.Reach(lane) < last.Number", "false"),
+		one("snapshot-lacks-a-joint-commit", moment, "last.Service == m.service", "lane.Service == m.service"),
 		one("snapshot-of-an-old-primary", moment, "i < len(lane.Servers)-1", "false"),
 		one("snapshot-of-a-passed-intent", moment, "lane.PassedAt >= m.position || ", ""),
 		one("snapshot-of-two-moments", "internal/gateway/snapshot.go", "m != nil && !m.Missed()", "m != nil"),

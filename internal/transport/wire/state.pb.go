@@ -3368,7 +3368,7 @@ type LaneRow struct {
 	OrphansBefore uint64                `protobuf:"varint,1320,opt,name=orphans_before,json=orphansBefore,proto3" json:"orphans_before,omitempty"` // every promise below this had ended when the lane started
 	Server        string                `protobuf:"bytes,1250,opt,name=server,proto3" json:"server,omitempty"`                                     // the one that gave the verdict on `decided`
 	PassedAt      uint64                `protobuf:"varint,1300,opt,name=passed_at,json=passedAt,proto3" json:"passed_at,omitempty"`                // the position at which its last intent ended that had been set aside, and so may have been passed
-	Written       []*ParticipantMark    `protobuf:"bytes,1301,rep,name=written,proto3" json:"written,omitempty"`                                   // the last concluded intent that wrote to each participant
+	Written       []*ParticipantMark    `protobuf:"bytes,1301,rep,name=written,proto3" json:"written,omitempty"`                                   // the last commit that each database must show: any in the lane's own, and a write in a participant
 	Servers       []string              `protobuf:"bytes,1302,rep,name=servers,proto3" json:"servers,omitempty"`                                   // the last few that have given verdicts or taken a replay, in that order, and in any incarnation
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

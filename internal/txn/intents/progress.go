@@ -29,18 +29,23 @@ func (in *Table) LaneStates() (states []*wire.LaneState) {
 	return states
 }
 
-// NoteWritten takes the verdict with which one of a lane's intents is accepted.
-func (in *Table) NoteWritten(service string, v *wire.Verdict) {
-	if !in.vouchesForStates() {
+// NoteWritten takes the verdict with which a lane has accepted a seal. Only a commit counts, since no audit misses anything else.
+func (in *Table) NoteWritten(seal *wire.Seal, v *wire.Verdict) {
+	if !in.vouchesForStates() || seal.Decline != nil {
 		return
 	}
+	l := in.lane(seal.Decider.Service)
+	l.noteWritten(l.Service, v.Number)
 	for _, participant := range v.Written {
-		l := in.lane(service)
-		if i := slices.IndexFunc(l.Written, func(mark *wire.ParticipantMark) bool { return mark.Service == participant }); i >= 0 {
-			l.Written[i].Number = max(l.Written[i].Number, v.Number)
-		} else {
-			l.Written = append(l.Written, &wire.ParticipantMark{Service: strings.Clone(participant), Number: v.Number})
-		}
+		l.noteWritten(participant, v.Number)
+	}
+}
+
+func (l *lane) noteWritten(database string, number uint64) {
+	if i := slices.IndexFunc(l.Written, func(mark *wire.ParticipantMark) bool { return mark.Service == database }); i >= 0 {
+		l.Written[i].Number = max(l.Written[i].Number, number)
+	} else {
+		l.Written = append(l.Written, &wire.ParticipantMark{Service: strings.Clone(database), Number: number})
 	}
 }
 
