@@ -3,6 +3,7 @@ package claims
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"strings"
 
 	"sluice/internal/transport/wire"
@@ -93,5 +94,27 @@ func (c *Table) path(from, to *attempts.Attempt, seen map[*attempts.Attempt]bool
 			return append(rest, from)
 		}
 	}
+	// A snapshot is left out of the chain, since it would only begin again if it were the victim.
+	for _, read := range c.snapshotReadsOf(from) {
+		if read.Attempt == to {
+			return []*attempts.Attempt{from}
+		}
+		if rest := c.path(c.attempts.BornAt(read.Wait.Holder), to, seen); rest != nil {
+			return append(rest, from)
+		}
+	}
 	return nil
+}
+
+// snapshotReadsOf returns the waits of an attempt's snapshots, which are its own waits too:
+//
+//	A locks doc/1, and B locks doc/2     A's snapshot reads doc/2, and B's reads doc/1
+func (c *Table) snapshotReadsOf(caller *attempts.Attempt) (reads []Waiter) {
+	for w, t := range c.byCaller[caller.Id.GetWorkflow()] {
+		if !caller.Decided && c.attempts.Get(w.Command.GetOpaqueRead().Caller) == caller {
+			reads = append(reads, Waiter{t, w})
+		}
+	}
+	sort.Slice(reads, func(i, j int) bool { return reads[i].Before(reads[j]) })
+	return reads
 }

@@ -53,6 +53,7 @@ type waits struct {
 	byResource       waitSets[string]
 	followers        waitSets[string] // by resource too, but nothing wakes these all at once
 
+	byCaller       waitSets[string]                 // snapshots' reads that name a holder, by the workflows that wait for them
 	serviceQueues  map[string]*btree.BTreeG[Waiter] // by service
 	queuedServices []string                         // their keys in order, which every command goes through
 	sealQueues     map[string]*btree.BTreeG[Waiter] // by record
@@ -69,6 +70,7 @@ func newWaits() waits {
 	return waits{
 		byHolder: waitSets[uint64]{}, byReconciliation: waitSets[uint64]{}, byResource: waitSets[string]{}, followers: waitSets[string]{},
 		serviceQueues: map[string]*btree.BTreeG[Waiter]{}, sealQueues: map[string]*btree.BTreeG[Waiter]{}, queued: map[uint64]int{},
+		byCaller: waitSets[string]{},
 	}
 }
 
@@ -144,6 +146,9 @@ func (c *Table) count(t *attempts.Attempt, w *wire.Wait, n int) {
 	switch {
 	case w.Holder != 0:
 		c.byHolder.update(w.Holder, t, w, n)
+		if caller := w.Command.GetOpaqueRead().GetCaller(); caller != nil {
+			c.byCaller.update(caller.Workflow, t, w, n)
+		}
 	case w.Reconciliation != 0:
 		c.byReconciliation.update(w.Reconciliation, t, w, n)
 	case Follows(w):
