@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -97,6 +98,20 @@ func TestAReportOutlastsARestThatIsLongerThanItsTimeout(t *testing.T) {
 		}
 		if first, second := report("a"), report("b"); first > 3*think || second < 9*think {
 			t.Errorf("the first report took %v, and the one that came in its rest took %v", first, second)
+		}
+	})
+}
+
+// A tool with no resources may return a secret too, and its snapshot covers nothing.
+func TestTheHistoryWithholdsARunWhoseSnapshotHasCoveredNothing(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		c := startWithHistory(t, "details = ['*']", "redact = ['password']")
+		_, err := client.Run(t.Context(), c.dial(c.gateways...), client.Workflow{ID: "w"}, func(ctx context.Context, tx *client.Tx) (string, error) {
+			return client.Snapshot(ctx, tx, func(context.Context, *client.Tx) (string, error) { return "hunter22", nil })
+		})
+		must(t, err)
+		if shown := c.historyOf("w", 1, 0).Raw; strings.Contains(shown, "hunter22") {
+			t.Errorf("the history shows %s", shown)
 		}
 	})
 }

@@ -317,9 +317,7 @@ func (d *session) commit(r *api.CommitRequest) (*api.CommitResponse, error) {
 		outcome, err := d.shed(key, t)
 		return &api.CommitResponse{Outcome: outcome}, err
 	}
-	if len(r.Covered) > 0 {
-		t.details.NoteSnapshot()
-	}
+	t.details.NoteSnapshots(r)
 	asked := d.Recorder.Now()
 	defer t.WatchForStall(nil)()
 	response, err := t.Commit(d.ctx, r)

@@ -32,9 +32,11 @@ func (k *Keeper) Begin(r *api.BeginRequest, describe func(*api.Outcome) *api.His
 	return &Attempt{keeper: k, workflow: r.Workflow, describe: describe, input: r.InputJson, began: time.Now()}
 }
 
-// NoteSnapshot says that the attempt's runs may quote a snapshot's answers, whose secrets are not known here.
-func (t *Attempt) NoteSnapshot() {
-	if t == nil {
+// NoteSnapshots sees from a commit whether the attempt's runs may quote a snapshot's answers, whose secrets are not known here.
+// One that has read only tools with no resources has covered nothing, and shows only as an SDK's step.
+func (t *Attempt) NoteSnapshots(r *api.CommitRequest) {
+	isSnapshot := func(step *api.HistoryStep) bool { return step.GetName() == "(snapshot)" }
+	if t == nil || len(r.Covered) == 0 && !slices.ContainsFunc(r.Steps, isSnapshot) {
 		return
 	}
 	t.mu.Lock()
