@@ -62,7 +62,7 @@ Its first 60 seeds passed, and 21 of the next 1,500 failed.
 | 31000000100103 | one statement is atomic, so a single call needs only I10 if the log will not vouch for its state | a promoted standby lacked commits. The log had seen no change to the table, and the call showed the old rows | such a call waits for a state that the log vouches for |
 | 31000000100919 | a view can stand in for the driver of a read's retry loop | a new configuration replaced that driver, so the read went to the present state, and the snapshot was of two moments | the view is passed beside the driver |
 | 31000000101284 | each state of a database is one of the epoch order | intent 6 passed 5, which waited for its participant (I42). The snapshot had 5 and lacked 6 | the log vouches for no state while such an intent ends |
-| 31000000100035 | | the workload was wrong: a statement that nothing replays had changed what a lost commit had read | seeds with failovers leave those tools out, as they did before |
+| 31000000100035 | | a statement had changed what a lost commit had read, so its replay was kept back | the check allows just that: [see below](#the-seed-whose-workload-was-cut) |
 
 The next 2,800 seeds passed, of which the last 800 could also have promises.
 
@@ -97,4 +97,46 @@ The same trade would apply, a long turn followed by a rest. But that turn would 
 No test was replaced or deleted. Two tests of the MCP server expect one more tool. Those whose read tool names a whole table now say `isolation = "claim"`, which is what they had.
 
 Without the rest, the simulator's orders waited for 84% of the time. Without the wait for verdicts, the first seed to fail is the 195th, so the test names three such seeds.
-**No test is known to catch the mutant `snapshot-of-another-server`:** 700 seeds passed with it. The other mutants of `mutants/snapshots.go` have not been run.
+
+## The attempt to break it
+
+This was made by a second model, which had written none of the above.
+
+| what was wrong | how it showed | now |
+| --- | --- | --- |
+| **a participant's snapshot lacked a confirmed commit,** until an audit noticed the loss | real PostgreSQL showed 5 after a commit had made it 4 | the log keeps each lane's last commit in each database, and a server is audited before it is shown |
+| **an old primary's snapshot could show a workflow that never committed** | its successor refuses the same number, so both have got equally far | the log keeps the servers that a lane has left |
+| two callers with pending calls, whose snapshots read each other's, waited for their deadlines | both timed out after 12 s | a snapshot's wait is its caller's too. They end in 0.2 s |
+| the history showed a redacted value | the snapshot had read a tool with no resources, and so had covered nothing | its step also withholds the run |
+
+The first two were documented exceptions. But a failover may cost time and never a right answer, and an ordinary workflow waits in the first case, so they were mended.
+
+- **An audit for each snapshot** was the first idea. A participant that is only read has no record of that, so each audit would have gone through those pages of the tail again. And an audit of an old primary would have reported a loss.
+- **Timelines** would order servers with no state in the log. Aurora has none, and an operator may go back to an earlier one.
+- **A snapshot now waits for a state that the log vouches for.** It used to fall back on validation, whose lane may be on the same wrong server.
+  That wait had no end in seeds 31000000100136 and 31000000101049. The database had lost only an intent that was no commit, which no audit misses, and the lane was idle. A single call had had the same wait. So a state must have the last *commit*, and not the last verdict.
+
+**What is left.** A snapshot that is validated, as one of two databases is, trusts its lane as any workflow does. The log knows a server only once it has a verdict or a replay from it, so an old primary whose very first verdict was lost can still pass for its successor.
+By reading, a caller that catches a snapshot's error, and quotes a secret from it, is not withheld from the history.
+
+### The seed whose workload was cut
+
+After 31000000100035 had failed, `scan` and `bump` were taken out of the seeds with failovers. They are back. That seed had since gone another way, so it was run on the code of that time, and 31000000100992 failed alike on the present code.
+A workflow scanned 15 and committed, a later statement made that 17, and the commit was lost. Its replay scanned 17, and stayed parked, as docs/services.md says that it must.
+A real standby would have lost that statement too, but one that runs on the new server does the same. So the check was wrong, in saying that nothing may stay parked.
+
+It now allows that only where the simulated database itself has found a scan stale, it had accepted that scan with that answer before, and all the other steps still hold.
+The operator then makes the writes, so the final state must still be that of the epoch order. The seed fails unless the operator is shown that workflow. Both seeds passed in this way, each on the code on which it had failed.
+
+`TestSnapshotsOfADatabase` expected a state that lacks a commit to be read, and left to validation. It now expects no answer until the commit is back.
+
+### What held
+
+| tried on real processes | result |
+| --- | --- |
+| the outside trial `reports` | TRIAL |
+| 100 snapshots of 1 s at once, on 16 connections | 8 ran at a time, each saw one state, and the worst of 578 writes beside them took 149 ms |
+| 20 snapshots that were cancelled midway | a second later no transaction and no workflow was open |
+| a snapshot of its own caller's reversible call; one in a repair | the first fails at once, and the second passes its caller's claim |
+| a function with `isolation` | it waited for a pending call to be undone, and a later commit did not repair its caller |
+| three submitted workflows in a rest | one was cancelled, one committed after the rest, and one needed one approval and a second rest |
