@@ -134,9 +134,22 @@ The operator then makes the writes, so the final state must still be that of the
 
 | tried on real processes | result |
 | --- | --- |
-| the outside trial `reports` | TRIAL |
+| the outside trial `reports` | 4,595 snapshots, 171 of them of two databases, beside 4,698 transfers and another program. 19 faults, 4 of them failovers to a synchronous standby. No rule was broken |
 | 100 snapshots of 1 s at once, on 16 connections | 8 ran at a time, each saw one state, and the worst of 578 writes beside them took 149 ms |
 | 20 snapshots that were cancelled midway | a second later no transaction and no workflow was open |
 | a snapshot of its own caller's reversible call; one in a repair | the first fails at once, and the second passes its caller's claim |
 | a function with `isolation` | it waited for a pending call to be undone, and a later commit did not repair its caller |
 | three submitted workflows in a rest | one was cancelled, one committed after the rest, and one needed one approval and a second rest |
+
+### Workers that take jobs from a search have become slower
+
+Four workers each searched for the open jobs, thought for 50 ms, and marked the first as done. There were 20 jobs at the start, and 10 more a second for 5 s. The forms ran in turn, three times, on three cores.
+
+| | jobs done, of 70 | the inserts' p99, in ms |
+| --- | --- | --- |
+| before rests, at 5e3109af | 70, 70, 70 | 68, 75, 78 |
+| with rests | **36, 37, 30** | 70, 78, 69 |
+| the search in a snapshot, and then a `get` of one job at random | 70, 70, 70 | 21, 25, 23 |
+
+With no model step and 100 inserts a second, one run of 6 s did 51 jobs where it had done 148. So such a queue can now fall behind for good.
+That is the bound at work, and it is not mended. To exempt a run that writes what it has searched would let "at most ten open orders" stop intake again. The documents give the third form.
