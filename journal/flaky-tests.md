@@ -111,3 +111,8 @@ Under load it failed in 127 of 2,547 runs. It now lets both arrive and sets the 
 
 `TestStuckAdmission` failed in CI once the rule for sick nodes was in. It slows one gateway for four seconds, and demands that a workflow is admitted afterwards. One was, at once.
 But the script then prints whether the gateway is ready, and its rig raised an exception at a 503. A sick gateway rightly fails `/ready` for five seconds more. The rig now returns false. The fault, the limit and the verdict are unchanged.
+
+## A replay beside its lane's relay
+
+`TestADatabaseThatHasLostAnotherLanesCommitSellsNothingTwice` failed once on three busy cores, when its replay was answered with a lock's time-out. A replay asked only once for the coordinator's decision, and waited 50 ms for the lane's row.
+We take the holder to have been the lane's relay, which asks for the same. The replay now asks until `retry_timeout`. `TestAReplayWaitsForALockOnItsLane` holds that lock itself, and got the same error before the fix.

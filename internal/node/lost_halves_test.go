@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"sluice/internal/gateway/driver/pgdriver/pgtest"
 )
@@ -188,4 +189,41 @@ func TestADroppedCollectionIsNoLossInADatabaseThatWasOnlyRead(t *testing.T) {
 	databases["west"].promote()
 	c.commitAll("later", "west_add", "{'key':'a','n':1}")
 	c.curl("ListParked", "{}").has("parked.0.reason", "")
+}
+
+// The lane's own relay may hold its row of progress just when the replay asks for the decision.
+func TestAReplayWaitsForALockOnItsLane(t *testing.T) {
+	var failedOver, replaying atomic.Bool
+	var lockProgress func()
+	c, east, west := startHalves(t, func(server, data string, toServer bool) bool {
+		if server == "east" && toServer && strings.Contains(data, "decision west") && replaying.Swap(false) {
+			lockProgress()
+		}
+		return server != "west" || !failedOver.Load()
+	})
+	holder, err := east.primary.Begin(t.Context())
+	must(t, err)
+	unlocked := make(chan struct{})
+	lockProgress = func() {
+		if _, err := holder.Exec(t.Context(), "LOCK sluice_progress"); err != nil {
+			t.Error(err)
+		}
+		time.AfterFunc(time.Second, func() {
+			defer close(unlocked)
+			_ = holder.Rollback(t.Context())
+		})
+	}
+	west.detach()
+	c.beginMove().commit().has("outcome.state", "COMMITTED")
+	failedOver.Store(true)
+	west.promote()
+	c.awaitLost("['moves']")
+	replaying.Store(true)
+	replayed := c.replay("west")
+	if replaying.Swap(false) {
+		_ = holder.Rollback(t.Context())
+		t.Fatal("the replay asked for no decision")
+	}
+	<-unlocked
+	replayed.has("replayed", "1", "kept", "0")
 }

@@ -135,12 +135,17 @@ func (db databaseClient) finalProgress(ctx context.Context, lane, name string) (
 	return lanes[lane], other.errorOf(answer)
 }
 
+// endPrepared tries until retry_timeout, since the lane's own relay may be ending the same, and hold its locks.
 func (db databaseClient) endPrepared(ctx context.Context, lane string, participant databaseClient) error {
-	answer := db.driver.(driver.Joiner).Finish(ctx, db.deadline(), lane, participant.driver.(driver.Joiner))
-	if answer.Kind == driver.Mismatch { // what is still prepared has no decision, and can get none
-		return participant.errorOf(participant.Abandon(ctx, participant.deadline(), lane))
+	for {
+		answer := db.driver.(driver.Joiner).Finish(ctx, db.deadline(), lane, participant.driver.(driver.Joiner))
+		if answer.Kind == driver.Mismatch { // what is still prepared has no decision, and can get none
+			return participant.errorOf(participant.Abandon(ctx, participant.deadline(), lane))
+		}
+		if answer.Kind != driver.Retry || db.sleep(ctx, firstBackoff) != nil {
+			return db.errorOf(answer)
+		}
 	}
-	return db.errorOf(answer)
 }
 
 func (db databaseClient) replayAll(ctx context.Context, replayer, only uint64, counts *api.ResolveResponse) error {
