@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"encoding/json"
+	"fmt"
 	"regexp"
 	"sort"
 	"strings"
@@ -68,6 +69,22 @@ func (s *Schedule) Run(at time.Time) *api.SubmitRequest {
 		Workflow: s.owner + s.name + "@" + at.UTC().Format(time.RFC3339), Name: s.owner + s.workflow,
 		InputJson: s.input, Key: s.name, Priority: s.priority,
 	}
+}
+
+// CheckOwners refuses a schedule whose runs no worker with a token could be given.
+func (c *Catalog) CheckOwners(hasTokens bool) error {
+	for _, s := range inOrder(c.Schedules) {
+		if hasTokens && s.owner == "" {
+			return fmt.Errorf("the configuration: schedules.%s.owner: must be the name of the token whose workers run it, since this gateway has --tokens", s.name)
+		}
+	}
+	return nil
+}
+
+// Disowned returns the schedule as a cluster without tokens can run it.
+func (s Schedule) Disowned() *Schedule {
+	s.owner = ""
+	return &s
 }
 
 func (c *Catalog) describeSchedules() (list []*api.Schedule) {

@@ -39,6 +39,9 @@ func (g *Gateway) TickSchedules(ctx context.Context) error {
 }
 
 func (g *Gateway) tickOf(schedule *catalog.Schedule, due *wire.DueSchedule, moment *wire.Moment) *wire.Tick {
+	if g.Identity.GetThrowaway() { // so that a test can use the production's file
+		schedule = schedule.Disowned()
+	}
 	now := time.UnixMilli(moment.TimeOfDayMs)
 	tick := &wire.Tick{Schedule: due.Name, Revision: due.Revision, Now: moment, NextMs: schedule.Next(now).UnixMilli()}
 	if due.FromMs != 0 {

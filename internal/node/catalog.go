@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,7 +21,7 @@ const emptyConfiguration = "# This cluster was started without a configuration f
 // gateway does not, since it may have started before the central ones that have the file.
 func join(ctx context.Context, local bool, config gateway.Config) (*gateway.Gateway, error) {
 	if config.Catalog != nil {
-		config.CannotFound = config.Catalog.CheckStated("the configuration")
+		config.CannotFound = cmp.Or(config.Catalog.CheckStated("the configuration"), config.Catalog.CheckOwners(config.HasTokens))
 	}
 	g, err := gateway.Join(ctx, config)
 	if local || !errors.Is(err, gateway.ErrUnconfigured) {

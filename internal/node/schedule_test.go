@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
 	"strings"
 	"testing"
@@ -41,4 +42,28 @@ func TestOnlyATokenThatMayUsesTheHighPriority(t *testing.T) {
 	ann.curl("Submit", "{'workflow':'a','name':'job','priority':'HIGH'}").fails(http.StatusBadRequest, "INVALID", "high_priority")
 	ann.curl("Submit", "{'workflow':'a','name':'job','priority':'LOW'}").fails(http.StatusNotFound, "NOT_FOUND", "no worker has ever offered")
 	ann.curl("Submit", "{'workflow':'a','name':'job','key':'"+strings.Repeat("k", 257)+"'}").fails(http.StatusBadRequest, "INVALID", "key may have")
+}
+
+func TestAScheduleGoesOnOnceItsWorkflowIsSpeltRight(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		c := start(t, "[schedules.often]", "cron = '* * * * * *'", "workflow = 'jbo'")
+		time.Sleep(5 * time.Second)
+		c.curl("ListSchedules", "{}").has("schedules.0.runs", "1")
+		c.configureByCurl(strings.Replace(c.config.Catalog.Text, "jbo", "job", 1)).has("version", "1")
+		time.Sleep(5 * time.Second)
+		c.curl("ListSchedules", "{}").has("schedules.0.runs", "2")
+	})
+}
+
+func (c *cluster) configureByCurl(text string) response {
+	quoted, err := json.Marshal(text)
+	must(c.t, err)
+	return c.curl("Configure", "{'text':"+strings.ReplaceAll(string(quoted), "'", `\u0027`)+"}")
+}
+
+func TestWithTokensAScheduleNeedsAnOwner(t *testing.T) {
+	operator := guarded(t)["operator"]
+	text := operator.config.Catalog.Text + "\n[schedules.nightly]\ncron = '@daily'\n"
+	operator.configureByCurl(text).fails(http.StatusBadRequest, "INVALID", "schedules.nightly.owner")
+	operator.configureByCurl(text+"owner = 'ann'").has("version", "1")
 }

@@ -17,7 +17,7 @@ func (m *Machine) tick(tick *wire.Tick) {
 	switch last := m.submissions.Get(schedule.LastWorkflow); {
 	case tick.Run == nil || schedules.HasHad(schedule, tick.AtMs) || m.isKnown(tick.Run.Workflow):
 		m.schedules.Advance(tick)
-	case last.GetState() == api.Submission_WAITING && last.Starts == 0:
+	case last.GetState() == api.Submission_WAITING && last.Starts == 0 && last.Name == tick.Run.Name: // an earlier name may never be offered
 		m.schedules.Advance(tick).Skipped++
 	case m.submissions.HasRoomForRun(tick.Run): // or the tick stays due
 		run := m.submissions.Add(&wire.Submit{Request: tick.Run, Digest: tick.Digest})
@@ -43,7 +43,8 @@ func (m *Machine) listSchedules() *api.ListSchedulesResponse {
 	}
 	offered := m.submissions.Offered()
 	for _, s := range list {
-		s.Offered = offered[s.WorkflowName]
+		disowned := s.WorkflowName[len(wire.OwnerOf(s.WorkflowName)):] // as a test's gateway submits it
+		s.Offered = offered[s.WorkflowName] || m.log.Identity.GetThrowaway() && offered[disowned]
 	}
 	return &api.ListSchedulesResponse{Schedules: list}
 }

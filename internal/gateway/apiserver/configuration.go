@@ -35,7 +35,7 @@ func (a admin) Configure(ctx context.Context, r *api.ConfigureRequest) (*api.Con
 	}
 	tools, err := catalog.ParseWith("the configuration", []byte(r.Text), present.Declarations)
 	if err == nil {
-		err = cmp.Or(tools.CheckKnownAt(level), a.checkCatalog(tools))
+		err = cmp.Or(tools.CheckKnownAt(level), tools.CheckOwners(a.gateway.HasTokens), a.checkCatalog(tools))
 	}
 	if err == nil && tools.Text != present.Text {
 		err = a.checkStatedAt(ctx, tools, level)

@@ -284,7 +284,7 @@ type cluster struct {
 func startCluster(t *testing.T, config string, settings ...string) *cluster {
 	// Long leases, so that a busy machine does not replace a relay and put its effect in doubt.
 	settings = append(settings, "claims = 'lazy', lease = '1m', relay_lease = '1m'")
-	s := clienttest.Start(t, weaklyStated(t, "runtime = { "+strings.Join(settings, ", ")+" }\n"+config))
+	s := clienttest.Start(t, weaklyStated(t, "runtime = { "+strings.Join(settings, ", ")+" }\n"+config), "*")
 	conn, err := codec.Dial(s.Gateway, nil, "")
 	must(t, err)
 	t.Cleanup(func() { conn.Close() })
