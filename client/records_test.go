@@ -27,7 +27,7 @@ type entry struct {
 const longLeases = "runtime = { lease = '1m', relay_lease = '1m' }\n"
 
 func startApp(t *testing.T, app *client.App) (run func(func(context.Context, *client.Tx) error) error) {
-	worker, err := app.Start(t.Context(), client.Config{Gateways: []string{clienttest.Start(t, longLeases).Gateway}})
+	worker, err := app.Start(t.Context(), client.Config{Gateways: []string{clienttest.Start(t, longLeases, "*").Gateway}})
 	if err != nil {
 		t.Fatal(err)
 	}

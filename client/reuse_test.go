@@ -25,7 +25,7 @@ type reuseRig struct {
 
 func startReuseRig(t *testing.T, declare func(*client.App)) *reuseRig {
 	var app client.App
-	r := &reuseRig{gateway: clienttest.Start(t, longLeases).Gateway, store: client.NewRecords[int](&app, client.Collection{Name: "store"})}
+	r := &reuseRig{gateway: clienttest.Start(t, longLeases, "*").Gateway, store: client.NewRecords[int](&app, client.Collection{Name: "store"})}
 	if declare != nil {
 		declare(&app)
 	}

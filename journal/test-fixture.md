@@ -31,3 +31,28 @@ Python and TypeScript start `sluice test-cluster`, and exchange lines of JSON on
 
 On three busy cores, ten starts of a cluster and its app took 0.10 to 0.15 s in Python, and 0.10 to 0.16 s in TypeScript. A whole test in Go takes 0.08 s.
 A skip costs about 5 ms for each moment at which it stops: a day of a minutely schedule ran its 1,440 runs in 6.7 s.
+
+## The attempt to break it
+
+Fakes of a hold, its purchase, a deciding call, an SMTP mail and an MCP tool were tried from Python, with a listening socket and a telltale command as their services. Each kept its tier, and no service was touched.
+Four things did not hold. Each has a test in `client/clienttest/fixture_test.go`.
+
+| what went wrong | the rule now |
+| --- | --- |
+| a tool with no fake called its real service | it is refused, and fails the test |
+| beside a parked effect, `settle` returned when 27 of 30 mails were sent. The rest were queued behind `drain_rate`, and were taken to wait behind the parked one | a queued effect is always waited for |
+| a workflow whose undo is parked is put off by 100 ms at a time, and a skip stopped at each. Five minutes took 3 s, so a week would take 100 minutes | such a workflow is not due at any time |
+| a schedule with an `owner` never ran, since a test has no tokens | a test's cluster ignores the owner |
+
+### What a test may really call
+
+| option | verdict |
+| --- | --- |
+| all that is not faked | a workflow that gains a booking makes it in the next run of an old test |
+| all but irreversible tools | a reversible charge that commits is as real, and so is a write to the production's database |
+| accept each other call, as an empty fake would | the test passes without knowing of the call, and a read has no answer to make up |
+| only what the test names | the safest, but it breaks every Go test of 0.2.0, whose guide has servers from `httptest` |
+| **what it names, and HTTP or PostgreSQL on loopback** | chosen. A tunnel on loopback gets through. SMTP, MCP and functions must be named, since a local one passes its calls on |
+
+The names are given at the start, since a schedule may tick before a test's first line. A database that is not allowed stops the start, since a gateway sweeps and audits one that no workflow uses.
+Our own tests of hosted functions, SMTP and MCP now pass `"*"`, and are otherwise unchanged.

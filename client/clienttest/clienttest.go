@@ -28,11 +28,14 @@ type Sluice struct {
 
 // Start starts a cluster with the services and tools in config, which is the text
 // of a sluice.toml. It fails the test if it cannot.
-func Start(t testing.TB, config string) *Sluice {
+//
+// real names the services, tools and collections that may really be called. HTTP and PostgreSQL servers on loopback need no naming.
+// Any other call that has no [Fake] is refused, and fails the test.
+func Start(t testing.TB, config string, real ...string) *Sluice {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), maxWait)
 	defer cancel()
-	cluster, err := throwaway.Start(ctx, "config", []byte(config))
+	cluster, err := throwaway.Start(ctx, "config", []byte(config), throwaway.Real{Names: real, Refused: func(err error) { t.Errorf("clienttest: %v", err) }})
 	check(t, err)
 	t.Cleanup(func() { check(t, cluster.Close()) })
 

@@ -4,6 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -102,5 +106,99 @@ schema = { type = "object" }`)
 	sluice.Settle(t)
 	if got := fmt.Sprint(drafts.Calls(), drafts.Undone()); got != "[{polite} {rude}] [{polite}]" {
 		t.Errorf("the calls and the undos are %s", got)
+	}
+}
+
+// failing keeps a test's errors, in place of failing it.
+type failing struct {
+	testing.TB
+	errors chan string
+}
+
+func (f failing) Errorf(format string, args ...any) { f.errors <- fmt.Sprintf(format, args...) }
+
+func send(t *testing.T, sluice *clienttest.Sluice, id, tool string) {
+	if _, err := client.Run(t.Context(), sluice.Client, client.Workflow{ID: id}, func(ctx context.Context, tx *client.Tx) (any, error) {
+		_, err := client.Call[any](ctx, tx, tool, mail{id})
+		return nil, err
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestOnlyWhatIsNamedAsRealIsCalled(t *testing.T) {
+	for name, isReal := range map[string]bool{"another": false, "carrier": true, "book": true} {
+		t.Run(name, func(t *testing.T) {
+			test, trace := failing{t, make(chan string, 10)}, filepath.Join(t.TempDir(), "started")
+			sluice := clienttest.Start(test, longLeases+fmt.Sprintf(`
+[services]
+carrier = { driver = "mcp", command = ["touch", %q], dedupe = "none" }
+[tools]
+book = { service = "carrier", resources = [], never_refuses = true, schema.type = "object" }`, trace), name)
+			send(t, sluice, "w", "book")
+			wasStarted := func() bool { _, err := os.Stat(trace); return err == nil }
+			for !wasStarted() && len(test.errors) == 0 {
+				time.Sleep(time.Millisecond)
+			}
+			if wasStarted() != isReal || !isReal && !strings.Contains(<-test.errors, "neither faked book nor") {
+				t.Errorf("its server was started: %v", wasStarted())
+			}
+		})
+	}
+}
+
+func TestSettleWaitsForAQueueBesideAParkedEffect(t *testing.T) {
+	config := strings.Replace(fmt.Sprintf(mailConfig, "http://post.invalid"), "[services.post]", "[services.post]\nconcurrency = 1\ndrain_rate = 5", 1)
+	sluice := clienttest.Start(t, longLeases+config)
+	queued := make(chan struct{})
+	mails := clienttest.Fake(t, sluice, "send", func(m mail) (any, error) {
+		<-queued
+		if m.Text == "0" {
+			return nil, client.Refuse("no", nil)
+		}
+		return nil, nil
+	})
+	for i := range 30 {
+		send(t, sluice, fmt.Sprint(i), "send")
+	}
+	close(queued)
+	if sluice.Settle(t); len(mails.Calls()) != 30 {
+		t.Error(mails.Calls())
+	}
+}
+
+// Such a workflow is put off by a tenth of a second at a time.
+func TestASkipPassesAWorkflowWhoseUndoIsParked(t *testing.T) {
+	post := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/discard" {
+			w.WriteHeader(http.StatusUnprocessableEntity)
+		}
+		fmt.Fprint(w, `{"why": "no"}`)
+	}))
+	defer post.Close()
+	reversible := `tier = "reversible"
+undo_leaves_trace = false
+undo = { path = "/discard", refused = { status = [422], has = ["why"] } }`
+	config := strings.NewReplacer(`tier = "irreversible"`, reversible, "never_refuses = true", "").Replace(mailConfig)
+	sluice := clienttest.Start(t, longLeases+fmt.Sprintf(config, post.URL))
+	note := client.Handle(func(ctx context.Context, tx *client.Tx, m mail) (any, error) {
+		_, err := client.Call[any](ctx, tx, "send", m)
+		return nil, errors.Join(err, errors.New("a bug"))
+	})
+	if _, err := sluice.Client.Serve(t.Context(), map[string]client.Handler{"note": note}, 10); err != nil {
+		t.Fatal(err)
+	}
+	submitNote(t, sluice, "stuck", time.Time{})
+	sluice.Skip(t, 365*day)
+	if s, err := sluice.Client.Status(t.Context(), "stuck", 0); s.GetState() != api.Submission_WAITING || s.Starts != 1 {
+		t.Errorf("%v, %v", s, err)
+	}
+}
+
+func TestAScheduleWithAnOwnerRunsThoughATestHasNoTokens(t *testing.T) {
+	hour := time.Now().UTC().Add(12 * time.Hour).Hour()
+	sluice, sent := startPost(t, fmt.Sprintf("[schedules.note]\ncron = '0 %d * * *'\nowner = 'billing'\ninput.text = 'night'", hour))
+	if sluice.Skip(t, 2*day); sent() != "[{night} {night}]" {
+		t.Error(sent())
 	}
 }

@@ -26,7 +26,7 @@ func TestTheServerKeepsEveryCreateBehindSluice(t *testing.T) {
 		t.Fatal(err)
 	}
 	// A long lease, so that a busy machine does not replace the relay and put a create in doubt.
-	sluice := clienttest.Start(t, "runtime.relay_lease = '1m'\n"+string(config))
+	sluice := clienttest.Start(t, "runtime.relay_lease = '1m'\n"+string(config), "*")
 	stored, err := throughSluice(t.Context(), sluice.Client)
 	content, _ := os.ReadFile(file)
 	if inFile := bytes.Count(content, []byte(`"type":"entity"`)); err != nil || stored != agents || inFile != agents {

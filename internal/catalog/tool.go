@@ -57,6 +57,9 @@ func (t *Tool) mayConflict(other *Tool) bool {
 	})
 }
 
+// Unversioned returns its name, without the version that a hosted function's may have.
+func (t *Tool) Unversioned() string { return t.unversioned }
+
 // Commutes reports whether two tools are declared to leave the same state in either order.
 func (t *Tool) Commutes(other *Tool) bool { return slices.Contains(t.CommutesWith, other.Name) }
 

@@ -8,7 +8,7 @@ import (
 
 // Throwaway is what package throwaway adds to a gateway. A cluster is a test's only if its first gateway had one.
 type Throwaway struct {
-	Wrap   func(*catalog.Service, driver.Driver) driver.Driver
+	Wrap   func(*catalog.Service, driver.Driver) (driver.Driver, error)
 	Joined chan<- *gateway.Gateway
 }
 
@@ -21,7 +21,11 @@ func (t *Throwaway) wrapping(open opener) opener {
 	return func(c *catalog.Catalog) (map[string]driver.Driver, error) {
 		drivers, err := open(c)
 		for name, d := range drivers {
-			drivers[name] = t.Wrap(c.Services[name], d)
+			wrapped, err := t.Wrap(c.Services[name], d)
+			if err != nil {
+				return nil, err
+			}
+			drivers[name] = wrapped
 		}
 		return drivers, err
 	}

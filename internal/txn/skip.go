@@ -46,7 +46,7 @@ func (m *Machine) nextSubmission() (busy string, nextMs int64) {
 			return "", nextMs
 		}
 		for _, s := range page {
-			waits := s.State == api.Submission_WAITING && offered[s.Name] && s.DueMs != 0
+			waits := s.State == api.Submission_WAITING && offered[s.Name] && s.DueMs != 0 && !m.awaitsUndos(s.Workflow)
 			// The short pause after an outage or a deadlock is waited out. To skip those would take a step for every two seconds.
 			if waits && s.DueMs > m.log.TimeOfDayMs() && m.submissions.Get(s.Workflow).Retries == 0 {
 				nextMs = min(nextMs, s.DueMs)
@@ -58,11 +58,18 @@ func (m *Machine) nextSubmission() (busy string, nextMs int64) {
 	}
 }
 
+// awaitsUndos reports whether a submission waits for its last attempt's undos, and not for a time. Otherwise:
+//
+//	its undo is parked, so it is put off by a tenth of a second again and again     a skip of a week takes six million steps
+func (m *Machine) awaitsUndos(workflow string) bool {
+	return !owner{m}.Settled(m.submissions.Get(workflow)) && !m.hasIntent(workflow)
+}
+
 // unsettledService describes one that is owed an effect, unless that may wait behind a parked one.
 func (m *Machine) unsettledService() string {
 	status := m.status()
 	for _, s := range status.Services {
-		if s.InFlight+s.Postponed > 0 || s.Owed > 0 && status.Parked == 0 {
+		if s.InFlight+s.Postponed > 0 || s.Owed > 0 && (status.Parked == 0 || m.outbox.HasQueued(s.Name)) {
 			return fmt.Sprintf("%s is owed %d effects. %s", s.Name, s.Owed, s.LastError)
 		}
 	}

@@ -26,6 +26,7 @@ type Cluster struct {
 
 	gateway *gateway.Gateway
 	stops   []func() error
+	real    Real
 	fakes   sync.Map // a Fake for some tools' names
 
 	skipping  sync.Mutex
@@ -33,7 +34,7 @@ type Cluster struct {
 }
 
 // Start starts a cluster with a configuration, which errors call name. ctx bounds only the start.
-func Start(ctx context.Context, name string, configuration []byte) (*Cluster, error) {
+func Start(ctx context.Context, name string, configuration []byte, real Real) (*Cluster, error) {
 	tools, err := catalog.Parse(name, configuration)
 	if err != nil {
 		return nil, err
@@ -51,7 +52,7 @@ func Start(ctx context.Context, name string, configuration []byte) (*Cluster, er
 	}
 	starting, failed := context.WithCancel(ctx)
 	defer failed()
-	c, replicas, joined := &Cluster{Gateway: workers.Addr().String()}, map[uint64]string{1: peers.Addr().String()}, make(chan *gateway.Gateway, 1)
+	c, replicas, joined := &Cluster{Gateway: workers.Addr().String(), real: real}, map[uint64]string{1: peers.Addr().String()}, make(chan *gateway.Gateway, 1)
 	c.run(failed, func(ctx context.Context) error {
 		return node.RunReplica(ctx, replica.Config{
 			ID: 1, Peers: replicas, Listener: peers, Found: true,

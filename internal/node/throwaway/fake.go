@@ -33,33 +33,69 @@ func (c *Cluster) Fake(ctx context.Context, name string, fake Fake) error {
 	return nil
 }
 
-func (c *Cluster) wrap(service *catalog.Service, real driver.Driver) driver.Driver {
-	if service.Decides {
-		return real
+func (c *Cluster) wrap(service *catalog.Service, real driver.Driver) (driver.Driver, error) {
+	switch {
+	case !service.Decides:
+		return faking{real, c}, nil
+	case c.real.allows(service):
+		return real, nil
 	}
-	return faking{real, c}
+	// A gateway uses a database even if no workflow does.
+	return nil, fmt.Errorf("services.%s takes part in commits, so it cannot be faked: give the test one on loopback, or name it as real", service.Name)
 }
 
-// faking is a service's driver, except for the tools that have fakes.
+// faking is a service's driver, for what the test has named as real and has not faked.
 type faking struct {
-	driver.Driver
+	real    driver.Driver
 	cluster *Cluster
 }
 
 func (d faking) Send(ctx context.Context, deadline time.Time, call *driver.Call) driver.Answer {
-	fake, faked := d.cluster.fakes.Load(call.Tool.Name)
-	if !faked || call.Tool.Completes || call.Tool.Checks { // the worker still checks a function's arguments, and fills in their defaults
-		return d.Driver.Send(ctx, deadline, call)
+	switch fake, faked := d.cluster.fakes.Load(call.Tool.Name); {
+	case call.Tool.Completes || call.Tool.Checks: // the worker still checks a function's arguments, and fills in their defaults
+	case faked:
+		ctx, cancel := context.WithDeadline(ctx, deadline)
+		defer cancel()
+		arguments, _ := unset.Split(string(call.Arguments))
+		return fake.(Fake)(ctx, []byte(arguments), call.Undo)
+	case d.isReal(call.Tool):
+	case call.Tool.Records != nil:
+		return d.refuseRecords(call.Tool.Records)
+	default:
+		return d.cluster.real.refuse("the test has neither faked " + call.Tool.Unversioned() + " nor named it as real")
 	}
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	arguments, _ := unset.Split(string(call.Arguments))
-	return fake.(Fake)(ctx, []byte(arguments), call.Undo)
+	return d.real.Send(ctx, deadline, call)
 }
 
 func (d faking) Lookup(ctx context.Context, deadline time.Time, call *driver.Call) driver.Answer {
-	if _, faked := d.cluster.fakes.Load(call.Tool.Name); faked {
+	if _, faked := d.cluster.fakes.Load(call.Tool.Name); faked || !d.isReal(call.Tool) {
 		return driver.Unsupported{}.Lookup(ctx, deadline, call)
 	}
-	return d.Driver.Lookup(ctx, deadline, call)
+	return d.real.Lookup(ctx, deadline, call)
+}
+
+func (d faking) Load(ctx context.Context, deadline time.Time, records *catalog.Records, key string) driver.Answer {
+	if !d.areReal(records) {
+		return d.refuseRecords(records)
+	}
+	return d.real.Load(ctx, deadline, records, key)
+}
+
+func (d faking) Store(ctx context.Context, deadline time.Time, records *catalog.Records, writes []driver.Write) driver.Answer {
+	if !d.areReal(records) {
+		return d.refuseRecords(records)
+	}
+	return d.real.Store(ctx, deadline, records, writes)
+}
+
+func (d faking) isReal(tool *catalog.Tool) bool {
+	return d.cluster.real.allows(tool.Service, tool.Name, tool.Unversioned()) || tool.Records != nil && d.areReal(tool.Records)
+}
+
+func (d faking) areReal(records *catalog.Records) bool {
+	return d.cluster.real.allows(records.Service, records.Name)
+}
+
+func (d faking) refuseRecords(records *catalog.Records) driver.Answer {
+	return d.cluster.real.refuse("the records " + records.Name + " cannot be faked, and the test has not named them as real")
 }

@@ -27,11 +27,12 @@ type fromTest struct {
 
 var kinds = map[string]driver.Kind{"done": driver.Done, "refused": driver.Refused, "retry": driver.Retry}
 
-// toTest is a line that a test reads: the end of the request with an ID, or a Call of a fake. The start is request 0.
+// toTest is a line that a test reads: the end of the request with an ID, a Failure of the test, or a Call of a fake. The start is request 0.
 type toTest struct {
 	ID      int    `json:"id"`
 	Error   string `json:"error,omitempty"`
 	Gateway string `json:"gateway,omitempty"`
+	Failure string `json:"failure,omitempty"`
 
 	Call      int             `json:"call,omitempty"`
 	Tool      string          `json:"tool,omitempty"`
@@ -49,9 +50,9 @@ type pipes struct {
 
 // Serve runs a cluster for the test at the other end of two pipes, which carry a JSON object on each line.
 // It returns when the input ends, so a test that is killed leaves no cluster behind. path is that of a configuration, or empty.
-func Serve(ctx context.Context, path string, in io.Reader, out io.Writer) error {
+func Serve(ctx context.Context, path string, real []string, in io.Reader, out io.Writer) error {
 	p := &pipes{out: json.NewEncoder(out), answers: map[int]chan driver.Answer{}}
-	c, err := startWithFile(ctx, path)
+	c, err := startWithFile(ctx, path, Real{Names: real, Refused: func(err error) { p.write(toTest{Failure: err.Error()}) }})
 	if err != nil {
 		p.end(0, err)
 		return err
@@ -68,15 +69,15 @@ func Serve(ctx context.Context, path string, in io.Reader, out io.Writer) error 
 	return errors.Join(err, c.Close())
 }
 
-func startWithFile(ctx context.Context, path string) (*Cluster, error) {
+func startWithFile(ctx context.Context, path string, real Real) (*Cluster, error) {
 	if path == "" {
-		return Start(ctx, "the empty configuration", nil)
+		return Start(ctx, "the empty configuration", nil, real)
 	}
 	configuration, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
-	return Start(ctx, path, configuration)
+	return Start(ctx, path, configuration, real)
 }
 
 func (p *pipes) read(ctx context.Context, c *Cluster, in io.Reader) error {

@@ -13,7 +13,7 @@ import (
 // A submission's failure holds for every attempt of its id, so a model that was told to start over would do so for ever.
 func TestAModelIsNotToldToStartOverWithAnIDThatHasFailedForGood(t *testing.T) {
 	t.Parallel()
-	cluster := clienttest.Start(t, longLeases)
+	cluster := clienttest.Start(t, longLeases, "*")
 	idle := client.Handle(func(context.Context, *client.Tx, any) (any, error) { return nil, nil })
 	_, err := cluster.Client.Serve(t.Context(), map[string]client.Handler{"ship": idle}, 0)
 	must(t, err)

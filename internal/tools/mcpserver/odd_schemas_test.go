@@ -17,7 +17,7 @@ const longLeases = "runtime = { lease = '1m', relay_lease = '1m' }\n"
 
 // declareBesideASoundFunction starts a cluster and a worker with two functions. It reports false if the cluster refuses them.
 func declareBesideASoundFunction[In any](t *testing.T, tool client.Tool) (client.Config, bool) {
-	config := client.Config{Gateways: []string{clienttest.Start(t, longLeases).Gateway}}
+	config := client.Config{Gateways: []string{clienttest.Start(t, longLeases, "*").Gateway}}
 	var app client.App
 	client.Read(&app, client.Tool{Name: "sound"}, func(context.Context, struct{}) (int, error) { return 1, nil })
 	client.Read(&app, tool, func(context.Context, In) (int, error) { return 1, nil })
@@ -89,7 +89,7 @@ func TestFunctionsWithOddSchemasAreListedAndCalled(t *testing.T) {
 		`{"$ref":"#/$defs/n","$defs":{"n":{"type":"object","properties":{"next":{"$ref":"#/$defs/n"}}}}}`,
 		`{"$schema":"http://json-schema.org/draft-07/schema#","type":"object","properties":{"p":{"items":[true,false]}}}`,
 	}
-	config := client.Config{Gateways: []string{clienttest.Start(t, longLeases).Gateway}}
+	config := client.Config{Gateways: []string{clienttest.Start(t, longLeases, "*").Gateway}}
 	var app client.App
 	for i, schema := range schemas {
 		client.Read(&app, client.Tool{Name: fmt.Sprint("odd", i), Schema: schema}, func(context.Context, struct{}) (int, error) { return i, nil })

@@ -225,8 +225,15 @@ func (o *Outbox) recall(id uint64) {
 	o.noteRoom(s)
 }
 
+// HasQueued reports whether any effect waits only for room at a service.
+func (o *Outbox) HasQueued(service string) bool { return o.hasQueued(o.peek(service)) }
+
+func (o *Outbox) hasQueued(s *service) bool {
+	return s.Head != s.Tail || o.firstDue(s.Name) != 0 || o.line.count(s.Name) > 0
+}
+
 func (o *Outbox) noteRoom(s *service) {
-	if s.Head != s.Tail || o.firstDue(s.Name) != 0 || o.line.count(s.Name) > 0 {
+	if o.hasQueued(s) {
 		o.dirty[s.Name] = true
 	}
 }

@@ -20,6 +20,11 @@ def charge(cents: int, currency: str = "EUR") -> str:
     return never()
 
 
+@app.read(resources=[], version=2)
+def price() -> int:
+    return 500
+
+
 @app.workflow
 async def buy(tx: sluice.AsyncTx, prices: list[int]) -> list[str]:
     return [await charge(tx, cents) for cents in prices]
@@ -86,6 +91,18 @@ def test_an_error_in_a_fake_fails_the_test(cluster):
     buy.start([5])
     with pytest.raises(ZeroDivisionError):
         cluster.settle()
+
+
+def test_a_function_that_is_not_faked_does_not_run_and_fails_the_test(cluster):
+    buy.start([5])
+    with pytest.raises(ClusterError, match="neither faked charge nor"):
+        cluster.settle()
+
+
+def test_a_function_that_is_named_as_real_runs(tmp_path):
+    (config := tmp_path / "sluice.toml").write_text("runtime.lease = '1m'")
+    with Cluster(app, config=config, real=[price]):
+        assert app.run(lambda tx: price(tx)).value == 500
 
 
 def test_what_does_not_settle_is_named(cluster):

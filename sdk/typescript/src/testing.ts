@@ -15,6 +15,11 @@ export interface ClusterOptions {
   apps?: App[];
   /** The path of a sluice.toml. */
   config?: string;
+  /**
+   * The functions, and the names of the services, tools and collections, that may really be called.
+   * HTTP and PostgreSQL servers on loopback need no naming. Any other call that has no fake is refused, and fails the test.
+   */
+  real?: (string | HostedFunction<any, unknown>)[];
 }
 
 /** What a faked tool has been sent. */
@@ -25,7 +30,7 @@ export interface Fake<In = any> {
   readonly undone: In[];
 }
 
-/** The cluster could not start, fake a tool or settle. */
+/** The cluster could not start, fake a tool or settle, or it has refused a call that is neither faked nor real. */
 export class ClusterError extends Error {
   override name = "ClusterError";
 }
@@ -34,11 +39,18 @@ export class ClusterError extends Error {
 interface Line {
   id: number;
   error?: string;
+  failure?: string;
   gateway: string;
   call?: number;
   tool: string;
   arguments: unknown;
   undo?: boolean;
+}
+
+function nameOf(tool: string | HostedFunction<any, unknown>): string {
+  const name = typeof tool === "string" ? tool : tool.tool;
+  if (!name) throw new TypeError("that is not a tool: give one of an app's functions, or a tool's name");
+  return name;
 }
 
 /** A real cluster with its data in memory. The program is $SLUICE_BINARY, or else the `sluice` on the PATH, where npm's scripts have it. */
@@ -48,11 +60,10 @@ export class Cluster {
   readonly #ended: Promise<ClusterError>;
   readonly #asked: ((line: Line) => void)[] = []; // by id
   readonly #fakes = new Map<string, Fake & { answer?: (input: any) => unknown }>();
-  readonly #failures: unknown[] = []; // of fakes
+  readonly #failures: unknown[] = [];
   readonly #apps: App[] = [];
 
-  private constructor(config?: string) {
-    const flags = config ? ["--config", config] : [];
+  private constructor(flags: string[]) {
     this.#child = spawn(process.env.SLUICE_BINARY || "sluice", ["test-cluster", ...flags], { stdio: ["pipe", "pipe", "inherit"] });
     this.#child.stdin.on("error", () => {}); // which #ended reports
     this.#ended = new Promise((resolve) => {
@@ -62,13 +73,14 @@ export class Cluster {
     createInterface(this.#child.stdout).on("line", (text) => {
       const line: Line = JSON.parse(text);
       if (line.call) void this.#serve(line);
+      else if (line.failure) this.#failures.push(new ClusterError(line.failure));
       else this.#asked[line.id](line);
     });
   }
 
   /** Resolves once the cluster and its apps are running. */
-  static async start({ apps = [], config }: ClusterOptions = {}): Promise<Cluster> {
-    const cluster = new Cluster(config);
+  static async start({ apps = [], config, real = [] }: ClusterOptions = {}): Promise<Cluster> {
+    const cluster = new Cluster([...(config ? ["--config", config] : []), ...real.map((tool) => `--real=${nameOf(tool)}`)]);
     try {
       cluster.#gateway = (await cluster.#nextEnd()).gateway;
       for (const app of apps) {
@@ -94,8 +106,7 @@ export class Cluster {
    */
   async fake<In = any>(tool: string | HostedFunction<In, unknown>, answer?: (input: In) => unknown): Promise<Fake<In>> {
     const fake = { calls: [], undone: [], answer };
-    const name = typeof tool === "string" ? tool : tool.tool;
-    if (!name) throw new TypeError("that is not a tool: give one of an app's functions, or a tool's name");
+    const name = nameOf(tool);
     this.#fakes.set(name, fake);
     await this.#ask({ fake: name });
     return fake;

@@ -12,6 +12,8 @@ const buy = app.workflow("buy", z.array(z.number()), async (tx, prices) => {
   for (const cents of prices) receipts.push(await charge(tx, { cents }));
   return receipts;
 });
+const price = app.read("price", z.object({}), () => 500, { resources: [] });
+const quote = app.workflow("quote", z.null(), (tx) => price(tx, {}));
 
 function withCluster(name: string, body: (cluster: Cluster) => Promise<void>) {
   void test(name, async () => {
@@ -38,6 +40,17 @@ withCluster("an error in a fake fails the test", async (cluster) => {
   await buy.start([5], { delayMs: 3_600_000 });
   await cluster.settle();
   await assert.rejects(cluster.skip(3_600_000), /a wrong amount/);
+});
+
+withCluster("a function that is not faked does not run, and fails the test", async (cluster) => {
+  await buy.start([5]);
+  await assert.rejects(cluster.settle(), /neither faked charge nor/);
+});
+
+void test("a function that is named as real runs", async (t) => {
+  const cluster = await Cluster.start({ apps: [app], config: process.env.CONFIG, real: [price] });
+  t.after(() => cluster.stop());
+  assert.equal(await (await quote.start(null)).result(), 500);
 });
 
 withCluster("a submission has its key and its priority", async (cluster) => {

@@ -10,7 +10,7 @@ import shutil
 import subprocess
 import sysconfig
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 from functools import partial
@@ -30,7 +30,7 @@ _GRACE_SECONDS = 1
 
 
 class ClusterError(Exception):
-    """The cluster could not start, fake a tool or settle."""
+    """The cluster could not start, fake a tool or settle, or it has refused a call that is neither faked nor real."""
 
 
 @dataclass(frozen=True)
@@ -49,14 +49,25 @@ class Cluster:
 
     It starts the apps against itself, whatever gateways they were given, and stops them at the end.
     `config` is the path of a sluice.toml. The program is $SLUICE_BINARY, or else the `sluice` that is installed.
+
+    `real` has the functions, and the names of the services, tools and collections, that may really be called. HTTP and
+    PostgreSQL servers on loopback need no naming. Any other call that has no fake is refused, and fails the test.
     """
 
     gateway: str
     """Its address, for more clients. The console is there too."""
 
-    def __init__(self, *apps: BaseApp, config: str | os.PathLike[str] | None = None):
+    def __init__(
+        self,
+        *apps: BaseApp,
+        config: str | os.PathLike[str] | None = None,
+        real: Sequence[str | Callable[..., Any]] = (),
+    ):
+        if isinstance(real, str):
+            raise TypeError(f"real must be a list, such as [{real!r}]")
         self._apps = apps
         self._flags = ["--config", os.fspath(config)] if config else []
+        self._flags += [f"--real={_name_of(tool)}" for tool in real]
 
     def __enter__(self) -> Self:
         with contextlib.ExitStack() as stack:
@@ -131,7 +142,7 @@ class _Process:
     def __init__(self, flags: list[str]):
         self.started: Future[dict[str, Any]] = Future()
         self.fakes: dict[str, Fake] = {}
-        self._failures: list[BaseException] = []  # of fakes
+        self._failures: list[BaseException] = []
         self._asked, self._ids, self._lock = {0: self.started}, itertools.count(1), threading.RLock()
         pipe = subprocess.PIPE
         self._child = subprocess.Popen([_binary(), "test-cluster", *flags], stdin=pipe, stdout=pipe)
@@ -169,6 +180,8 @@ class _Process:
             for line in map(json.loads, self._output):
                 if "call" in line:
                     threading.Thread(target=self._serve, args=[line], daemon=True).start()
+                elif "failure" in line:
+                    self._failures.append(ClusterError(line["failure"]))
                 elif "error" in line:
                     self._asked.pop(line["id"]).set_exception(ClusterError(line["error"]))
                 else:
