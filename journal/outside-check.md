@@ -552,3 +552,12 @@ We had suspected this round's changes, wrongly. The simulator missed it, and we 
 | let the Undo outlive its worker, as a LogCall does | **taken.** Commands enter the log in order, so no later call can pass it. It needs no new level |
 | have each LogCall list the calls that its gateway knows | it costs bytes in every workflow, and still trusts the gateway to choose well |
 | have the log refuse to undo a call beneath one that stays | **taken too.** It needs nothing from the gateway, and it found a second way in: an attempt that is begun twice and then resumed committed the same loss |
+
+### A second reading of that rule
+
+No rightful run was found that it aborts. A gateway that knows all the calls undoes every later one that overlaps, and a call's name covers the calls beneath it, so a repair cannot keep an upper call alone.
+The nearest case was a refusal that the gateway has heard and the log has not, which the rule takes for a call that may stand. But the log admits no overlapping call until it has that result, unless the two commute, and those are exempt.
+With a print in the rule, 120 fresh seeds of the simulator with calls side by side never reached it.
+
+It leaves two things to the gateway, and neither loses a write. A call may rest on another with which it shares no resource. And an Undo may pass beneath a *refused* call that its gateway does not know.
+A third Begin could then be given a refusal that the undone call had caused. That was not reproduced.

@@ -43,3 +43,17 @@ With all workers down for a week, a minutely schedule would submit 10,080 runs. 
 
 `models/ticks.pml` holds in 195,507 states with two steps of the clock, and in 10,349 with a restore. Its four mutants fail. The simulator's seeds from 28·10^12 run the real gateways' loop under faults, with runs that all fail.
 Neither has the real zones, which `catalog/schedule_test.go` covers for five of them.
+
+## The attempt to break it
+
+The outside check's trial `schedules` runs four schedules, of which one always fails and one is always parked. Replicas, a home that is added, gateways and workers fail side by side, the zone changes back and forth, and a backup from the middle is restored.
+With the seeds 377358 and 874977 it had 143 faults. None of 821 starts was early, none of 402 committed ticks ran twice, no restore repeated one, and all four schedules went on.
+It has no tokens, and steps no clock. Two things did not hold, both found by reading, and `internal/node/schedule_test.go` has them.
+
+- **A schedule whose `workflow` was once misspelt never ran again.** Its first run waited for a name that nobody offered, so every later tick was skipped, also after the correction. A renamed workflow or an added `owner` did the same.
+  A tick is now skipped only for a run of the same name. The old run is left, since a worker may yet offer it.
+- **With tokens, a schedule with no `owner` was accepted and never ran.** A gateway with tokens now refuses to apply it, or to found a cluster with it. To guess the owner from who offers the name would let any token take another's job.
+  A misspelt owner, an owner without tokens, and tokens that are turned on later are still only shown by `sluice schedules`. A gateway that refused to start over those could not take the correction.
+
+A run cannot ask which tick it is, since no SDK tells a workflow its own id. The trial's worker reads a private field.
+The older tests that this work changed only gained verbs and a method's name, so none is looser.

@@ -68,3 +68,10 @@ The waits say little, because other work overloaded the machine. At 0.08 the p99
 The full rate on an idle machine was not compared.
 
 Level 3 keeps its order. With `takesTurns` forced to false, 20 seeds with deploys had the same traces as before the change, but for the line that prints the plan.
+
+## The attempt to break it
+
+The outside check's trial `schedules` submits bursts of ten for four keys and two names, with a `concurrency` of 2 and all priorities. One name has three branches. Some workflows pause for a person, and some fail.
+Each run that commits returns when it began and ended, and the checker counts how many overlap. A run that does not commit is not counted, since from outside it cannot be told from one that its worker has lost.
+In two trials with 143 faults, all 3,684 accepted workflows ended as they should, and no key passed its limit. In the first, where that was counted, every key reached it.
+A parked undo under a limit was only read: its workflow waits, and only running rows are counted. The shares of 16:4:1 were not measured from outside.

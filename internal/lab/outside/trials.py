@@ -19,6 +19,7 @@ from cluster import GATEWAYS, Cluster, members, remove, until
 from database_faults import Databases
 from faults import Clocks, Gateways, OneAtATime, Replicas, Services, Sick, Starved, Workers
 from people import People
+from scheduling.trial import Trial as Scheduling
 
 WORKERS = ["go1", "go2", "go3", "py1", "ts1"]
 DRAIN_LIMIT = 150
@@ -160,6 +161,15 @@ def backups(c, seconds):
         *(Replicas(c, group, ["kill", "restart", "hand_around"], rest=(5, 12)) for group in c.groups),
         Gateways(c, ["kill", "restart"], rest=(4, 10)),
     )
+
+
+def schedules(c, seconds):
+    (trial := Scheduling(c)).boot()
+    side_by_side(c, seconds, added_home(c, 1, 0.2, rest=(3, 8)), *trial.lanes())
+    trial.finish()
+
+
+PROBES["schedules"] = (schedules, {})  # as a probe does, it gives its own verdicts
 
 
 def database(c, seconds):
