@@ -2228,7 +2228,7 @@ type Lease struct {
 	Move         bool `protobuf:"varint,1150,opt,name=move,proto3" json:"move,omitempty"`
 	CarriesUnset bool `protobuf:"varint,6,opt,name=carries_unset,json=carriesUnset,proto3" json:"carries_unset,omitempty"` // always true; for SDKs of 0.2.0
 	// The protocol level in force, or 0 from a gateway of 0.2.0. Until the latest Lease has 4 or more,
-	// run only branch 0 of a submitted workflow, and send no `expect`. Nothing else depends on it.
+	// run only branch 0 of a submitted workflow, and send no `expect`, `after` or `snapshot`. Nothing else depends on it.
 	Level         uint32 `protobuf:"varint,1040,opt,name=level,proto3" json:"level,omitempty"`
 	Cluster       string `protobuf:"bytes,240,opt,name=cluster,proto3" json:"cluster,omitempty"` // set on a new lease: the cluster's name, in quotes so that it is never empty
 	unknownFields protoimpl.UnknownFields

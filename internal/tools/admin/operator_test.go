@@ -42,6 +42,9 @@ func (g *gateway) Invoke(_ context.Context, method string, req, resp any, _ ...g
 	if g.responses[method] == "NOT_FOUND" {
 		return status.Error(codes.NotFound, "there is none")
 	}
+	if g.responses[method] == "UNIMPLEMENTED" {
+		return status.Error(codes.Unimplemented, "unknown method")
+	}
 	return prototext.Unmarshal([]byte(g.responses[method]), resp.(proto.Message))
 }
 

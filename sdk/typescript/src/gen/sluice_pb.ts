@@ -588,7 +588,7 @@ export type Lease = Message<"sluice.v1.Lease"> & {
 
   /**
    * The protocol level in force, or 0 from a gateway of 0.2.0. Until the latest Lease has 4 or more,
-   * run only branch 0 of a submitted workflow, and send no `expect`. Nothing else depends on it.
+   * run only branch 0 of a submitted workflow, and send no `expect`, `after` or `snapshot`. Nothing else depends on it.
    *
    * @generated from field: uint32 level = 1040;
    */

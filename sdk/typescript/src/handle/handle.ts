@@ -274,7 +274,8 @@ export class TxHandle implements Tx {
   }
 
   addSubmission(name: string, input?: unknown, schedule?: Schedule): string {
-    const [request, { owner, submissions }] = [submitRequest(name, input, schedule), this.state];
+    const { owner, submissions } = this.state;
+    const request = submitRequest(owner.job.link.level, name, input, schedule);
     this.state.check();
     request.workflow ||= `${name}/${digest(owner.job.id, request.inputJson, String(submissions.length))}`;
     submissions.push(request);

@@ -231,7 +231,7 @@ class BaseTx:
         return self._do(f"a call of {asked.tool}", partial(call.result, self._style, load), call.only_reads)
 
     def _submit(self, name: str, input: Any, options: SubmitOptions, wrap: Callable[[str], Any] = str) -> Any:
-        request = submit_request(name, input, options)
+        request = submit_request(name, input, options, self._state.link.level)
 
         async def submit() -> Any:
             with self._frame.lock:

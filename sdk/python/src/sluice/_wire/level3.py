@@ -68,3 +68,8 @@ def drops_needless_unset(level: int) -> bool:
 def has_snapshots(level: int) -> bool:
     """A gateway of 0.2.0 would take a snapshot for any other workflow, and let it write."""
     return level >= 4
+
+
+def has_stages(level: int) -> bool:
+    """A gateway of 0.2.0 would take a stage for any other submission, and run it at once."""
+    return level >= 4
