@@ -171,7 +171,7 @@ func (s *Table) Park(row *Row, reason string) {
 	s.transition(row, gaveUp, func() { row.Reason = reason })
 }
 
-// RunNow takes an operator's word that a submission may run, if it is parked or has a long pause. Its counts start again.
+// RunNow takes an operator's word that a submission may run, if it is parked, has a long pause or has slept through a restore. Its counts start again.
 func (s *Table) RunNow(row *Row) {
 	if row.Obstacle != nil {
 		s.setObstacle(row, nil)
@@ -183,6 +183,8 @@ func (s *Table) RunNow(row *Row) {
 		})
 	case row.State == waiting && (row.Compensated > slowAfterCompensated || row.Raised > 0):
 		s.requeue(row, rescheduled, 1, func() { row.Retries, row.Compensated, row.Raised = 0, 0, 0 })
+	case row.State == asleep && outlivedRestore(s.log.Restored, row):
+		s.rows.Edit(row.Workflow).ShelvedAt = 0 // so it sleeps on above the watermark
 	}
 }
 
