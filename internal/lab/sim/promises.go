@@ -23,6 +23,7 @@ type promises struct {
 	serial   []state          // before the first commit, and after each
 	versions map[stored]bool  // every version of a record that was committed
 	owed     map[*run][]*call // held effects that have not landed, in their run's order
+	held     map[*run][]*call // all that each commit has ever owed
 	early    map[call]int     // held effects that a decider has applied, and whose commit is yet to come
 	standing map[undoable]int // reversible calls that took effect, less those undone
 	booked   []*attempt       // whose deciding calls have taken effect, until their commits
@@ -49,7 +50,7 @@ func undoableOf(c *call) undoable { return undoable{c.tool.name, c.Path, c.Memo,
 
 func newPromises(w *world) *promises {
 	return &promises{
-		world: w, serial: []state{w.actual},
+		world: w, serial: []state{w.actual}, held: map[*run][]*call{},
 		versions: map[stored]bool{}, owed: map[*run][]*call{}, early: map[call]int{},
 		standing: map[undoable]int{}, kept: map[undoable]int{}, madeOn: map[madeOn]bool{},
 	}
@@ -148,6 +149,7 @@ func (p *promises) replay(r *run, s state) state {
 	for _, c := range p.owed[r] {
 		c.tool.do(&s, c)
 	}
+	p.held[r] = slices.Clone(p.owed[r])
 	p.owed[r] = slices.DeleteFunc(p.owed[r], func(c *call) bool {
 		if p.declared(c).Decider() == "" {
 			return false

@@ -36,7 +36,9 @@ func (p *plan) drawStages(seed uint64) {
 	p.Submitted.Parents, p.Submitted.Raising = 0.6, pick(d, 0, 0.4)
 	p.Stages = stagesPlan{Timeout: pick(d, 200*ms, 2000*ms), Effects: d.chance(0.5) && p.Holds.Lifetime == 0, Handled: d.chance(0.4)}
 	if p.Stages.Effects {
-		p.Rivals = 0 // whose bookings would come faster than a slow carrier takes them
+		if p.Services["carrier"].Concurrency == 3 || p.Services["email"].Concurrency == 3 {
+			p.Rivals = 0 // tools.toml then sets a drain_rate at which their backlog would outlast the run
+		}
 		p.Tools = append(slices.DeleteFunc(p.Tools, func(name string) bool { return !slices.Contains([]string{"get", "reserve", "charge"}, name) }), "book", "mail")
 	}
 }
@@ -50,6 +52,7 @@ func (w *world) refusesForStages(sent *driver.Call) bool {
 type stage struct {
 	after   api.After
 	timeout time.Duration // or 0
+	drawn   time.Duration // before which no parent has submitted it
 	woke    *api.Woke     // as its first grant had it
 	// answers has what the senders were told, by value.
 	answers map[string]api.SignalResponse_Result
@@ -78,7 +81,7 @@ func (w *world) drawStages(flow *workflow) {
 }
 
 func (w *world) makeStage(flow *workflow, after api.After) {
-	s := &stage{after: after, answers: map[string]api.SignalResponse_Result{}}
+	s := &stage{after: after, drawn: w.now, answers: map[string]api.SignalResponse_Result{}}
 	if w.chance(0.6) {
 		s.timeout = ms + w.upTo(w.plan.Stages.Timeout)
 	}
@@ -168,6 +171,9 @@ func (p *promises) checkWoke(flow *workflow, woke *api.Woke) {
 	if lacks := pending || s.after == api.After_SIGNAL && woke.SignalJson == ""; lacks && !woke.TimedOut || woke.TimedOut && s.timeout == 0 {
 		w.fail("%s has woken too soon: %v", flow.id, woke)
 	}
+	if waited := w.now - max(flow.submitted.firstSent, s.drawn); woke.TimedOut && waited < s.timeout-ms {
+		w.fail("%s times out after %v of %v", flow.id, waited, s.timeout)
+	}
 	p.checkSignals(flow)
 	for _, e := range woke.Effects {
 		w.count(fmt.Sprint("stage: an effect was ", e.State))
@@ -211,6 +217,9 @@ func (flow *workflow) isJoined() bool {
 // settleStages is W19: what was told has come true, and what was not made was told. It then excuses those effects.
 func (p *promises) settleStages() {
 	w := p.world
+	if w.plan.Stages.Effects {
+		p.leaveOutUnmade()
+	}
 	for _, flow := range w.workflows {
 		s := flow.submitted
 		if s == nil {
@@ -232,9 +241,19 @@ func (p *promises) settleStages() {
 			p.settleEffects(flow)
 		}
 	}
-	if last := &p.serial[len(p.serial)-1]; w.plan.Stages.Effects { // released has seen that each was owed, and made once
-		last.booked, last.mail = w.actual.booked, w.actual.mail
+}
+
+// leaveOutUnmade has the serial run end without the bookings and mails that were never made. The rest must still be in epoch order.
+func (p *promises) leaveOutUnmade() {
+	s, last := p.serial[0], &p.serial[len(p.serial)-1]
+	for _, commit := range p.commits {
+		for _, c := range p.held[commit.run] {
+			if !slices.Contains(p.owed[commit.run], c) {
+				c.tool.do(&s, c)
+			}
+		}
 	}
+	last.booked, last.mail = s.booked, s.mail
 }
 
 func (p *promises) settleEffects(flow *workflow) {
