@@ -12,6 +12,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import reports.rules
+from stages.rules import Stages
 
 HELD = {"note", "mail", "fax", "wire", "pay", "book", "h_set", "h_once", "h_pay"}
 REVERSIBLE = {"debit", "credit", "swap", "bump", "hold", "h_swap", "h_poke"}
@@ -223,6 +224,8 @@ class Check:
         self.harness()
         if record.harness[0].get("name") == "reports":
             reports.rules.apply(self)
+        if record.harness[0].get("name") in ("stages", "stages_homes"):
+            Stages(self).check()
         if record.state:
             self.commits = sorted(
                 (o for o in record.outcomes.values() if o.get("state") == "COMMITTED"), key=lambda o: o["epoch"]
@@ -936,7 +939,7 @@ def check_folder(folder, forge=False):
     gc.set_threshold(1_000_000)
     record = read(folder)
     check = Check(record)
-    if forge and record.state:
+    if forge and (record.state or check.figures["signals that won"]):
         import forgeries
 
         for name, caught in forgeries.try_all(record, check):

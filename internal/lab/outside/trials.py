@@ -14,6 +14,7 @@ import directed
 import probes
 import reports.trial
 import shipments
+import stages.trial
 from check import BOARD_RATE, VENUE_RATE
 from cluster import GATEWAYS, Cluster, members, remove, until
 from database_faults import Databases
@@ -563,6 +564,19 @@ def overload(c, seconds):
         )
 
 
+def staged(c, seconds):
+    """Stages race their timeouts while nodes fail, and a backup from the middle of that is restored."""
+    stages.trial.boot(c)
+    for group in (1, 2) if c.folder.name == "stages_homes" else ():
+        c.boot_group(group)
+    side_by_side(c, seconds, *stages.trial.lanes(c))
+    lingering = stages.trial.finish(c)
+    start_from_backup(c)
+    stages.trial.settle_restore(c, lingering)
+
+
+STAGED = {name: (staged, {"power": True}) for name in ("stages", "stages_homes")}
+
 TRIALS = {
     "single": (single, {}),
     "chaos": (chaos, {}),
@@ -604,6 +618,7 @@ TRIALS = {
     "overload": (overload, {}),
     "overload_home": (overload, {}),
     "overload_gateway": (overload, {}),
+    **STAGED,
     **PROBES,
 }
 
@@ -717,7 +732,7 @@ def collect(c):
     (c.folder / "state.json").write_text(json.dumps(state))
 
 
-def restore(c):
+def start_from_backup(c):
     """Loses every disk, and restores the last backup beside the same services."""
     backup, replicas = c.folder / "backup", [name for group in c.groups for name in members(group)]
     c.kill(*c.workers, "local", *GATEWAYS, *replicas)
@@ -729,6 +744,11 @@ def restore(c):
     c.log("restoring")
     c.start(*replicas, *GATEWAYS)
     until(lambda: all(c.cli("ready", c.address(name))[0] for name in GATEWAYS), 60)
+    remove(backup)
+
+
+def restore(c):
+    start_from_backup(c)
     ids = [json.loads(line)["id"] for line in open(c.folder / "outcomes.jsonl")]
     (c.folder / "restored.jsonl").write_text(outcomes(c, ids, GATEWAYS))
     (c.folder / "restored.json").write_text(
@@ -738,7 +758,6 @@ def restore(c):
     )
     time.sleep(3)
     c.services("/state")
-    remove(backup)
 
 
 def run(tools, folder, name, seed, seconds):
@@ -753,7 +772,7 @@ def run(tools, folder, name, seed, seconds):
             retry_timeout=corners.RETRY_TIMEOUT if options.get("words") is corners.IMPATIENT else 30,
         )
         trial(c, seconds)
-        if name not in PROBES:
+        if name not in PROBES | STAGED:
             drain(c)
             collect(c)
             if (folder / "backup").exists():
