@@ -99,3 +99,5 @@ The filter of ids would reach its limit of 256 MB. After a restart it would take
 
 - `runSubmission` in `internal/txn/recurrence_test.go` looks its row up in each round, since a parked row no longer keeps its address.
 - The scripts' world and the simulator's replicas run the waker. No script's output changed.
+
+A second reader found both as strict as before. [stages.md](stages.md#the-attempt-to-break-it) has the attempt to break the shelf, with power losses, restores and an upgrade.

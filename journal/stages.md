@@ -95,3 +95,43 @@ TypeScript's types say the same. In Go only the parking does.
 - The scripts' `restore-orderer` gives the waker the restored rows. It had read none.
 - The mutant `commit-submits-nothing` moved with its line.
 - Promise D40 has a new condition: a workflow with a listener fails where another is parked.
+
+### A second reader's verdict
+
+| change | verdict |
+| --- | --- |
+| a joined child is never left waiting for its yes | Right. That person waits for all other workflows, and the join waits for the child, so no runtime could pass |
+| no rivals in the seeds with refusals | The cause was right: with rivals, seed 22000000001534 fails again, and sends one mail a second from each home to its last second. But the change took the rivals from every such seed. They are back, except where the carrier or the mail has that `drain_rate` |
+| no comparison of the final bookings and mails | Looser, since only that comparison saw the order of different workflows' mails. It is back, against a serial run without the calls that were never made |
+| a listener's workflow may fail, here and in D40 | As strict. Without a listener the old rule stands, and the trial below fails any stage that does not commit |
+| the roles' test, `restore-orderer`, the moved mutant | As strict |
+
+The simulator also never checked that a stage's timeout was not early. It does now. With all three checks, the 1,200 seeds from 22000000001000 on pass.
+
+## The attempt to break it
+
+**The outside check** has the trials `stages` and `stages_homes`. Workers in the three SDKs share the stages of each order. Webhooks come early, twice, with two values and within 200 ms of the timeout.
+Refusals and failing children race their stages' timeouts too. Replicas are killed, paused, emptied and put back in time, and lose power singly and all at once, while gateways and workers fail.
+A backup from the middle is then restored with the workers running, and all its webhooks are sent again.
+
+| seed | seconds of faults in each | workflows | faults | signals that won / timeouts that won | refusals told / parked | submissions restored | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 978694 | 30 | 6,598 | 22 | 818 / 310 | 299 / 101 | 200 | 0 |
+| 268744 | 120 | 25,777 | 69 | 3,727 / 710 | 1,199 / 411 | 552 | 0 |
+
+The first run never checked that two tries see the same, since no fault happened to hit a running stage. So some stages now raise by chance, and the second run compared 2,716 later tries.
+
+**A rolling upgrade from 0.2.0,** with a home, had 1,500 delayed submissions and three parked ones. All three replicas were killed just after `upgrade finish`, and one was emptied. In two runs, none was lost or early.
+
+**About a hundred single probes** covered joins with failed, cancelled, denied and unfit children, handlers with branches, each word of an operator with and without homes, a promised database, an expired hold,
+a recovered home, two restores in a row, 60 pairs of parents that chose one id, and tokens.
+
+| found | what was done |
+| --- | --- |
+| **A stage that was sent through a gateway of 0.2.0 ran at once, with no signal.** Only new gateways refused `after`, and the guide says that it is refused | Each SDK waits for level 4 in its lease, as for snapshots, and the command asks its gateway. A negative delay beside `after` would have made old gateways refuse on every path, but with a message about delays |
+| `retry` did nothing to a stage that had slept through a restore, though `show` gave the restore as its last failure. An operator had to wait for weeks, until each was parked | It now lifts the stage above the watermark. `retry-all` still leaves sleepers alone, since it would have to read them all at each use |
+| A join of 256 children aborted, since the join is the run's 257th submission | The guide says 255 |
+| `answer` is null for a SQL statement that is part of the commit, even with `RETURNING` | Not mended, and the guide says so. A verdict carries no rows, which is also why no call may reference such a statement |
+| No SDK can connect with a signaller's token, though the example's webhook uses an SDK and was told to have that token | Not mended. The guide says to use HTTP |
+
+Still open: a second value is `ACCEPTED` once the stage's outcome has been forgotten, and no bound limits the empty signals of 30 days.
