@@ -130,11 +130,14 @@ The operator then makes the writes, so the final state must still be that of the
 
 `TestSnapshotsOfADatabase` expected a state that lacks a commit to be read, and left to validation. It now expects no answer until the commit is back.
 
+The mutant `snapshot-of-another-server` had passed 700 seeds. It passed a real failover too, since a gateway that sees a promotion cuts the snapshot's session.
+`TestTheLogVouchesOnlyForAStateOfItsOwnHistory` plays a gateway that does not, and catches it. `snapshot-of-an-old-primary` is caught on real PostgreSQL. The other mutants of `mutants/snapshots.go` were not run.
+
 ### What held
 
 | tried on real processes | result |
 | --- | --- |
-| the outside trial `reports` | 4,595 snapshots, 171 of them of two databases, beside 4,698 transfers and another program. 19 faults, 4 of them failovers to a synchronous standby. No rule was broken |
+| the outside trial `reports` | in two runs, the second after the last fix: 8,342 snapshots, 261 of them of two databases, beside 8,194 transfers and another program. 44 faults, 10 of them failovers to a synchronous standby. No rule was broken |
 | 100 snapshots of 1 s at once, on 16 connections | 8 ran at a time, each saw one state, and the worst of 578 writes beside them took 149 ms |
 | 20 snapshots that were cancelled midway | a second later no transaction and no workflow was open |
 | a snapshot of its own caller's reversible call; one in a repair | the first fails at once, and the second passes its caller's claim |
