@@ -69,10 +69,11 @@ func readCollections(calls []*Call) (names []string) {
 }
 
 // reservation leaves it to the database to refuse an exclusive write that its collection does not allow.
-// A row that is known not to exist cannot be shared. A blind add learns that from a stale verdict.
+// A row that the run has seen not to exist cannot be shared. A blind add learns that from a stale verdict.
 func (t *Attempt) reservation(a *wire.Access) wire.Reservation {
-	switch r, _ := t.firstUse(a.Base.Resource).Tool.Records.Reservation(a.Ops); {
-	case r == wire.Reservation_SHARED && (len(a.Base.Value) > 0 || t.bases[a.Base.Resource] == nil):
+	first, b := t.firstUse(a.Base.Resource), t.bases[a.Base.Resource]
+	switch r, _ := first.Tool.Records.Reservation(a.Ops); {
+	case r == wire.Reservation_SHARED && (b == nil || len(t.valueBefore(first, b)) > 0):
 		return r
 	case slices.ContainsFunc(a.Ops, record.Writes):
 		return wire.Reservation_EXCLUSIVE

@@ -65,3 +65,38 @@ func TestAWriterWaitsForAPromiseThatHasReadItsRow(t *testing.T) {
 		})
 	}
 }
+
+// The trigger stands for another program that inserts the row between its load and the rehearsal.
+func TestARowThatOnlyARehearsalHasFoundIsShared(t *testing.T) {
+	const insert = "INSERT INTO counts VALUES ('b', 5) ON CONFLICT DO NOTHING"
+	c := startPromising(t)
+	c.db.Run(t, "CREATE FUNCTION add_b() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN "+insert+"; RETURN NULL; END $$;"+
+		"CREATE TRIGGER add_b AFTER INSERT ON parcels EXECUTE FUNCTION add_b()")
+	w := c.shipment("first", "7")
+	w.call("pick", "{'key':'b','n':2}").has("answer.kind", "OK")
+	c.db.Run(t, "DROP TRIGGER add_b ON parcels;"+insert)
+	w.commit().has("outcome.state", "COMMITTED")
+}
+
+func TestALostPromiseIsReplayedWithoutItsReads(t *testing.T) {
+	c, db := prepareLossyPromising(t)
+	c.text += promisedStatements
+	c.configure()
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	c.shipment("seated", "1").commit().has("outcome.state", "COMMITTED")
+	db.detach()
+	w := c.begin("refused")
+	w.call("tally", "{'n':3}").has("answer.kind", "OK")
+	w.call("pick", "{'key':'a','n':3}")
+	w.call("ship", "{'key':'1'}")
+	w.commit().has("outcome.state", "ABORTED")
+	if err := c.apply(false, "first words", "other words"); err != nil {
+		t.Fatal(err)
+	}
+
+	db.promote()
+	c.db = db.standby
+	c.awaitLost("['refused','refused']")
+	c.replay("db").has("replayed", "2")
+	c.want("7 0 1 0")
+}

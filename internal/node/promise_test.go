@@ -244,13 +244,18 @@ func TestAnOperatorEndsAPromiseWhoseCallIsInDoubt(t *testing.T) {
 	}
 }
 
-func TestALostPromiseIsReplayedBeforeAnybodyTakesItsUnits(t *testing.T) {
+func prepareLossyPromising(t *testing.T) (promising, *lossy) {
 	db := &lossy{}
 	c := preparePromising(t, func(primary *pgtest.Database) string {
 		db.primary, db.standby = primary, primary.Standby(t)
 		return strings.Replace(primary.URL, primary.Address, primary.Address+","+db.standby.Address, 1)
 	})
 	db.cluster = c.cluster
+	return c, db
+}
+
+func TestALostPromiseIsReplayedBeforeAnybodyTakesItsUnits(t *testing.T) {
+	c, db := prepareLossyPromising(t)
 	c.launch(replica.Config{Found: true}, vfs.NewMem())
 	answer := c.callOut("applied", "1")
 	db.detach()

@@ -207,8 +207,8 @@ func (db databaseClient) replayOne(ctx context.Context, next *wire.ReplayReply) 
 	switch v := verdicts[0]; {
 	case v.Kind == wire.Verdict_ACCEPTED:
 		step.Step = wire.Replay_REPLAYED
-	case intent.Revoked:
-	case v.Kind == wire.Verdict_BUSY, v.Kind == wire.Verdict_REVOKED, v.Retryable:
+	case intent.Revoked && (intent.Pass.Kind != wire.Pass_PROMISE || step.Step == wire.Replay_FOUND):
+	case v.Kind == wire.Verdict_BUSY, v.Kind == wire.Verdict_REVOKED && !intent.Revoked, v.Retryable:
 		step.Step, step.Reason = wire.Replay_AGAIN, v.Reason
 	case intent.Pass.Kind == wire.Pass_PROMISE: // Nothing is lost with it. Its second pass is judged by itself, and parked if it must be.
 		step.Step = wire.Replay_REPLAYED
@@ -221,10 +221,14 @@ func (db databaseClient) replayOne(ctx context.Context, next *wire.ReplayReply) 
 }
 
 // bindLost returns the database's part of an intent, unless the configuration has given that another meaning.
+// A pass that writes nothing only has its reservation restored or ended. What a promise read has been judged, and its call may have left.
 func (db databaseClient) bindLost(c *wire.Confirmed) ([]driver.Step, error) {
 	steps, err := db.partOf(c)
 	if err != nil {
 		return nil, err
+	}
+	if !c.Pass.Writes() {
+		return db.bind(slices.DeleteFunc(steps, func(step *wire.Step) bool { return step.Reservation == wire.Reservation_UNRESERVED }))
 	}
 	for _, step := range steps {
 		if tools := db.config.Catalog; c.ConfigurationVersion < tools.Version && !tools.Honors(step.Route(), c.ConfigurationVersion) {
