@@ -29,7 +29,7 @@ We built the last: I44 to I47, P25 and P26 in [the protocol](../docs/protocol.md
 
 **Passes are judged inside the fold and the stepper.** A path of their own would have been tidier. But a lane that mixes promises with other intents would then cut its batch at every change of kind.
 The fold tests held units itself, and its probes evaluate each version with none held. The constraint's name could not tell "too little" from "held by another" in any case: both break the same check.
-In a fold the probes are the rehearsal, so a promise writes no row that it must roll back.
+In a fold the probes are the rehearsal of an update. We took them for that of an insert too, [which was wrong](#the-attempt-to-break-it).
 
 **Pins count the held units.** To release by amount is wrong once a pass can be in doubt: after a stopped lane, a lost commit or a restore, nobody knows whether there is anything to release.
 A release now deletes its pins, and subtracts what those say. So every doubt has one answer, which is to release again, and a sweep can find what a lost history has left. The model's `RELEASE_BY_AMOUNT` shows the difference.
@@ -96,3 +96,43 @@ The next step is to judge one fold while the databases work on another.
 
 `TestEveryWorkloadHasAConfiguration` expected a hold wherever the carrier rejects. It now expects `decides` in place of the hold where the workload says `hold = false`, and only there.
 For such a workload alone, the checker lets a booking's request precede its commit. It then requires the booking to follow the request to commit and every earlier conflicting commit, and the rows to follow the booking.
+
+A second reader found both as strict as before. The checker's exemption covers only the booking of a run that has asked to commit, and an abort that leaves a booking is still a violation.
+
+## The attempt to break it
+
+We tried 52 schemas against the driver, each with a promise, perhaps another program's statement, and the apply. Then we built a shop from the documents, on real processes: the outside check's `shipments` and `promised` trials.
+The state machine's stages held under every fault. What broke was the claim that nothing can come to refuse a promise, and what a promise keeps of its reads. Each row has a test.
+
+| what went wrong | the rule now |
+| --- | --- |
+| **A booking was made for an insert that had to fail.** A fold's probe evaluates no default or generated column, and asks for no privilege. Eight schemas showed it, and the stepper refused all eight | the fold makes promised inserts under a savepoint, and rolls them back |
+| **A write passed a promise whose SQL read it changed.** A promise kept only the read's `resources`, such as `customer/ann`, and a put is known only as `orders/7`. So a limit of one order could admit two | a promise keeps each collection whose table its statement names |
+| **A statement passed a promise that had only read,** unless some collection declared a way to reserve its rows | it always waits |
+| `ON DELETE SET NULL` or `ON UPDATE CASCADE` changed an exclusive row through its present parent, and the apply was parked | such parents are pinned |
+| One statement could delete a pinned row and insert another with nothing held, since `NO ACTION` is checked at its end | the printed keys say `RESTRICT` |
+| A release ended its pins and left their units held for good, once a migration had dropped the held column's default, or a forced change its declaration | pins end with their units, or the release is parked |
+| An apply whose pin was gone waited for its own units for ever, and was not listed. One whose role could not use the pins failed after its booking | the first is parked, and the second is refused before its call |
+| After any change of configuration, a lost promise that had a search or a SQL read stayed parked as "lost writes", even for a refused workflow | only its reservation is replayed |
+| A take was refused for good if another program inserted its row between the load and a rehearsal: 7 of 2,391 workflows | a row is shared if the run has seen it |
+| An apply in a stopped lane was parked like any commit, so an operator could give it up without hearing of its booking | the reason says so |
+
+**How many inserts to rehearse.** With all of them, `BenchmarkPromisedPayments` took 221, 175 and 200 µs, against 141, 148 and 163 with none. But a privilege or a plain default fails every row alike.
+So a fold rehearses the first promise for each table, and all only where a column that is not configured is generated, or has a default and an index. That took 172, 156 and 179 µs, against 163, 159 and 178.
+
+**Which collections a SQL read keeps.** To keep all of its database's would always be right, but one look at a table of tariffs would then let only one shipment be out at a time.
+The statement's text misses a view or a function, for which the documents ask for the collection among its `resources`.
+
+**What ran.** Nine runs of the four load trials had about 22,000 workflows, 7,400 bookings, 1,800 refusals and 320 faults. The other program met a pin 240 times and a check 300 times. No hold or pin stayed, every count added up, and every answer about a quiet row replayed in epoch order.
+Those runs found the lost promise and the refused take. Ten directed probes held with one database and with two. By hand we also lost a promise or an apply in each of two databases, and replayed it or gave it up.
+
+Two runs failed through the trial's own mistakes. Its worker caught the wrong exception for a refused take. And it drew the carrier's answer after other answers had moved its dice, so one workflow was refused in one attempt and booked in the next.
+The answer is now drawn first, and the rules are unchanged. Nobody else has checked that change yet.
+
+**What is left.**
+
+- A constraint that is added to a partitioned table or dropped from it, and a dropped key from the pins to a parent, are noticed only when the table is next described, within 5 s. A promise from that time may be parked, like one that was out during the migration.
+- Another writer can bring a credited column to its type's limit while a call is out. The apply is then parked.
+- `tools check` names no obstacle to a credit in a collection with `held`, since that tool may never be promised, nor a missing privilege on `held` or on a sequence. The promise is refused before its call.
+  Its statements fail, with PostgreSQL's own error, on a deferrable primary key, on a count that is negative already, and on a `held` column that has nulls or is no number.
+- By the code, a lost ordinary commit that has a SQL read is not replayed after any change of configuration either, because a read has no terms to compare. It stays parked with its writes.

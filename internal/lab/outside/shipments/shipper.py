@@ -35,6 +35,7 @@ class Run:
 
     def ship(self) -> None:
         goods, depot, n, chance = self.key(), self.key(), self.rng.randint(1, 4), self.rng.random
+        refuse = chance() < 0.2  # drawn before any answer, so that the carrier tells every attempt the same
         if chance() < 0.2:
             self.call("goods_check", key=self.key("s" if goods[0] == "q" else "q"), n=3)
         if self.call("goods_take", key=goods, n=n) == "refused":
@@ -49,7 +50,7 @@ class Run:
         self.call("parcels_put", key=self.id, value={"depot": depot})
         if chance() < 0.1:
             self.call("labels.put", key=self.id, value={"depot": depot})
-        self.call("book", key=self.id, refuse=chance() < 0.2)
+        self.call("book", key=self.id, refuse=refuse)
         self.call("mail", key=self.id)
 
     def sell(self) -> None:
