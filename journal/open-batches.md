@@ -65,3 +65,24 @@ With one row at 47 overwrites a second on five cores, `ship-split`'s p99 fell fr
 - No simulator seed had ever crowded a row. Those from 35·10^12 do. In their first 1,500, one found that an attempt which follows a lost deadlock begins without its call, and could be turned away a second time.
   Another found a lock that a killed wait left open. The simulated database waits for a whole batch, so only the driver's tests have several folds.
 - `TestALanePausesOnlyForACrowdedRowsNextIntent` calls the new functions, with all its old cases.
+
+## The result, and what binds
+
+One short run each at b98305a2, on 32 cores of a quiet host, with no violation. Every release lag was under 0.2 s at p99, and every drain under 3 s. The aims ask for the worst of three whole runs, which were not made.
+
+| | aim | result | what binds |
+| --- | --- | --- | --- |
+| `real-day.toml`, 45 s | p99 of 200 ms, and 1 s for each shape | 2,281 ms. `ship-split` 13.8 s, `recount-hot` 1,020 ms | the top manifest's turn, by `ship-split`'s tail. This run had no stamps |
+| Python at half scale, 35 s | p99 of 250 | 172 | |
+| `postgres.toml --scale 1.5`, 32 s | p99 of 100 | 12.6 s, with a median of 232 ms | CPU: the runtime and the workers take 23 cores, before stubs and the database. In an earlier stamped run a seal took 22 ms to reach the relay, and the row needs a turn under 20 |
+| `postgres.toml --rtt 2ms`, 40 s | `ship`'s p99 under 200 | 139, and none failed | |
+| `audited.toml`, 40 s | p99 of 200 | 119 | |
+| `crowded-row.toml`, 25 s | 200 commits a second, bystanders' p99 of 100 | 184, and 39 | a turn of 5.4 ms, which was not traced. The burst's end was not reached |
+
+**The changes after open batches have shown no gain on `real-day.toml`.** Its p99 was 1.9 s in 40 s before them, with 5.0 s for `ship-split`. They are the verdicts in parts, the seal that follows at once,
+and the rules for when a batch grows and for which rows it waits. Each rests on the stamps and on arithmetic, and may even have cost time. They should be raced on a quiet host.
+
+The only stamped run with the first two had a crowded host, whose cores waited for 226 s in all. Its batches took 50 ms, and its p99 was 16 s. `audited.toml` had 2.1 s there, and `postgres.toml --scale 1.5` 32 s.
+On a worse host three runs of 55 s had a p99 of 14, 34 and 84 s, and the code from before all this had 112 s. None failed.
+
+Next we would stamp that turn again, pipeline the folds (4 ms by arithmetic), and have the successor wait on a lock of the lane's in place of polling (1.3 ms).

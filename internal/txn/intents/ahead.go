@@ -29,7 +29,9 @@ func (in *Table) AheadOn(row string) (ahead *Ahead) {
 			return nil
 		}
 	}
-	slices.SortFunc(writers, func(a, b *attempts.Attempt) int { return cmp.Compare(in.rows.Get(a.Born).Number, in.rows.Get(b.Born).Number) })
+	slices.SortFunc(writers, func(a, b *attempts.Attempt) int {
+		return cmp.Compare(in.rows.Get(a.Born).Number, in.rows.Get(b.Born).Number)
+	})
 	for _, t := range writers {
 		seal := t.Seal()
 		i := slices.IndexFunc(seal.Records, func(a *wire.Access) bool { return a.Base.Resource == row })
