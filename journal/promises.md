@@ -101,7 +101,7 @@ A second reader found both as strict as before. The checker's exemption covers o
 
 ## The attempt to break it
 
-We tried 52 schemas against the driver, each with a promise, perhaps another program's statement, and the apply. Then we built a shop from the documents, on real processes: the outside check's `shipments` and `promised` trials.
+We tried 50 schemas against the driver, each with a promise, perhaps another program's statement, and the apply. Then we built a shop from the documents, on real processes: the outside check's `shipments` and `promised` trials.
 The state machine's stages held under every fault. What broke was the claim that nothing can come to refuse a promise, and what a promise keeps of its reads. Each row has a test.
 
 | what went wrong | the rule now |
