@@ -342,3 +342,17 @@ A reader who wrote none of these changes compared the texts from before and afte
 | `missedAGrant`, which is gone | Stricter. Those workflows now count towards the waits |
 | the collector's time-outs | The same, in a function of their own |
 | the bench that kills PostgreSQL | The same file, seed and assertions, in a function that a second test shares |
+
+## Stages, snapshots, promises and open batches
+
+A reader who wrote none of these changes compared the texts, and ran nothing.
+
+| change | verdict |
+| --- | --- |
+| the simulator's `investigateLost` and `finishByHand` | Looser in one case, in which the old check was wrong: a replay may stay parked if a scan that was once accepted is now stale. That parking must be shown, and the final state is as exact. It does not check that a statement was the cause |
+| `sim/stages.go` | Stricter than the version before. Bookings and mails are compared again, and an early timeout fails. Rivals are still left out under a slow `drain_rate` |
+| `shipper.py` | As strict. It refuses the same fifth of the bookings, and no rule has changed |
+| `TestALanePausesOnlyForACrowdedRowsNextIntent` | Stricter. Every old case wants the same time, and there are new ones |
+| `same-traces.sh` | As strict about decisions. It drops only the real time at the start of a logged line |
+| the scripts' `oneByOne` | Stricter, since each command is wiped after its turn, and the twin's is not |
+| the folds in pieces | The same assertions. A quarter of the seeds, and a third of the rounds, still send whole batches, where all did |
