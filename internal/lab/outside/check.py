@@ -30,6 +30,7 @@ READS = {
     "notes",
     "h_get",
     "pg_get",
+    "pg_count",
     "pg_orders",
     "docs.get",
     "docs.find",
@@ -67,7 +68,7 @@ PARKED_BY_FAULTS = re.compile(
 SHORT_HOLD = 6  # seconds, in the trials `holds` and `wild_waits`
 BOARD_RATE, VENUE_RATE = 30, 3  # requests a second in the trial `rates`. The venue's is for each value of "n"
 RATE_WINDOW, RATE_SLACK = 10, 1.1  # seconds. A tenth may go together, and a request may be a second on its way
-ROW_WRITES = {"pg_put", "pg_take", "pg_give", "pg_order"}
+ROW_WRITES = {"pg_put", "pg_take", "pg_give", "pg_recount", "pg_order"}
 ANY = object()
 
 
@@ -174,6 +175,10 @@ class World:
                 return "refused" if n % 11 == 10 else "held"
             case "pay" | "h_pay":
                 return "no commit" if n % 11 == 10 and self.commits else "held"
+            case "pg_count":
+                return {"qty": self.get(key)}
+            case "pg_recount":
+                self.own[key] = args["value"]["qty"]
             case "pg_orders":
                 return {"count": 1, "rows": [{"n": len(self.get(key, ()))}]}
             case "pg_order":
@@ -249,6 +254,7 @@ class Check:
                 self.effects,
                 self.undo_order,
                 self.database,
+                self.shown,
                 self.two_databases,
                 self.rates,
                 self.keys,
@@ -730,6 +736,17 @@ class Check:
                     new,
                 )
                 self.figures["writes of another program"] += new["by"].startswith("outsider")
+
+    def shown(self) -> None:
+        """Takes every run of a Go worker, also those that were repaired or aborted. A run sees its own writes."""
+        if self.figures["fault: databases lose_commits"]:
+            return
+        versions = {(row["key"], row["n"], row["by"], row["prev"]) for row in self.r.state["tables"]["versions"]}
+        for run in of(self.r.clients, "shown"):
+            for _, args, row in run["reads"]:
+                if isinstance(row, dict) and row["by"] != run["id"]:
+                    committed = (args["key"], row["n"], row["by"], row["prev"]) in versions
+                    self.rule("no run is shown a row that was never committed", committed, run["id"], args, row)
 
     def two_databases(self):
         """The replay shows that the rows are in both or in neither. These rules are about when they got there."""

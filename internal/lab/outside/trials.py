@@ -222,6 +222,30 @@ def failover(c, seconds):
     )
 
 
+RECOUNTED = {
+    "pg_take = {": """pg_count = { records = "stock", op = "get", key = "{key}" }
+pg_recount = { records = "stock", op = "put", key = "{key}", value = "value" }
+pg_take = {"""
+}
+
+
+def popular(c: Cluster, seconds: float) -> None:
+    """Most workflows read and overwrite one of three rows, or add to one. The database refuses many, and another
+    program writes two of those rows. In the trial `popular_failover` there are two databases, which fail over too.
+    """
+    load(c, 50, 0.002, keys=20, Popular=0.97)
+    time.sleep(8)
+    joint = ["fail_over", "fail_over", "kill_coordinator"] if len(c.databases) > 1 else []
+    side_by_side(
+        c,
+        seconds,
+        Databases(c, ["kill", "resets", *joint], rest=(6, 12)),
+        Replicas(c, 0, ["kill", "pause", "hand_around"], rest=(6, 14)),
+        Gateways(c, ["kill", "pause", "restart", "resets"], rest=(3, 8)),
+        Workers(c, ["kill", "pause"], rest=(6, 12)),
+    )
+
+
 def lost_commits(c, seconds):
     """A database fails over to a standby that is behind. After a replay every rule must hold, so all that a replay
     leaves to a person is left out: another program's writes, and statements that are not bufferable.
@@ -588,6 +612,8 @@ TRIALS = {
     "two_databases": (two_databases, {"second_database": True}),
     "folded": (two_databases, {"second_database": True}),
     "failover": (failover, {"second_database": True, "standby": "sync"}),
+    "popular": (popular, {"words": RECOUNTED}),
+    "popular_failover": (popular, {"words": RECOUNTED, "second_database": True, "standby": "sync"}),
     "lost_commits": (lost_commits, {"standby": "async"}),
     "rates": (rates, {"words": RATED}),
     "sick": (sick, {}),

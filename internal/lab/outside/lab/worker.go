@@ -295,6 +295,9 @@ func worker(args []string) {
 	c := must(app.Start(patient, client.Config{Gateways: gateways, LocalGateway: os.Getenv("LOCAL_GATEWAY"), Name: me, Logger: slog.Default()}))
 	run := func(ctx context.Context, tx *client.Tx, j job, call string) (trace, error) {
 		t, err := interpret(ctx, tx, j, me, call)
+		if reads := t.registersShown(); len(reads) > 0 {
+			log.add("shown", object{"id": j.ID, "reads": reads})
+		}
 		if err == nil && slices.ContainsFunc(j.Ops, func(o op) bool { return o.Tool == "book" }) {
 			log.add("returned", object{"id": j.ID, "call": call, "purchases": t.purchases()})
 		}
