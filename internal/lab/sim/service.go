@@ -107,7 +107,9 @@ func (s *service) delay() time.Duration {
 func (c caller) Load(ctx context.Context, deadline time.Time, records *catalog.Records, key string) driver.Answer {
 	leaf, actual := (&call{Path: key}).leaf(), &c.world.actual
 	return c.request(ctx, deadline, false, func() driver.Answer {
-		c.world.trace(c.host, "load %s: %v", key, *actual)
+		shown := *actual
+		shown.pins = nil // whose address would differ from run to run
+		c.world.trace(c.host, "load %s: %v", key, shown)
 		if records.Account {
 			return driver.Answer{Kind: driver.Done, Balance: new(actual.funds[leaf]), Version: c.versions[leaf]}
 		}
