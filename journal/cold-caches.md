@@ -89,3 +89,16 @@ Side by side on `real-day.toml`, the second alone took the workers from 1.95 to 
 
 - `client/patient_test.go` expects `answer_may_wait` in a patient Begin. Two tests in `apiserver/session_test.go` give their open attempts an `Attempt`.
 - `TestAClientThatFindsOnlySlowGatewaysSettlesOnOne` failed 7 times in 300 under `-race`, before these changes and after. Its scripted gateway could answer a Begin before the function had returned, which rightly makes the next one patient. It now waits for the function.
+
+## The attempt to break it
+
+A second reader found those tests as strict as before. Nothing below showed a fault.
+
+| what | how it was tried |
+| --- | --- |
+| the quick check | `FuzzFastCheckOfAnySchema`: 200 random nested schemas, with 100 values each, against the full check |
+| [large values](interfaces.md) | the old and the new checks agreed on 196,517 random Go values and 17,955 Python records |
+| bodies and answers over HTTP | the old and the new code agreed on 11 odd texts |
+| TypeScript's pause | 40 pauses, in 32 of which a proxy cut the stream at the step or at the question. No step was paid twice |
+| lent commands | a build that wipes all that it has lent after each batch gave the same traces in 120 simulator seeds of ten ranges |
+| `answer_may_wait`, the Bloom filters and reused effects | only read, and run in the outside trials and the simulator |

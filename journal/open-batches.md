@@ -86,3 +86,20 @@ The only stamped run with the first two had a crowded host, whose cores waited f
 On a worse host three runs of 55 s had a p99 of 14, 34 and 84 s, and the code from before all this had 112 s. None failed.
 
 Next we would stamp that turn again, pipeline the folds (4 ms by arithmetic), and have the successor wait on a lock of the lane's in place of polling (1.3 ms).
+
+## The attempt to break it
+
+No outside trial with two databases reached the rule by which a seal follows its predecessor at once, so `popular` and `popular_failover` are new. A build with counters ran each trial once, with 42 s of faults.
+
+| trial | sent ahead | times a seal passed the verdicts | folds added to an open batch | workflows | refused by the database |
+| --- | --- | --- | --- | --- | --- |
+| `two_databases` | 27 | 0 | 2 | | |
+| `failover` | 21 | 0 | 0 | | |
+| `popular` | 364 | 30 | 39 | 2,791 | 249 |
+| `popular_failover` | 839 | 92 | 38 | 2,637 | 250 |
+
+The first two counts are one replica's, with what it replayed after a restart. The new trials broke no rule. A further rule holds every register that a Go worker's run is shown against the database's versions, even if that run never commits.
+The old two [did not drain](reports.md#an-outage-left-a-rest-nine-times-as-long), for another cause.
+
+Blind writes met an overflow, a check, an absent row, a column that had just become null, and later reads and deletes in their run. No commit was wrong.
+But not every error comes at its call: an add that overflows is first told yes. A commit repairs that, and **a decline does not**. It takes a value close to 2^63, and we left it.
