@@ -156,3 +156,23 @@ Four workers each searched for the open jobs, thought for 50 ms, and marked the 
 
 With no model step and 100 inserts a second, one run of 6 s did 51 jobs where it had done 148. So such a queue can now fall behind for good.
 That is the bound at work, and it is not mended. To exempt a run that writes what it has searched would let "at most ten open orders" stop intake again. The documents give the third form.
+
+## An outage left a rest nine times as long
+
+The outside trials `two_databases` and `failover` did not drain within their 150 s, with seed 211717. They took 240 and 192 s, and their last workflows all waited for rests.
+We replayed both logs, and printed what each claimant was doing while it was charged. Our guess had been that it awaited a verdict.
+
+| search | charged, s | of which its claimant ran | the largest other part |
+| --- | --- | --- | --- |
+| `owner="u28"` | 29 | 2.6 | 19 s on a tally that another workflow had swapped |
+| `docs/u25` | 18 | 1.5 | 16 s likewise |
+| `docs/u38` | 21 | 1.2 | 12.5 s in the queues of lanes |
+
+| option | |
+| --- | --- |
+| charge only while the claimant runs | a loop of reports that only wait for the table to drain, or for their own slow SQL, would keep its writers out |
+| drop the claim during a long wait | it keeps the tenth whole. But a repair that must always wait would always be stale, and would pay its model each time |
+| **charge no wait in a service's queue, or for a workflow on another resource** | built |
+
+**This narrows the promise.** Such waits still hold writers up, within the claim's budget, and now come on top of the tenth.
+A wait for a verdict, or for an undelivered effect elsewhere, is still charged, so an outage can still leave a long rest that way.

@@ -111,7 +111,7 @@ func (c *Table) charge(holders ...uint64) {
 		}
 		for w := range c.byHolder[born] {
 			resource := h.wideClaimOver(w)
-			if resource == "" {
+			if resource == "" || h.isHeldUpOutside(resource) {
 				continue
 			}
 			held := span{max(w.SinceUs, h.ClaimedUs, c.log.SweptUs), min(h.ClaimsUntilUs, c.log.ClockUs)}
@@ -126,6 +126,17 @@ func (c *Table) charge(holders ...uint64) {
 	for _, resource := range slices.Sorted(maps.Keys(spans)) {
 		c.lengthenRest(resource, spans[resource])
 	}
+}
+
+// isHeldUpOutside reports whether a claimant waits for room at a service, or for a workflow on another resource.
+// A rest would not make that wait shorter, and would only multiply it. Otherwise:
+//
+//	A has claimed doc, and waits for B's call on seat/1     B waits for 20 s, because its database is down
+//	the database returns, and both end                      doc rests for three minutes
+func (h *claimant) isHeldUpOutside(resource string) bool {
+	return slices.ContainsFunc(h.attempt.Waits, func(w *wire.Wait) bool {
+		return w.InServiceQueue || w.Holder != 0 && !frontier.Overlap(resource, w.Resource)
+	})
 }
 
 // span is a time in which bystanders have waited.
