@@ -356,3 +356,4 @@ A reader who wrote none of these changes compared the texts, and ran nothing.
 | `same-traces.sh` | As strict about decisions. It drops only the real time at the start of a logged line |
 | the scripts' `oneByOne` | Stricter, since each command is wiped after its turn, and the twin's is not |
 | the folds in pieces | The same assertions. A quarter of the seeds, and a third of the rounds, still send whole batches, where all did |
+| promise D29b, the tenth of the time | **Narrowed after two trials had failed to drain.** The system was changed, and no trial's limit. The promise was never released, and 0.2.0 had no such bound. But a claimant that keeps waiting elsewhere is now bounded only by its budget |

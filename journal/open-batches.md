@@ -102,4 +102,4 @@ The first two counts are one replica's, with what it replayed after a restart. T
 The old two [did not drain](reports.md#an-outage-left-a-rest-nine-times-as-long), for another cause.
 
 Blind writes met an overflow, a check, an absent row, a column that had just become null, and later reads and deletes in their run. No commit was wrong.
-But not every error comes at its call: an add that overflows is first told yes. A commit repairs that, and **a decline does not**. It takes a value close to 2^63, and we left it.
+But not every error comes at its call: an add that overflows is first told yes. A commit repairs that, and a decline did not. A decline now loads the rows that it has added to.

@@ -17,6 +17,9 @@ import (
 // If a later call on the record needs that, it loads it, and the review answers both from it.
 func (t *Attempt) needsNoBase(c *Call) bool {
 	if c.Tool.InLane() {
+		if c.Op.Kind == wire.Op_ADD && t.ending.decline != nil {
+			return false // no commit will find out that it overflows
+		}
 		return record.Blind(c.Op) && !c.Expects() && !c.Tool.Records.Documents && t.gateway.Relay.FitsAnyRecord(c.Tool.Records, c.Resources[0], c.Op)
 	}
 	return c.Tool.NeedsNoLoad() && c.Blind() && !slices.Contains(t.mustLoad, c.Resources[0])
