@@ -1,10 +1,28 @@
 # A gateway and a Go worker wait for memory
 
-**All three aims are missed, and the runtime's by far.** Against 7b7186fe the Go workers use three quarters of the CPU, the runtime as much as before, and with `--durable` 0.94.
-Without `--durable` a gateway uses 6 to 18% more.
+**The Go workers' aim is about met, and the runtime's two are missed by far.** At the full rate the workers use 0.38 to 0.42 of 7b7186fe's CPU, the runtime 0.92 to 0.94, and with `--durable` 0.84 to 0.89.
+
+`tidewater.toml --for 30s`, of which 20 s are the warm-up, on a 32-core AMD EPYC VM that ran nothing else. The versions took turns. No run had a violation or a failed workflow.
+Each cell is 7b7186fe, then 5f7dd29c, in ms. The CPU is for each commit after the warm-up.
+
+| seed | gateways | replicas | the runtime's ratio | workers | ratio | median added wait | p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 822301 | 1.53, 1.44 | 0.84, 0.78 | 0.94 | 1.93, 0.81 | 0.42 | 14.7, 14.0 | 29.8, 26.7 |
+| 822302 | 1.67, 1.58 | 0.88, 0.82 | 0.94 | 2.16, 0.85 | 0.39 | 15.6, 14.4 | 30.2, 26.1 |
+| 822303 | 1.67, 1.53 | 0.85, 0.79 | 0.92 | 2.14, 0.82 | 0.38 | 15.4, 14.2 | 29.4, 26.1 |
+| 822301, `--durable` | 2.26, 1.97 | 1.44, 1.25 | 0.87 | 2.69, 1.06 | 0.39 | 23.2, 20.3 | 49.6, 36.6 |
+| 822302, `--durable` | 2.25, 2.02 | 1.44, 1.25 | 0.89 | 2.77, 1.08 | 0.39 | 30.4, 20.0 | 70.5, 39.0 |
+| 822303, `--durable` | 2.29, 1.93 | 1.46, 1.21 | 0.84 | 2.74, 1.05 | 0.38 | 30.4, 20.2 | 71.3, 48.4 |
+
+Over each seed's two runs, the VM waited for its host for 2.6, 34 and 23 core-seconds with the old code, and 1.5, 2.9 and 2.3 with the new. **So only the first seed is a fair pair,** above all for the waits.
+The report's overall "CPU per commit" gives the workers 0.45, 0.42 and 0.41, which is just short of their aim, and the runtime 0.95, 0.96 and 0.93. The stubs' CPU also fell, from 0.69 to 0.50 ms, so part of the workers' gain may be the lab's.
+
+## At a fifth of the rate
+
+Here the Go workers use three quarters of the CPU, the runtime as much as before, and with `--durable` 0.94. Without `--durable` a gateway uses 6 to 18% more.
 
 `tidewater.toml --gateways 1 --for 30s`, with a warm-up of 12 s, at `--scale 0.2`, or 0.12 with `--durable`. The two versions took turns on four cores of a shared VM, which the runs nearly filled. No run had a violation.
-Each cell is 7b7186fe, then 074ee982, in ms for each commit. **The full rate on 32 idle cores was not run.** There each commit bears less of the replicas' syncs, and the old workers contended for a lock, so the ratios may be better.
+Each cell is 7b7186fe, then 074ee982, in ms for each commit.
 
 | seed | gateway | runtime | ratio | workers | ratio |
 | --- | --- | --- | --- | --- | --- |
