@@ -560,4 +560,4 @@ The nearest case was a refusal that the gateway has heard and the log has not, w
 With a print in the rule, 120 fresh seeds of the simulator with calls side by side never reached it.
 
 It leaves two things to the gateway, and neither loses a write. A call may rest on another with which it shares no resource. And an Undo may pass beneath a *refused* call that its gateway does not know.
-A third Begin could then be given a refusal that the undone call had caused. That was not reproduced.
+A third Begin could then be given a refusal that the undone call had caused. A story has since shown that Undo pass, and a refusal now counts like any call that stays.

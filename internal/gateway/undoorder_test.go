@@ -85,3 +85,15 @@ func (a *agent) undo(effect uint64) string {
 		return describe(a.attempt.outcome, nil)
 	}).result()
 }
+
+func TestNoCallIsUndoneBeneathARefusalThatStays(t *testing.T) {
+	const pin = `pin = { service = "company", tier = "reversible", undo_leaves_trace = false, resources = ["order/{key}"], request = { path = "/" }, undo = { path = "/" } }`
+	onRig(t, pin, func(r *rig) {
+		r.lines["x"] = 1
+		first, second := r.begin("a"), r.begin("a")
+		first.call("add_line", "x", 1)
+		r.want("a pin on top of that line", second.call("pin", "x", 1), "REFUSED")
+		second.resume()
+		r.want("the undo of the line alone", second.undo(second.attempt.pendingCalls.list[0].Effect), "ABORTED INVALID")
+	})
+}

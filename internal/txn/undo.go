@@ -16,7 +16,7 @@ import (
 // withdraw compensates pending calls that a repair no longer wants, and answers when the services have done so.
 func (m *Machine) withdraw(t *attempts.Attempt, effects []uint64) (*wire.Reply, *claims.Blocker) {
 	chosen := func(c *attempts.Call) bool { return slices.Contains(effects, c.Effect) }
-	if m.undermines(t, chosen, func(c *attempts.Call) bool { return !chosen(c) && mayStand(c) }) {
+	if m.undermines(t, chosen, func(c *attempts.Call) bool { return !chosen(c) }) {
 		m.abort(t, wire.BegunTwice(t.Id))
 		return nil, nil
 	}
