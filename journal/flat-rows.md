@@ -77,7 +77,8 @@ A workflow is 4.6 commands, 3.5 queries and about ten items of feeds and returns
 Its first overloaded runs had 1,516 and 95 violations. In the second, the rig was at fault, and we presume in the first: a synthetic gateway that fell behind lost its relay's lease, and real gateways parked its jobs.
 With leases on a goroutine of their own, the same overload had none.
 
-**It has not been run on 32 cores, so the orderer's ceiling is not measured.** The ratios above suggest about 28,000 a second where 0.2.0 had 24,000, and the aim was 60,000.
+**The orderer's ceiling is not measured.** The command below was tried once on 32 cores, at d3956e57. Its load lasts 75 s, and it had not reported after 125, when our time limit killed it. So that run was not checked.
+We do not know whether it was draining, checking or stuck. The ratios above suggest about 28,000 a second where 0.2.0 had 24,000, and the aim was 60,000.
 On four cores the bench's own process took 0.18 ms for each synthetic workflow. This finds the ceiling:
 
 ```sh

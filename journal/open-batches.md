@@ -79,11 +79,34 @@ One short run each at b98305a2, on 32 cores of a quiet host, with no violation. 
 | `audited.toml`, 40 s | p99 of 200 | 119 | |
 | `crowded-row.toml`, 25 s | 200 commits a second, bystanders' p99 of 100 | 184, and 39 | a turn of 5.4 ms, which was not traced. The burst's end was not reached |
 
-**The changes after open batches have shown no gain on `real-day.toml`.** Its p99 was 1.9 s in 40 s before them, with 5.0 s for `ship-split`. They are the verdicts in parts, the seal that follows at once,
-and the rules for when a batch grows and for which rows it waits. Each rests on the stamps and on arithmetic, and may even have cost time. They should be raced on a quiet host.
+In that run the changes after open batches showed no gain on `real-day.toml`. Its p99 was 1.9 s in 40 s before them, with 5.0 s for `ship-split`. They are the verdicts in parts, the seal that follows at once,
+and the rules for when a batch grows and for which rows it waits. Each rests on the stamps and on arithmetic, so they were [raced](#the-race).
 
 The only stamped run with the first two had a crowded host, whose cores waited for 226 s in all. Its batches took 50 ms, and its p99 was 16 s. `audited.toml` had 2.1 s there, and `postgres.toml --scale 1.5` 32 s.
 On a worse host three runs of 55 s had a p99 of 14, 34 and 84 s, and the code from before all this had 112 s. None failed.
+
+### The race
+
+`real-day.toml --for 45s`, at 98849663 and d3956e57 in turn, on 32 cores. **Other work lies between the two as well, so the gain is not shown to be these changes' own.**
+Every run took 3,000 workflows a second and committed about 2,920, with no violation and no failed workflow. Each cell is the old, then the new, in ms.
+
+| seed | 822311 | 822312 | 822313 | 822311, the whole file, new only |
+| --- | --- | --- | --- | --- |
+| median | 91, 78 | 92, 99 | 87, 77 | 79 |
+| **p99** | 2,597, 428 | 2,455, 1,045 | 1,368, 374 | **229** |
+| `ship`'s p99 | 167, 141 | 132, 193 | 134, 114 | 124 |
+| `ship-split`'s | 13,390, 537 | 3,830, 2,661 | 1,819, 498 | 503 |
+| `ship-hot`'s | 1,058, 2,502 | 766, 741 | 1,914, 2,011 | 1,519 |
+| `recount-hot`'s | 3,153, 2,799 | 1,338, 719 | 3,269, 2,738 | 1,845 |
+| `rebalance-hot`'s | 3,231, 2,752 | 716, 556 | 3,195, 1,196 | 2,488 |
+| `pick`'s | 157, 110 | 120, 175 | 118, 96 | 106 |
+| `put-away`'s | 169, 143 | 139, 214 | 140, 114 | 126 |
+| `receive`'s | 157, 132 | 121, 184 | 124, 100 | 112 |
+| `return`'s | 323, 388 | 260, 242 | 305, 317 | 250 |
+| the wait for the host, core-seconds | 8, 14 | 2, 99 | 7, 7 | within the 14 |
+
+The new code's wait for the host includes other benchmarks that followed it, so the 99 may belong to an overloaded rig.
+The p99 fell in each pair, but `ship-hot`'s did not. **The whole run still misses both aims:** 200 ms, and 1 s for each shape, which the hot record's three shapes exceed.
 
 Next we would stamp that turn again, pipeline the folds (4 ms by arithmetic), and have the successor wait on a lock of the lane's in place of polling (1.3 ms).
 

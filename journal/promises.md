@@ -72,6 +72,9 @@ The aim was 3,000 shipments a second on `refusing-carrier.toml`, with a p99 adde
 These are the waits of a backlog, so they say little about recounts. At a tenth of the rate a recount waited 1.7 s at the median and 6.2 s at the p99, and the hot record's shipments 0.6 and 3.2 s, against 0.19 and 0.49 s for the others.
 `refusing-carrier-faults.toml` at 150 a second lost a zone, both databases, a gateway, the leader and the carrier in turn. Its 25,495 workflows had no violation, and left nothing held.
 
+**One later run kept up,** at d3956e57, for 40 s on 32 cores of a quiet host (seed 822313). It committed 2,793 a second, with a median of 465 ms and a p99 of 665, and no violation or failed workflow.
+It was not timed in turn with the runs above, so the host may explain some of the difference.
+
 **The roofline is the lane's one thread.** `BenchmarkPromisedPayments` takes both passes of a payment through one database, with no network and no sync. That cost about 210 µs: 135 in PostgreSQL, of which pins took 56 and probes 43, and 57 in the driver.
 Those two never overlap, and a joint fold judges both databases' rows in turn. We estimate 250 µs for a whole shipment, which would allow 4,000 a second with endless batches. The prototype, which did 10,000, had none of the lane's guards.
 

@@ -43,7 +43,9 @@ The forms ran in turn, and each column is one round.
 
 The aim was twice the p99 without a report. `tx.snapshot` met that in six rounds of seven, and the tool's `isolation` in two of three, with 2.04 in the other.
 **The stall of 1.8 s in the first round is not explained.** It did not recur, and the machine also gave 146 ms with no report. The benchmark now says when its worst order was due, which would tell a stall during the report's reads from any other.
-It has not been run on a quiet machine.
+
+At d3956e57 on 32 idle cores, in one run each, the p99 was 9.7 ms with no report, 10.3 with `tx.snapshot` and 10.3 with `isolation = "snapshot"`. The medians were 5.3, 5.8 and 5.9, and the worst orders 40, 53 and 42.
+Each report asked its model once. Our time limit cut off the run of `"claim"`.
 
 ### Where the starting design changed
 
