@@ -561,3 +561,16 @@ With a print in the rule, 120 fresh seeds of the simulator with calls side by si
 
 It leaves two things to the gateway, and neither loses a write. A call may rest on another with which it shares no resource. And an Undo may pass beneath a *refused* call that its gateway does not know.
 A third Begin could then be given a refusal that the undone call had caused. A story has since shown that Undo pass, and a refusal now counts like any call that stays.
+
+## With stages, snapshots and promises
+
+All 97 trials ran at aaa99b9e with the seed 252467, seven at a time on 32 cores: 565,345 workflows and 924 faults. `power` and `rates` passed. **Three trials failed,** and the first two causes are not mended.
+
+**`popular_failover`: a false alarm stopped a database.** A gateway joined within 0.1 s of the old primary's waking. Its log shows that it reached timeline 1 first, and then moved to timeline 2.
+In that moment commits were parked as lost or in doubt, and the lane was stopped. The new primary has the three of them that we looked for, so we take nothing to be lost. The trial has no operator who replays, so it never drained, and we put its other violations down to that. We did not try a replay.
+Each gateway knows the newest timeline only from its own past, and the log knows a server only by its start. So the log should keep the timeline, and ignore a loss or a divergence that is reported from an earlier one.
+That would also stop a snapshot from trusting an old primary. A longer wait for the first looks would only narrow the race.
+
+**`crowded`: a rest outlasted the drain.** 46 workflows were still waiting for the rest of one search, some after 193 s. The trial had passed before there were rests. We have not traced what that rest was charged for. [An earlier mend](reports.md#an-outage-left-a-rest-nine-times-as-long) excused two kinds of wait, and was not enough.
+
+**`poisoned`: the trial's own fault.** It put its panic in `Machine.Apply`, which replicas no longer call. It now puts it at the end of `ApplyInParts`, and its rules are unchanged.

@@ -11,11 +11,22 @@ from cluster import HERE
 LAST_RELEASE = "7b7186fe"
 POISON = """package txn
 
-import ("bytes"; "os"; "google.golang.org/protobuf/proto")
+import ("bytes"; "os"; "google.golang.org/protobuf/proto"; "sluice/internal/transport/wire")
 
-func poisonOnPurpose(entry proto.Message) {
-	if poison := os.Getenv("POISON"); poison != "" {
-		if text, _ := proto.Marshal(entry); bytes.Contains(text, []byte(poison)) {
+// poisonOnPurpose watches an entry's parts as they pass, and returns what to do at its end.
+func poisonOnPurpose(parts *wire.Parts) func() {
+	poison, all, found := os.Getenv("POISON"), *parts, false
+	*parts = func(yield func([]*wire.Batch) bool) {
+		all(func(batches []*wire.Batch) bool {
+			for _, batch := range batches {
+				text, _ := proto.Marshal(batch)
+				found = found || poison != "" && bytes.Contains(text, []byte(poison))
+			}
+			return yield(batches)
+		})
+	}
+	return func() {
+		if found {
 			panic("poisoned on purpose")
 		}
 	}
@@ -51,7 +62,9 @@ def with_poison(c):
     """
     original = c.tools.checkout / "internal/txn/machine.go"
     text, found = re.subn(
-        r"(?m)^func \(\w+ \*Machine\) Apply\((\w+) .*\{$", r"\g<0>\n\tdefer poisonOnPurpose(\1)", original.read_text()
+        r"(?m)^func \(\w+ \*Machine\) ApplyInParts\(.* (\w+) wire\.Parts, .*\{$",
+        r"\g<0>\n\tdefer poisonOnPurpose(&\1)()",
+        original.read_text(),
     )
     assert found == 1, "the state machine applies its entries in another way"
     files = {original: text, original.with_name("zz_poison.go"): POISON}
