@@ -573,4 +573,4 @@ That would also stop a snapshot from trusting an old primary. A longer wait for 
 
 **`crowded`: a rest outlasted the drain.** 46 workflows were still waiting for the rest of one search, some after 193 s. The trial had passed before there were rests. We have not traced what that rest was charged for. [An earlier mend](reports.md#an-outage-left-a-rest-nine-times-as-long) excused two kinds of wait, and was not enough.
 
-**`poisoned`: the trial's own fault.** It put its panic in `Machine.Apply`, which replicas no longer call. It now puts it at the end of `ApplyInParts`, and its rules are unchanged.
+**`poisoned`: the trial's own fault.** It put its panic in `Machine.Apply`, which replicas no longer call. It now puts it at the end of `ApplyInParts`, and its rules are unchanged. It then passed with the same seed, and a second reader found it as strict.
