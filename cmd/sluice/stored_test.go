@@ -23,9 +23,9 @@ import (
 )
 
 // releases has a commit for each format that has been stored, the oldest first.
-var releases = []string{"1ecd375e0281c6110e34ce47b727f1a4f60433b8", previousRelease}
+var releases = []string{releaseAt[2], releaseAt[3], releaseAt[4]}
 
-// A cluster is founded by one release. That and each later one stores work and is killed, and this one must find it all.
+// A cluster is founded by one release. That and some later ones store work and are killed, and this one must find it all.
 func TestWhatEarlierReleasesStoredOpensWhole(t *testing.T) {
 	var servers, workers []string
 	for _, commit := range releases {
@@ -34,10 +34,12 @@ func TestWhatEarlierReleasesStoredOpensWhole(t *testing.T) {
 	}
 	worker := filepath.Join(t.TempDir(), "worker")
 	execute(t, "go", "build", "-o", worker, "./testdata/storedworker")
-	for founder := range releases {
-		t.Run(releases[founder][:7], func(t *testing.T) {
+	for _, span := range [][2]int{{0, 1}, {1, 1}, {0, 2}, {2, 2}} {
+		founder, last := span[0], span[1]
+		t.Run(releases[founder][:7]+"-"+releases[last][:7], func(t *testing.T) {
 			s := newStore(t, founder > 0)
-			for i := founder; i < len(releases); i++ {
+			for i := founder; i <= last; i++ {
+				s.keepsStrings = releases[i] == releaseAt[4]
 				s.open(servers[i])
 				s.leaveWork(releases[i]+"-checkpoint", workers[i])
 				s.await("there is a checkpoint", func() bool {
@@ -47,7 +49,9 @@ func TestWhatEarlierReleasesStoredOpensWhole(t *testing.T) {
 			}
 			s.open(testbuild.Sluice(t))
 			s.findWork(worker)
-			s.confirmStrings()
+			if releases[founder] != releaseAt[4] {
+				s.confirmStrings()
+			}
 		})
 	}
 }
@@ -68,6 +72,8 @@ type store struct {
 	mended    atomic.Bool
 	delivered sync.Map // has the paths that have been served
 	names     []string // of the work that has been left
+
+	keepsStrings bool // the release that is running does not read a string as JSON text
 }
 
 // stated adds what a new file must say since 0.2.0.
@@ -183,7 +189,11 @@ func (s *store) leaveWork(name, workerBinary string) {
 	s.commit("row-"+name, `order {"id":"ID"}`)
 	s.commit("refused-"+name, `send {"path":"ID"}`)
 	s.await("the refused effect is parked", func() bool { return strings.Contains(s.run("parked", "--json"), "refused-"+name) })
-	s.commit("owed-"+name, `send {"path":"ID"}`, `archive {"id":"ID","document":"[5]"}`)
+	document := `"[5]"`
+	if s.keepsStrings {
+		document = "[5]"
+	}
+	s.commit("owed-"+name, `send {"path":"ID"}`, `archive {"id":"ID","document":`+document+`}`)
 	s.wantIn(s.post("Submit", "due-"+name, `"name":"note","input":"due-`+name+`"`).Raw, `"state"`)
 	s.wantIn(s.post("Submit", "later-"+name, `"name":"note","input":"later","delay_ms":86400000`).Raw, "WAITING")
 }

@@ -15,8 +15,12 @@ import (
 	"sluice/internal/transport/wire"
 )
 
-// previousRelease is a commit that knows only the level before this one. The test needs a clone that has it.
-const previousRelease = "7b7186fe82fdd554c2dd5d9a66fe3b117b854f4f"
+// releaseAt has the commit that was released with each earlier protocol level. The tests need a clone that has them.
+var releaseAt = map[int]string{
+	2: "1ecd375e0281c6110e34ce47b727f1a4f60433b8",
+	3: "7b7186fe82fdd554c2dd5d9a66fe3b117b854f4f",
+	4: "ae0300e56dd29f4a30d82b58853a3368d290ae27",
+}
 
 // buildRelease returns the executable of a commit, and the directory of its source.
 func buildRelease(t *testing.T, commit string) (binary, source string) {
@@ -35,9 +39,18 @@ func execute(t *testing.T, command ...string) {
 }
 
 func TestALoadedClusterIsUpgradedNodeByNode(t *testing.T) {
-	older, _ := buildRelease(t, previousRelease)
+	upgradeUnderLoad(t, wire.Level-1)
+}
+
+func TestALoadedClusterOfTheOldestLevelIsUpgradedDirectly(t *testing.T) {
+	upgradeUnderLoad(t, wire.OldestLevel)
+}
+
+func upgradeUnderLoad(t *testing.T, from int) {
+	older, _ := buildRelease(t, releaseAt[from])
 	out := filepath.Join(t.TempDir(), "run")
-	execute(t, testbuild.Sluice(t), "bench", "testdata/upgrade.toml", "--upgrade-from", older, "--homes", "1", "--gateways", "2", "--out", out)
+	execute(t, testbuild.Sluice(t), "bench", "testdata/upgrade.toml", "--upgrade-from", older, "--from-level", fmt.Sprint(from),
+		"--homes", "1", "--gateways", "2", "--out", out)
 
 	report, err := figures.Read(out)
 	if err != nil {
@@ -51,7 +64,7 @@ func TestALoadedClusterIsUpgradedNodeByNode(t *testing.T) {
 		t.Fatal(err)
 	}
 	const nodes, putBack = 3 + 3 + 2, 2
-	raised := fmt.Sprintf("the protocol level went from %d to %d", wire.Level-1, wire.Level)
+	raised := fmt.Sprintf("the protocol level went from %d to %d", from, wire.Level)
 	if len(manifest.Faults) != nodes+putBack || !slices.Contains(manifest.Notes, raised) {
 		t.Errorf("it made %d restarts, and noted %q", len(manifest.Faults), manifest.Notes)
 	}

@@ -36,7 +36,7 @@ type Catalog struct {
 	Workflows []*wire.WorkflowLimits // by name
 	Schedules map[string]*Schedule
 
-	newKeys       []string          // see CheckKnownAt
+	newKeys       []newKey          // see CheckKnownAt
 	unstatedTerms map[string]uint64 // by route: see digestTermsOf
 }
 

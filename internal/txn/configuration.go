@@ -390,8 +390,10 @@ func (m *Machine) raiseLevel(level uint32, erasing *wire.ErasingTools) *wire.Rep
 	default:
 		wire.RequireLevel(level)
 		m.log.Settings.Level = level
-		m.noteErasingTools(erasing)
-		m.submissions.LeaveLevel3()
+		if now == 3 {
+			m.noteErasingTools(erasing)
+			m.submissions.LeaveLevel3()
+		}
 		m.dispatch.ShareSettings()
 	}
 	return &wire.Reply{Status: m.summary()}

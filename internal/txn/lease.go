@@ -12,8 +12,8 @@ import (
 )
 
 func (m *Machine) join(gateway uint64, join *wire.Join) *wire.Reply {
-	if join.Level != 0 && m.log.Level() != 0 && !wire.Knows(join.Level, m.log.Level()) {
-		return cluster.Failure(api.Error_INVALID, "%v", &wire.LevelError{InForce: m.log.Level(), Newest: join.Level})
+	if join.Level != 0 && m.log.Level() != 0 && !wire.MayJoin(join.Level, m.log.Level()) {
+		return cluster.Failure(api.Error_INVALID, "%v", &wire.LevelError{InForce: m.log.Level(), Oldest: join.Level - 1, Newest: join.Level})
 	}
 	if m.log.Identity == nil {
 		m.log.Identity = join.Identity

@@ -7,7 +7,6 @@ import (
 
 	"sluice/api"
 	"sluice/internal/catalog"
-	"sluice/internal/transport/wire"
 )
 
 // checkStatedAt lets a file be silent about undo_leaves_trace at level 3. A gateway of that level could not parse the key on an entry,
@@ -17,7 +16,7 @@ func (a admin) checkStatedAt(ctx context.Context, tools *catalog.Catalog, level 
 		return tools.CheckStated("the configuration")
 	}
 	if tools.EntriesStateTraces() {
-		if unready := a.statusWithMembers(ctx, &api.GetStatusRequest{Members: true}).UnreadyFor(wire.Level); len(unready) > 0 {
+		if unready := a.statusWithMembers(ctx, &api.GetStatusRequest{Members: true}).UnreadyFor(4); len(unready) > 0 {
 			return fmt.Errorf("an entry can have undo_leaves_trace once every node has been upgraded, and that key is not known to %s", strings.Join(unready, ", "))
 		}
 	}

@@ -27,9 +27,12 @@ func (a admin) Upgrade(ctx context.Context, _ *api.UpgradeRequest) (*api.Upgrade
 	if err != nil {
 		return typed(&api.UpgradeResponse{}, err)
 	}
-	reply, err := wire.UnlessRefused(a.gateway.LeaderClient.Do(ctx, &wire.Command{ErasingTools: erasing, Body: &wire.Command_RaiseLevel{RaiseLevel: wire.Level}}))
-	if err == nil {
-		slog.Info("raised the protocol level", "level", wire.Level, "by", callerOf(ctx).Name)
+	for level := status.Level + 1; level <= wire.Level; level++ { // the log goes through every level
+		raise := &wire.Command{ErasingTools: erasing, Body: &wire.Command_RaiseLevel{RaiseLevel: level}}
+		if _, err := wire.UnlessRefused(a.gateway.LeaderClient.Do(ctx, raise)); err != nil {
+			return typed(&api.UpgradeResponse{}, err)
+		}
+		slog.Info("raised the protocol level", "level", level, "by", callerOf(ctx).Name)
 	}
-	return typed(&api.UpgradeResponse{Level: reply.GetStatus().GetLevel()}, err)
+	return &api.UpgradeResponse{Level: wire.Level}, nil
 }

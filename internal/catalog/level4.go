@@ -1,0 +1,15 @@
+package catalog
+
+// serviceKeysOfLevel5 are the keys of a service that level 4 lacks.
+var serviceKeysOfLevel5 = []string{}
+
+// findKeysOfLevel5 lists the keys that level 4 lacks.
+func (c *Catalog) findKeysOfLevel5(file *table) {
+	file.each("services", func(_ string, t *table) {
+		for _, key := range serviceKeysOfLevel5 {
+			if t.has(key) {
+				c.noteKeyOf(5, t.field(key))
+			}
+		}
+	})
+}
