@@ -123,7 +123,10 @@ func TestADatabaseGoesDownInTheMiddleOfACommit(t *testing.T) {
 			go func() { committed <- w.commit() }()
 			c.await("the database goes down", struck.Load)
 
-			c.once("bystander", map[string]string{"a": "add_b", "b": "add_a"}[victim], "{'key':'y','n':1}")
+			follower := c.begin("follower")
+			follower.call(map[string]string{"a": "add_b", "b": "add_a"}[victim], "{'key':'y','n':1}")
+			followed := commitAside(follower)
+			c.await("the follower waits for the commit in doubt", c.waitsForALateCommit)
 			if lastWords == "COMMIT" {
 				c.await("the status shows the transaction", func() bool {
 					prepared := c.curl("GetStatus", "{'members':true}").Get("prepared.0")
@@ -136,7 +139,7 @@ func TestADatabaseGoesDownInTheMiddleOfACommit(t *testing.T) {
 			}
 
 			healed.Store(true)
-			(<-committed).has("outcome.state", "COMMITTED")
+			wantCommitsInOrder(t, <-committed, <-followed)
 			wantCounts(t, "6 4", a, b)
 			c.delivered("mail both")
 			c.awaitMetrics("sluice_prepared_age_seconds 0")

@@ -16,25 +16,29 @@ import (
 const (
 	database        = "db"   // decides, through a lane
 	otherDatabase   = "pg"   // likewise, and a run may use both
+	thirdDatabase   = "my"   // likewise
 	decidingStore   = "kv"   // decides, one intent at a time
 	refusingService = "shop" // does not decide
 )
 
 func decides(resource string) bool {
-	return slices.Contains([]string{database, otherDatabase, decidingStore}, resources.Root(resource))
+	return slices.Contains([]string{database, otherDatabase, thirdDatabase, decidingStore}, resources.Root(resource))
 }
 
-// pretendDatabase stands for both databases.
+// pretendDatabase stands for all the databases.
 type pretendDatabase struct {
 	most   map[string]int64 // its constraints
 	locked map[string]bool  // by another program
 	pretendLane
-	other pretendLane
+	other, third pretendLane
 }
 
 func (w *world) laneOf(service string) *pretendLane {
-	if service == otherDatabase {
+	switch service {
+	case otherDatabase:
 		return &w.db.other
+	case thirdDatabase:
+		return &w.db.third
 	}
 	return &w.db.pretendLane
 }
@@ -83,15 +87,17 @@ func (f *flow) recordsDecider(seal *wire.Seal) *wire.Decider {
 		service = database
 	}
 	encoded, _ := steps.MarshalVT()
-	if slices.ContainsFunc(steps.Records, func(a *wire.Access) bool { return (a.Service == otherDatabase) != (service == otherDatabase) }) {
-		both := []string{database, otherDatabase}
-		written := slices.DeleteFunc(slices.Clone(both), func(name string) bool {
+	used := slices.DeleteFunc([]string{database, otherDatabase, thirdDatabase}, func(name string) bool {
+		return name != service && !slices.ContainsFunc(steps.Records, func(a *wire.Access) bool { return a.Service == name })
+	})
+	if len(used) > 1 {
+		written := slices.DeleteFunc(slices.Clone(used), func(name string) bool {
 			return !slices.ContainsFunc(steps.Records, func(a *wire.Access) bool { return a.Service == name && slices.ContainsFunc(a.Ops, record.Writes) })
 		})
-		return &wire.Decider{Service: append(written, database)[0], Databases: both, Coordinators: written, Steps: encoded}
+		return &wire.Decider{Service: append(written, used[0])[0], Databases: used, Coordinators: written, Steps: encoded}
 	}
 	switch service {
-	case database, otherDatabase:
+	case database, otherDatabase, thirdDatabase:
 		return &wire.Decider{Service: service, Steps: encoded}
 	case decidingStore:
 		return &wire.Decider{Kind: wire.Decider_STORE, Service: service, Steps: encoded}
@@ -174,8 +180,8 @@ func (w *world) takeIntents(gateway uint64, job *wire.Job) {
 		default:
 			had.Intents.Intents[i] = intent
 		}
-		if job.Intents.Service == otherDatabase {
-			text += ", in the lane of " + otherDatabase
+		if job.Intents.Service != database {
+			text += ", in the lane of " + job.Intents.Service
 		}
 		if intent.Pass != nil {
 			text += ", to " + strings.ToLower(intent.Pass.Kind.String())
@@ -255,7 +261,7 @@ func (w *world) reportVerdicts(service string, gateway uint64, report *wire.Verd
 
 // drainLane reports whether a lane's relay had verdicts to fetch.
 func (w *world) drainLane() bool {
-	for _, lane := range []string{database, otherDatabase} {
+	for _, lane := range []string{database, otherDatabase, thirdDatabase} {
 		if gateway := w.machine.intents.AwaitedRelay(lane); w.gateways[gateway] {
 			w.reportVerdicts(lane, gateway, &wire.Verdicts{Verdicts: w.applyIntents(lane, gateway)})
 			return true

@@ -12,9 +12,9 @@ func init() {
 	}
 	mutants = append(mutants,
 		one("lanes-take-no-turns", turns, "other.uses[service] > 0 || ", ""),
-		one("verdict-awaits-no-participant", aside, "earlier == 0 && len(v.Awaited) == 0", "earlier == 0"),
-		one("verdict-passes-a-held-one", aside, "earlier == 0 && len(v.Awaited) == 0", "earlier >= 0 && len(v.Awaited) == 0"),
-		one("seal-passes-a-late-intent", aside, "if timestamp == 0 {", "if timestamp >= 0 {"),
+		one("verdict-awaits-no-participant", aside, "isNext && len(v.Awaited) == 0", "isNext"),
+		one("verdict-passes-a-held-one", aside, "len(l.held) == 0 ||", "len(l.held) >= 0 ||"),
+		one("seal-passes-a-late-intent", aside, "if in.late.Empty() {", "if true {"),
 		one("old-word-finishes-a-subordinate", aside, "if v.Number <= finished.Number {", "if true {"),
 		one("resolver-always-commits", postgres+"prepared.go", "[token == decision.intentID]", "[true]"),
 		one("resolver-always-rolls-back", postgres+"prepared.go", "[token == decision.intentID]", "[false]"),

@@ -1,7 +1,6 @@
 package intents
 
 import (
-	"bytes"
 	"slices"
 	"strings"
 
@@ -9,11 +8,15 @@ import (
 	"sluice/internal/txn/attempts"
 	"sluice/internal/txn/claims"
 	"sluice/internal/txn/frontier"
-	"sluice/internal/txn/record"
 )
 
-// When a database goes down, some joint intents can neither commit nor abort. They are set aside, so that their other
-// databases can go on (I42). A workflow may pass such an intent, unless they share a record, a statement's resource or an ordering key.
+// When a database goes down, some joint intents can neither commit nor abort. Nobody passes such an intent in a database
+// that both use (I42), since a search, a trigger or another program can connect any two uses of one database. Otherwise:
+//
+//	A commits in one database, and its half in the other stays prepared     B finds A's row, commits and mails
+//	a snapshot begins, and lacks A's other half                             A commits, with a later epoch than B
+//
+// The intent is **set aside**: those who need its databases wait for it at the gate, and not for a turn. So they hold up no third database.
 //
 // There are two cases. If the coordinator is silent, its intents are set aside when another lane wants its turn (turns.go).
 // If a participant has not committed the subordinate of an accepted intent, that verdict is held until it has. Otherwise:
@@ -24,86 +27,61 @@ import (
 // participantQueue and ofLane make up the name of the queue in which seals wait for a lane's relay to reach a participant.
 const participantQueue, ofLane = "(participant) ", " of lane "
 
-// footprints is what some intents may share with a later workflow, beyond what their locks keep from it.
-type footprints struct{ frontier.Table }
-
-func footprintOf(timestamp frontier.Timestamp, seal *wire.Seal) (uses []frontier.Claim) {
-	add := func(mode frontier.Mode, resources ...string) {
-		for _, resource := range resources {
-			uses = append(uses, frontier.Claim{Timestamp: timestamp, Resource: resource, Mode: mode})
-		}
-	}
-	for _, a := range seal.Records {
-		if a.Decided && slices.ContainsFunc(a.Ops, record.Writes) {
-			add(frontier.Write, a.Base.Resource)
-		} else if a.Decided {
-			add(frontier.Read, a.Base.Resource)
-		}
-	}
-	for _, read := range seal.OpaqueReads {
-		add(frontier.Read, read.Resources...)
-	}
-	for _, held := range seal.Held {
-		if held.Decided || held.Ordered {
-			add(frontier.Write, held.Resources...)
-		}
-		if held.OrderingKey != "" {
-			add(frontier.Write, orderingKeys+held.OrderingKey)
-		}
+// databaseUses returns a claim on each database that a lane's seal uses.
+func databaseUses(timestamp frontier.Timestamp, decider *wire.Decider) (uses []frontier.Claim) {
+	for _, service := range databasesOf(decider) {
+		uses = append(uses, frontier.Claim{Timestamp: timestamp, Resource: service, Mode: frontier.Write})
 	}
 	return uses
 }
 
-func (f *footprints) add(t *attempts.Attempt) {
-	for _, use := range footprintOf(t.Age(), t.Seal()) {
-		f.Add(use)
-	}
-}
-
-func (f *footprints) remove(t *attempts.Attempt) {
-	for _, use := range footprintOf(t.Age(), t.Seal()) {
-		f.Remove(use)
-	}
-}
-
-// conflict returns an intent that a seal may not pass, or 0, and the resource that they share.
-// Two readers conflict if another program has changed the record between them.
-func (in *Table) conflict(f *footprints, seal *wire.Seal) (frontier.Timestamp, string) {
-	if f.Empty() {
-		return 0, ""
-	}
-	for _, use := range footprintOf(frontier.Newest, seal) {
-		if timestamp := f.Blocker(use); timestamp != 0 {
-			return timestamp, use.Resource
-		}
-	}
-	for _, a := range seal.Records {
-		differs := func(other *wire.Access) bool {
-			return other.Base.Resource == a.Base.Resource && !bytes.Equal(other.Base.Value, a.Base.Value)
-		}
-		for timestamp := range f.Older(frontier.Claim{Timestamp: frontier.Newest, Resource: a.Base.Resource, Mode: frontier.Read}) {
-			if slices.ContainsFunc(in.byTimestamp[timestamp].Seal().Records, differs) {
-				return timestamp, a.Base.Resource
-			}
-		}
-	}
-	return 0, ""
-}
-
 func (in *Table) setAside(t *attempts.Attempt) {
 	if !in.rows.Get(t.Born).SetAside {
-		in.rows.Edit(t.Born).SetAside = true
-		in.aside.add(t)
+		intent := in.rows.Edit(t.Born)
+		intent.SetAside, intent.NeverPassed = true, !in.letsSealsPass()
+		in.indexAside(t)
 	}
 }
 
-// awaitAside returns an intent that has been set aside, and that a seal may not pass.
+func (in *Table) indexAside(t *attempts.Attempt) {
+	addAll(&in.late, databaseUses(t.Age(), t.Seal().Decider))
+	in.aside.add(t)
+}
+
+func (in *Table) unindexAside(t *attempts.Attempt) {
+	removeAll(&in.late, databaseUses(t.Age(), t.Seal().Decider))
+	in.aside.remove(t)
+	if !in.letsSealsPass() {
+		in.claims.WakeWaitersFor(t) // a promise stays open, but its databases are free
+	}
+}
+
+// lateIntent returns an intent that has been set aside and uses one of a decider's databases, and that database. It returns nil if there is none.
+func (in *Table) lateIntent(decider *wire.Decider) (_ *attempts.Attempt, database string) {
+	if in.late.Empty() {
+		return nil, ""
+	}
+	for _, use := range databaseUses(frontier.Newest, decider) {
+		if timestamp := in.late.Blocker(use); timestamp != 0 {
+			return in.byTimestamp[timestamp], use.Resource
+		}
+	}
+	return nil, ""
+}
+
+// awaitAside returns an intent that has been set aside, and that a seal must wait for.
 func (in *Table) awaitAside(seal *wire.Seal) *claims.Blocker {
-	timestamp, resource := in.conflict(&in.aside, seal)
-	if timestamp == 0 {
+	if in.letsSealsPass() {
+		return in.awaitConflicting(seal)
+	}
+	if laneOf(seal) == "" {
 		return nil
 	}
-	return &claims.Blocker{Resource: "(a late commit that uses " + resource + ")", Holder: in.byTimestamp[timestamp], AtGate: true}
+	holder, database := in.lateIntent(seal.Decider)
+	if holder == nil {
+		return nil
+	}
+	return &claims.Blocker{Resource: "(a late commit in database " + database + ")", Holder: holder, AtGate: true}
 }
 
 func (l *lane) awaited(participant string) *wire.AwaitedParticipant {
@@ -128,10 +106,10 @@ func (in *Table) noteAwaited(l *lane, t *attempts.Attempt, v *wire.Verdict) {
 	}
 }
 
-// concludeOrHold holds a verdict whose subordinate has not committed, or which may not pass one that is held.
+// concludeOrHold holds a verdict whose subordinate has not committed, or which follows one that is held.
 func (in *Table) concludeOrHold(l *lane, t *attempts.Attempt, v *wire.Verdict) {
-	earlier, _ := in.conflict(&l.heldFootprints, t.Seal())
-	if earlier == 0 && len(v.Awaited) == 0 || v.Kind == wire.Verdict_BUSY || v.Kind == wire.Verdict_REVOKED {
+	isNext := len(l.held) == 0 || in.passesHeldVerdicts(l, t.Seal())
+	if isNext && len(v.Awaited) == 0 || v.Kind == wire.Verdict_BUSY || v.Kind == wire.Verdict_REVOKED {
 		in.owner.Conclude(t, v, nil)
 		return
 	}

@@ -12,7 +12,7 @@
 //   - A database gets its intents through a lane, and the Owner gets their verdicts in that order (lane.go). For any
 //     other decider, the caller makes an effect in the outbox, whose result is the verdict.
 //   - An intent that uses several databases is in the lane of one. Lanes that share a database take turns (turns.go).
-//     While a database is down, the intents that wait for it are set aside, and others may pass them (aside.go).
+//     While a database is down, the intents that wait for it are set aside, and keep their other databases waiting (aside.go).
 //   - An intent that uses databases and makes a deciding call is a promise, and passes through its lane twice (promise.go).
 //
 // The caller assigns the epoch at the verdict. With an epoch at the intent, a later workflow could

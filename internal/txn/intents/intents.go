@@ -64,7 +64,8 @@ type Table struct {
 	returning   map[string][]*attempts.Attempt // the second passes that wait for each lane, oldest first
 	locks       frontier.Table
 	orderLocks  frontier.Table     // see orderLocksOf
-	aside       footprints         // of the intents that are set aside
+	late        frontier.Table     // the databases of the intents that are set aside
+	aside       footprints         // of those intents, for level 4
 	escrow      map[string]*escrow // by record
 	purchases   map[string]int64   // by service
 	children    map[string]child   // by id
@@ -97,7 +98,7 @@ func Load(set *table.Set, log *cluster.State, owner Owner, parts Parts) *Table {
 		}
 		in.lock(t, t.Seal())
 		if intent.SetAside {
-			in.aside.add(t)
+			in.indexAside(t)
 		}
 		if l := in.lanes.Get(t.Seal().Decider.Service); intent.Held != nil {
 			l.hold(t)
@@ -175,8 +176,8 @@ func (in *Table) End(t *attempts.Attempt) *wire.PendingIntent {
 		in.unlockPromise(t, intent.Promise)
 	}
 	if intent.SetAside {
-		in.aside.remove(t)
-		in.lane(t.Seal().Decider.Service).PassedAt = in.log.Position
+		in.unindexAside(t)
+		in.notePassed(t, intent)
 	}
 	t.Edit()
 	t.HasIntent = false
@@ -431,7 +432,7 @@ func RowsOf(v *wire.Verdict) map[string]*wire.Row {
 // Empty reports whether no intent is pending.
 func (in *Table) Empty() bool {
 	return in.rows.Len()+len(in.byTimestamp)+len(in.escrow)+len(in.byLaneKey)+len(in.returning) == 0 &&
-		in.locks.Empty() && in.aside.Empty() && in.promised.Empty() && in.overdue.Empty() && in.waiting.Empty()
+		in.locks.Empty() && in.late.Empty() && in.aside.Empty() && in.promised.Empty() && in.overdue.Empty() && in.waiting.Empty()
 }
 
 // SealedBefore names the oldest few workflows whose intents were sealed under a configuration before a version.

@@ -150,6 +150,9 @@ func (in *Table) grantLane(l *lane, gateway uint64) {
 func (in *Table) TendLanes() {
 	in.tendPromises()
 	for _, l := range in.allLanes() {
+		if l.Stopped && !in.letsSealsPass() {
+			in.endLongTurn(l)
+		}
 		if l.idle() || l.Stopped {
 			continue
 		}

@@ -82,7 +82,7 @@ func (in *Table) Advance(t *attempts.Attempt, v *wire.Verdict, result []byte) (_
 	intent := in.rows.Edit(t.Born)
 	p, stopped := intent.Promise, intent.Number != 0 && intent.Effect != 0
 	if intent.SetAside {
-		in.aside.remove(t)
+		in.unindexAside(t)
 	}
 	intent.Number, intent.Effect, intent.Held, intent.SetAside = 0, 0, nil, false
 	if p.Stage == wire.Promise_CALLING {
@@ -185,6 +185,9 @@ func (in *Table) mayReturn(l *lane, t *attempts.Attempt) bool {
 		if own := in.lanes.Get(service); own != nil && own.Stopped || l.awaited(service) != nil {
 			return false
 		}
+	}
+	if late, _ := in.lateIntent(t.Seal().Decider); late != nil && !in.letsSealsPass() {
+		return false
 	}
 	return l.bytes < laneBytes && l.aside == 0 && in.rows.Get(t.Born).Promise.DueUs <= in.log.ClockUs
 }
