@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"sluice/internal/gateway/driver"
@@ -15,6 +16,8 @@ import (
 const (
 	guardFailed            = "SL001" // raised by sluice_unexpected, in schema.sql
 	protocolViolation      = "08P01" // as when a statement is given the wrong number of parameters
+	restrictViolation      = "23001"
+	foreignKeyViolation    = "23503"
 	checkViolation         = "23514"
 	uniqueViolation        = "23505"
 	readOnlyTransaction    = "25006"
@@ -56,18 +59,27 @@ func hasPrefix(code string, prefixes ...string) bool {
 	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(code, prefix) })
 }
 
-// cause is what an error in one of an intent's steps says about that intent.
+// cause is what an error says about the request that met it, be that an intent, a rehearsal or a statement:
+//
+//	refused   causeIntent
+//	stale     causeStale
+//	busy      causeLock, causePromise
+//	unknown   the others
 type cause int
 
 const (
 	causeSession   cause = iota // the session is gone, or its state is unknown
 	causeServer                 // a full disk, a standby or a damaged file, which is no reason to refuse anybody
 	causeLock                   // another program's lock
+	causePromise                // one of Sluice's own constraints, which keeps something for an open promise. It means "wait", and never "no"
+	causeStale                  // the data is no longer what the request has seen
 	causeTransient              // a second attempt may succeed. If that fails too, the workflow aborts and may be tried again
 	causeIntent                 // the intent's own values or statements. No other cause makes a final refusal
 )
 
-// causeOf blames the intent for every error that is not known to have another cause. If an unlisted
+// causeOf is the one function that sorts errors. A duplicate key must pass stepper.blameInsert first.
+//
+// It blames the intent for every error that is not known to have another cause. If an unlisted
 // error were retried instead, one intent that always raises it would stop the lane for everybody.
 func causeOf(err error) cause {
 	if errors.Is(err, errMisfit) {
@@ -76,12 +88,20 @@ func causeOf(err error) cause {
 	if errors.Is(err, errTooSlow) {
 		return causeTransient
 	}
+	if errors.Is(err, errHeld) {
+		return causePromise
+	}
+	if errors.Is(err, errStale) {
+		return causeStale
+	}
 	failure, ok := errors.AsType[*pgconn.PgError](err)
 	if !ok || failure.SeverityUnlocalized != "ERROR" {
 		return causeSession
 	}
 	is := func(prefixes ...string) bool { return hasPrefix(failure.Code, prefixes...) }
 	switch {
+	case keepsAPromise(failure):
+		return causePromise
 	case is(lockNotAvailable, deadlockDetected):
 		return causeLock
 	case failure.Routine == raiseRoutine && !asksAgain(err): // a trigger can raise any code, and that says nothing about the server
@@ -101,6 +121,17 @@ func causeOf(err error) cause {
 	return causeIntent
 }
 
+// keepsAPromise reports whether an error comes from one of Sluice's own constraints. None of those fails while no promise is open.
+func keepsAPromise(failure *pgconn.PgError) bool {
+	switch failure.Code {
+	case checkViolation:
+		return failure.ConstraintName == heldCheck
+	case foreignKeyViolation, restrictViolation:
+		return strings.HasPrefix(failure.TableName, pinsPrefix)
+	}
+	return false
+}
+
 // isHstoreSyntax reports whether a text is no hstore. Before version 16, PostgreSQL calls that an internal error.
 func isHstoreSyntax(failure *pgconn.PgError) bool {
 	return failure.File == "hstore_io.c" && hasPrefix(failure.Code, "XX000", "42601")
@@ -108,3 +139,31 @@ func isHstoreSyntax(failure *pgconn.PgError) bool {
 
 // reason describes an error without any secret.
 func (d *Driver) reason(err error) string { return d.failed(driver.Refused, err).Reason }
+
+// refusal reports whether an error outside the lane blames the request, and not the moment. It goes by causeOf,
+// apart from two of the server's errors that mean something else in a session of the pool.
+func (d *Driver) refusal(err error, mode pgx.TxAccessMode) (answer driver.Answer, refused bool) {
+	refused = causeOf(err) == causeIntent
+	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Routine != raiseRoutine {
+		switch failure.Code {
+		case readOnlyTransaction: // a read that writes, or else a standby
+			refused = mode == pgx.ReadOnly
+		case protocolViolation: // a pooler's, since statements are described before they are run here
+			refused = false
+		}
+	}
+	return d.failed(driver.Refused, err), refused
+}
+
+// retry answers a request that has had no effect, and is not refused. One that is only busy or stale says nothing against its service.
+func (d *Driver) retry(err error) driver.Answer {
+	answer := d.failed(driver.Retry, err)
+	switch causeOf(err) {
+	case causePromise:
+		answer.Particular, answer.Reason = true, errHeld.Error()
+		answer.RetryAfter = firstPause // so that the wait does not count against an effect's retry_for
+	case causeLock, causeStale:
+		answer.Particular = true
+	}
+	return answer
+}

@@ -167,7 +167,7 @@ func (d *Driver) transact(ctx context.Context, deadline time.Time, mode pgx.TxAc
 		if hasCode(err, readOnlyTransaction) { // the server has ceased to take writes, and the url may reach its successor
 			d.pool.Reset()
 		}
-		return d.failed(driver.Retry, err)
+		return d.retry(err)
 	}
 	if err := checkReplicated(conn.Conn().PgConn(), tx.Commit(ctx)); err != nil {
 		return d.failed(driver.NoAnswer, err)
@@ -241,24 +241,6 @@ const lockSchemaSQL = "SET LOCAL lock_timeout = 0; SELECT pg_advisory_xact_lock(
 
 // errMisfit is wrapped by the error for a request that the configuration or the values rule out.
 var errMisfit = errors.New("the request cannot be made")
-
-// refusal reports whether an error outside the lane blames the request, and not the moment. As in the lane, an error
-// that is not known to pass is a refusal: a call that is retried for an application's own SQLSTATE would never end.
-func (d *Driver) refusal(err error, mode pgx.TxAccessMode) (answer driver.Answer, refused bool) {
-	failure, ok := errors.AsType[*pgconn.PgError](err)
-	switch {
-	case !ok:
-		refused = errors.Is(err, errMisfit)
-	case failure.Routine == raiseRoutine:
-		refused = !asksAgain(err)
-	case failure.Code == readOnlyTransaction: // a read that writes, or else a standby
-		refused = mode == pgx.ReadOnly
-	case failure.Code == protocolViolation: // a pooler's, since statements are described before they are run here
-	default:
-		refused = causeOf(err) == causeIntent
-	}
-	return d.failed(driver.Refused, err), refused
-}
 
 func (d *Driver) failed(kind driver.Kind, err error) driver.Answer {
 	if errors.Is(err, errTooSlow) {

@@ -5,9 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"sluice/internal/catalog"
@@ -95,6 +93,8 @@ type promising struct {
 	held       *column // or nil
 	floor      int64   // that the held field keeps, beside its held units
 	sql        pinStatements
+
+	outdated []string // what should be changed in the schema, though promises can be made without
 
 	// Each is why something cannot be promised, with the remedy.
 	unshared, unexclusive, unheld string
@@ -199,106 +199,6 @@ func (p *promising) missingPins() string {
 	return ""
 }
 
-// decoration finds all that PostgreSQL adds when it prints a comparison of integers.
-var decoration = regexp.MustCompile(`::(smallint|integer|bigint|numeric)|[()'"]`)
-
-var plainBound = regexp.MustCompile(`^(\S+) ([<>])=? (-?\d+)$`)
-
-// conjuncts splits a check. A part that has an OR, a NOT or a function is not plain, so neither is its check.
-func conjuncts(check string) []string {
-	return strings.Split(decoration.ReplaceAllString(check, ""), " AND ")
-}
-
-// floorIn reports whether a conjunct keeps the held units, and above which number.
-func (p *promising) floorIn(conjunct string) (int64, bool) {
-	if conjunct == p.HeldField+" >= "+p.HeldColumn || conjunct == p.HeldColumn+" <= "+p.HeldField {
-		return 0, true
-	}
-	text, found := strings.CutPrefix(conjunct, p.HeldField+" - "+p.HeldColumn+" >= ")
-	floor, err := strconv.ParseInt(text, 10, 64)
-	return floor, found && err == nil && isModest(floor)
-}
-
-func (p *promising) isPlain(t *table, check string) bool {
-	return !slices.ContainsFunc(conjuncts(check), func(conjunct string) bool {
-		_, keeps := p.floorIn(conjunct)
-		bound := plainBound.FindStringSubmatch(conjunct)
-		return !keeps && (bound == nil || !slices.ContainsFunc(t.All, func(c *column) bool { return c.Name == bound[1] }))
-	})
-}
-
-// bounds is what a table's checks say of one column.
-type bounds struct {
-	low            int64
-	ceiling, other string // a check that gives it an upper bound, and one that is not plain
-}
-
-func (p *promising) boundsOf(t *table, name string) bounds {
-	b := bounds{low: math.MinInt64}
-	for _, check := range p.Checks {
-		if !slices.Contains(check.Columns, name) {
-			continue
-		}
-		if !p.isPlain(t, check.SQL) {
-			b.other = check.Name
-			continue
-		}
-		for _, conjunct := range conjuncts(check.SQL) {
-			switch bound := plainBound.FindStringSubmatch(conjunct); {
-			case bound == nil || bound[1] != name:
-			case bound[2] == "<":
-				b.ceiling = check.Name
-			default:
-				low, _ := strconv.ParseInt(bound[3], 10, 64) // which gives the nearest that it can
-				if !strings.Contains(conjunct, ">=") && low < math.MaxInt64 {
-					low++
-				}
-				b.low = max(b.low, low)
-			}
-		}
-	}
-	return b
-}
-
-// findFloor looks for the held column and its check.
-func (p *promising) findFloor(t *table) {
-	if p.HeldColumn == "" {
-		return
-	}
-	floors := []int64{}
-	for _, check := range p.Checks {
-		for _, conjunct := range conjuncts(check.SQL) {
-			if floor, keeps := p.floorIn(conjunct); keeps && check.Whole && p.isPlain(t, check.SQL) {
-				floors = append(floors, floor)
-			}
-		}
-	}
-	field, held := quote(p.HeldField), quote(p.HeldColumn)
-	var clauses []string
-	if found, err := t.find([]string{p.HeldColumn}); err != nil {
-		clauses = append(clauses, "ADD COLUMN "+held+" bigint NOT NULL DEFAULT 0")
-	} else if c := found[0]; c.integerBits() == 0 || !c.NotNull || !c.HasDefault || c.Domain {
-		clauses = append(clauses, fmt.Sprintf("ALTER %s TYPE bigint, ALTER %[1]s SET NOT NULL, ALTER %[1]s SET DEFAULT 0", held))
-	} else {
-		p.held = c
-	}
-	low := p.boundsOf(t, p.HeldField).low
-	if len(floors) > 0 {
-		p.floor = slices.Max(floors)
-	}
-	if len(floors) == 0 || p.floor < low {
-		if low == math.MinInt64 {
-			low = p.LeastMin
-		}
-		clauses = append(clauses, fmt.Sprintf("ADD CHECK (%s >= 0 AND %s - %[1]s >= %[3]d)", held, field, low))
-	}
-	if own := p.boundsOf(t, p.HeldColumn); len(clauses) > 0 {
-		p.unheld = "nothing keeps its held units; run: ALTER TABLE " + t.Qualified + " " + strings.Join(clauses, ", ") + ";"
-	} else if own.other != "" || own.low > 0 || slices.Contains(p.Entangled, p.HeldColumn) {
-		p.unheld = "no constraint but its own check may use the column " + held
-	}
-}
-
 func (p *promising) judgeTable(t *table) {
 	var code string
 	if (t.Triggers || t.Rules || t.RowSecurity || p.Unsteady) && !p.NeverRefuses {
@@ -397,6 +297,7 @@ func (p *promising) refuse(reason string) error {
 
 // mistakes says what keeps a table from doing what its collection declares.
 func (p *promising) mistakes(t *table) (reasons []string) {
+	reasons = slices.Clone(p.outdated)
 	if p.Pinned {
 		reasons = append(reasons, p.unshared, p.unadded[p.HeldField])
 	}

@@ -2,10 +2,8 @@ package pgdriver
 
 import (
 	"errors"
+	"fmt"
 	"slices"
-	"strings"
-
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
@@ -25,13 +23,6 @@ var (
 	beginRehearsal = query{sql: "SAVEPOINT rehearsal"}
 	endRehearsal   = []query{{sql: "ROLLBACK TO rehearsal"}, {sql: "RELEASE rehearsal"}}
 )
-
-// meetsAPin reports whether a delete, or a change of a key, has failed only because a promise refers to its row.
-func meetsAPin(err error) bool {
-	const foreignKeyViolation, restrictViolation = "23503", "23001"
-	failure, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && hasPrefix(failure.Code, foreignKeyViolation, restrictViolation) && strings.HasPrefix(failure.TableName, pinsPrefix)
-}
 
 func heldVerdict(step int) *wire.Verdict {
 	return &wire.Verdict{Kind: wire.Verdict_BUSY, Step: uint32(step + 1), Reason: errHeld.Error()}
@@ -139,6 +130,9 @@ func (r promisedRow) share(steps []driver.Step, rows []promisedRow) (pin, error)
 		}
 		if op.Field == r.HeldField {
 			p.held = max(p.held, r.least(op)-r.floor-added[op.Field])
+			if p.held > 0 && n < r.floor+p.held {
+				return pin{}, r.refuse(fmt.Sprintf("%s has too few units, since none below %d can be held", r.resource(), r.floor))
+			}
 		}
 	}
 	return p, nil

@@ -2,8 +2,11 @@ package pgdriver
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strconv"
+
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
@@ -35,7 +38,11 @@ func (s *stepper) applyPass(ctx context.Context) error {
 		return err
 	}
 	s.outdate()
-	return s.applyAll(ctx)
+	err := s.applyAll(ctx)
+	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.ConstraintName == heldCheck && failure.Where == "" {
+		return misfitf("the pins that count its held units are gone") // so it would wait for itself
+	}
+	return err
 }
 
 // promise rehearses the steps, and leaves only their pins.

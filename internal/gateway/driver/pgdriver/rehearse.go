@@ -31,7 +31,10 @@ func (d *Driver) rehearseOnce(ctx context.Context, deadline time.Time, steps []d
 	var value []byte
 	if err == nil {
 		value, err = d.rehearseApart(ctx, a)
-		if err != nil && causeOf(err) == causeLock {
+		for tries := 0; causeOf(err) == causeStale && tries < len(a.distinct); tries++ { // a rival has inserted one of its rows
+			value, err = d.rehearseApart(ctx, a)
+		}
+		if causeOf(err) == causeLock {
 			value, err = d.rehearseInTurn(ctx, a, err)
 		}
 	}
@@ -41,9 +44,7 @@ func (d *Driver) rehearseOnce(ctx context.Context, deadline time.Time, steps []d
 	if refusal, refused := d.refusal(judge(err), pgx.ReadWrite); refused {
 		return refusal
 	}
-	answer := d.failed(driver.Retry, err)
-	answer.Particular = causeOf(err) == causeLock
-	return answer
+	return d.retry(err)
 }
 
 // rehearseInTurn follows a rehearsal that has met a lock, and returns that error unless it is time for a turn (starved.go).
@@ -148,19 +149,33 @@ func (t *transaction) rehearse(ctx context.Context, a *attempt) ([]byte, error) 
 	for _, r := range s.records {
 		r.initial = r.json
 	}
-	for i, u := range a.uses {
-		step := &a.Steps[i]
+	t.pending = append(t.pending, beginRehearsal)
+	err := s.applyGranted(ctx)
+	if hasCode(err, uniqueViolation) {
+		t.pending = append(t.pending, endRehearsal...)
+		err = s.blameInsert(ctx, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.records[a.uses[len(a.uses)-1]].json, nil
+}
+
+// applyGranted applies the steps, apart from those that their records refuse.
+func (s *stepper) applyGranted(ctx context.Context) error {
+	for i, u := range s.uses {
+		step := &s.Steps[i]
 		if u != nil {
 			if err := s.refresh(ctx, u); err != nil {
-				return nil, err
+				return err
 			}
 			if _, refused := record.Apply(s.records[u].json, step.Op); refused {
 				continue
 			}
 		}
 		if err := s.apply(ctx, step, u); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return s.records[a.uses[len(a.uses)-1]].json, nil
+	return nil
 }

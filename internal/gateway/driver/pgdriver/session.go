@@ -22,7 +22,7 @@ import (
 func (d *Driver) configure(config *pgconn.Config, lockTimeout, statementTimeout time.Duration, more map[string]string) {
 	settings := map[string]string{
 		"timezone": d.timeZone, "datestyle": "ISO", "intervalstyle": "postgres", "extra_float_digits": "3",
-		"bytea_output": "hex", "default_transaction_isolation": "read committed", "client_min_messages": "warning",
+		"array_nulls": "on", "bytea_output": "hex", "default_transaction_isolation": "read committed", "client_min_messages": "warning",
 		"lock_timeout": milliseconds(lockTimeout), "statement_timeout": milliseconds(statementTimeout),
 		"idle_in_transaction_session_timeout": milliseconds(d.service.Timeout),
 		"tcp_user_timeout":                    milliseconds(d.service.Timeout), "tcp_keepalives_idle": "5",

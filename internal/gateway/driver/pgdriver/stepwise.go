@@ -77,6 +77,7 @@ func (s *stepper) decide(ctx context.Context) (verdict *wire.Verdict, step int, 
 		return heldVerdict(s.step), s.step, nil
 	}
 	if hasCode(err, uniqueViolation) {
+		s.rollBack()
 		err = s.blameInsert(ctx, err)
 	}
 	if err != nil && !errors.Is(err, errStale) {
@@ -453,10 +454,9 @@ func (s *stepper) refresh(ctx context.Context, u *usage) error {
 }
 
 // blameInsert tells a duplicate that another program has just inserted under a record's key, which
-// makes the intent stale, from any other duplicate, which is a refusal.
+// makes the intent stale, from any other duplicate, which is a refusal. The caller has rolled the steps back.
 func (s *stepper) blameInsert(ctx context.Context, duplicate error) error {
 	step := s.step
-	s.rollBack()
 	if err := s.read(ctx, s.distinct...); err != nil {
 		return err
 	}

@@ -423,6 +423,8 @@ func (t *transaction) fail(a *attempt, step int, err error) error {
 		t.conclude(a, &wire.Verdict{Kind: wire.Verdict_BUSY, Reason: err.Error()})
 	case cause == causeSession:
 		return err
+	case cause == causePromise:
+		t.conclude(a, heldVerdict(step))
 	case cause == causeLock:
 		t.failOnLock(a, step, err)
 	case !a.replanned && t.driver.doubtsPlans(err):
@@ -475,7 +477,7 @@ func report(verdict *wire.Verdict, reported *int, u *usage, value []byte) {
 }
 
 func (d *Driver) verdictFor(kind wire.Verdict_Kind, step int, err error) *wire.Verdict {
-	if meetsAPin(err) {
+	if causeOf(err) == causePromise {
 		return heldVerdict(step)
 	}
 	passing := kind == wire.Verdict_REFUSED && causeOf(err) != causeIntent

@@ -1,0 +1,148 @@
+package pgdriver
+
+import (
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// This file reads a table's checks, to find the one that keeps its held units, and the bounds that the others give a column.
+
+// heldCheck names Sluice's own check. PostgreSQL tests checks in the order of their names, so a write that one of the
+// user's refuses anyway is told so, and does not wait for a promise.
+const heldCheck = "zz_sluice_held"
+
+// HeldCheck returns the clause of ALTER TABLE that adds that check. It binds only a row that has held units.
+func HeldCheck(field, held string, floor int64) string {
+	return fmt.Sprintf("ADD CONSTRAINT %s CHECK (%s = 0 OR %s - %[2]s >= %[4]d)", heldCheck, held, field, floor)
+}
+
+// decoration finds all that PostgreSQL adds when it prints a comparison of integers.
+var decoration = regexp.MustCompile(`::(smallint|integer|bigint|numeric)|[()'"]`)
+
+var plainBound = regexp.MustCompile(`^(\S+) ([<>])=? (-?\d+)$`)
+
+// conjuncts splits a check. A part that has an OR, a NOT or a function is not plain, so neither is its check.
+func conjuncts(check string) []string {
+	return strings.Split(decoration.ReplaceAllString(check, ""), " AND ")
+}
+
+// floorIn reports whether a conjunct keeps the held units, and above which number.
+func (p *promising) floorIn(conjunct string) (int64, bool) {
+	conjunct = strings.TrimPrefix(conjunct, p.HeldColumn+" = 0 OR ")
+	if conjunct == p.HeldField+" >= "+p.HeldColumn || conjunct == p.HeldColumn+" <= "+p.HeldField {
+		return 0, true
+	}
+	text, found := strings.CutPrefix(conjunct, p.HeldField+" - "+p.HeldColumn+" >= ")
+	floor, err := strconv.ParseInt(text, 10, 64)
+	return floor, found && err == nil && isModest(floor)
+}
+
+func (p *promising) isPlain(t *table, check string) bool {
+	if len(conjuncts(check)) > 1 && strings.Contains(check, " OR ") {
+		return false
+	}
+	return !slices.ContainsFunc(conjuncts(check), func(conjunct string) bool {
+		_, keeps := p.floorIn(conjunct)
+		bound := plainBound.FindStringSubmatch(conjunct)
+		return !keeps && (bound == nil || !slices.ContainsFunc(t.All, func(c *column) bool { return c.Name == bound[1] }))
+	})
+}
+
+// bounds is what a table's checks say of one column.
+type bounds struct {
+	low            int64
+	ceiling, other string // a check that gives it an upper bound, and one that is not plain
+}
+
+func (p *promising) boundsOf(t *table, name string) bounds {
+	b := bounds{low: math.MinInt64}
+	for _, check := range p.Checks {
+		if !slices.Contains(check.Columns, name) {
+			continue
+		}
+		if !p.isPlain(t, check.SQL) {
+			b.other = check.Name
+			continue
+		}
+		for _, conjunct := range conjuncts(check.SQL) {
+			switch bound := plainBound.FindStringSubmatch(conjunct); {
+			case bound == nil || bound[1] != name:
+			case bound[2] == "<":
+				b.ceiling = check.Name
+			default:
+				low, _ := strconv.ParseInt(bound[3], 10, 64) // which gives the nearest that it can
+				if !strings.Contains(conjunct, ">=") && low < math.MaxInt64 {
+					low++
+				}
+				b.low = max(b.low, low)
+			}
+		}
+	}
+	return b
+}
+
+// findFloor looks for the held column and its check.
+func (p *promising) findFloor(t *table) {
+	if p.HeldColumn == "" {
+		return
+	}
+	var floors []int64
+	var replaced []string // the clauses that take the held column out of its present checks
+	isOwn := true
+	for _, check := range p.Checks {
+		for _, conjunct := range conjuncts(check.SQL) {
+			if floor, keeps := p.floorIn(conjunct); keeps && check.Whole && p.isPlain(t, check.SQL) {
+				floors, isOwn = append(floors, floor), isOwn && check.Name == heldCheck
+				replaced = append(replaced, p.withoutHeld(check.Name, check.SQL)...)
+			}
+		}
+	}
+	field, held := quote(p.HeldField), quote(p.HeldColumn)
+	var clauses []string
+	if found, err := t.find([]string{p.HeldColumn}); err != nil {
+		clauses = append(clauses, "ADD COLUMN "+held+" bigint NOT NULL DEFAULT 0")
+	} else if c := found[0]; c.integerBits() == 0 || !c.NotNull || !c.HasDefault || c.Domain {
+		clauses = append(clauses, fmt.Sprintf("ALTER %s TYPE bigint, ALTER %[1]s SET NOT NULL, ALTER %[1]s SET DEFAULT 0", held))
+	} else {
+		p.held = c
+	}
+	low := p.boundsOf(t, p.HeldField).low
+	if len(floors) > 0 {
+		p.floor = slices.Max(floors)
+	}
+	if len(floors) == 0 || p.floor < low {
+		if low == math.MinInt64 {
+			low = p.LeastMin
+		}
+		clauses = slices.Concat(clauses, replaced, []string{HeldCheck(field, held, low)})
+	} else if !isOwn {
+		p.outdated = append(p.outdated, "a write that needs its held units is refused, where it should wait; run: ALTER TABLE "+t.Qualified+" "+
+			strings.Join(append(replaced, HeldCheck(field, held, p.floor)), ", ")+";")
+	}
+	if own := p.boundsOf(t, p.HeldColumn); len(clauses) > 0 {
+		p.unheld = "nothing keeps its held units; run: ALTER TABLE " + t.Qualified + " " + strings.Join(clauses, ", ") + ";"
+	} else if own.other != "" || own.low > 0 || slices.Contains(p.Entangled, p.HeldColumn) {
+		p.unheld = "no constraint but its own check may use the column " + held
+	}
+}
+
+// withoutHeld returns the clauses that replace a plain check with what it says of a row that has no held units.
+func (p *promising) withoutHeld(name, check string) []string {
+	clauses := []string{"DROP CONSTRAINT " + quote(name)}
+	if name == heldCheck {
+		return clauses
+	}
+	var kept []string
+	for _, conjunct := range conjuncts(check) {
+		if floor, keeps := p.floorIn(conjunct); keeps {
+			kept = append(kept, fmt.Sprintf("%s >= %d", quote(p.HeldField), floor))
+		} else if column, bound, _ := strings.Cut(conjunct, " "); column != p.HeldColumn {
+			kept = append(kept, quote(column)+" "+bound)
+		}
+	}
+	return append(clauses, "ADD CONSTRAINT "+quote(name)+" CHECK ("+strings.Join(kept, " AND ")+")")
+}
