@@ -3887,7 +3887,10 @@ type CommitRequest struct {
 	// If a tool that now uses a collection is described otherwise, the run is repaired.
 	ReliedOn []*Tool `protobuf:"bytes,702,rep,name=relied_on,json=reliedOn,proto3" json:"relied_on,omitempty"`
 	// What the attempt's snapshots have covered. A put or a delete of such a record fails, unless the run has read that record itself.
-	Covered       []string `protobuf:"bytes,1300,rep,name=covered,proto3" json:"covered,omitempty"`
+	Covered []string `protobuf:"bytes,1300,rep,name=covered,proto3" json:"covered,omitempty"`
+	// The records that the run has written before its code was given their values. An SDK reads those for its own ends, as to merge
+	// an update. So for `covered`, no call of their collection's own tools counts as a reading of them.
+	Unseen        []string `protobuf:"bytes,7300,rep,name=unseen,proto3" json:"unseen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4009,6 +4012,13 @@ func (x *CommitRequest) GetReliedOn() []*Tool {
 func (x *CommitRequest) GetCovered() []string {
 	if x != nil {
 		return x.Covered
+	}
+	return nil
+}
+
+func (x *CommitRequest) GetUnseen() []string {
+	if x != nil {
+		return x.Unseen
 	}
 	return nil
 }
@@ -10916,7 +10926,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_us\x18\x02 \x01(\rR\telapsedUs\x12\x1d\n" +
 	"\n" +
-	"service_us\x18\x03 \x01(\rR\tserviceUs\"\xe2\x03\n" +
+	"service_us\x18\x03 \x01(\rR\tserviceUs\"\xfb\x03\n" +
 	"\rCommitRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1f\n" +
@@ -10932,7 +10942,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\fneeds_worker\x18\xbd\x05 \x01(\bR\vneedsWorker\x12-\n" +
 	"\trelied_on\x18\xbe\x05 \x03(\v2\x0f.sluice.v1.ToolR\breliedOn\x12\x19\n" +
 	"\acovered\x18\x94\n" +
-	" \x03(\tR\acoveredB\b\n" +
+	" \x03(\tR\acovered\x12\x17\n" +
+	"\x06unseen\x18\x849 \x03(\tR\x06unseenB\b\n" +
 	"\x06_calls\"i\n" +
 	"\x0eCommitResponse\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\x12)\n" +

@@ -180,10 +180,13 @@ func (r *run) hasChanged(c *call) bool {
 func (r *run) start(c *call) {
 	c.index = uint32(len(r.calls))
 	r.calls = append(withRoom(r.calls), c)
-	if r.transcript != nil {
+	switch {
+	case r.replayed != nil:
+		r.replay(c)
+	case r.transcript != nil:
 		c.answer = r.transcript.answer(c, c.listed)
 		c.recalled = c.answer != nil
-	} else {
+	default:
 		r.takeShortcut(c)
 	}
 	if c.answer == nil {

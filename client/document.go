@@ -177,6 +177,6 @@ func (tx *Tx) noteReading(at address, d document) {
 	if _, again := tx.firstRead[at]; !again {
 		put(&tx.firstRead, at, d)
 	}
-	put(&tx.layer.lastRead, at, d)
+	tx.setReading(at, d)
 	tx.strand.hear(news{source: [3]string{"record", at.collection, at.key}, value: string(d)})
 }

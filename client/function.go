@@ -14,8 +14,8 @@ import (
 // fn must use the Tx that it is given. Its writes go ahead of any tool that may use their collection, and then count as such a change.
 func Transactional(ctx context.Context, tx *Tx, fn func(context.Context, *Tx) error) error {
 	const name = "a transactional function"
-	return tx.whole(ctx, name, func(l *layer) error {
-		return (&Tx{run: tx.run, owner: name, layer: l, strand: tx.strand}).enter(ctx, fn)
+	return tx.whole(ctx, name, func(l *layer, read *readings) error {
+		return (&Tx{run: tx.run, owner: name, layer: l, strand: tx.strand, readings: read}).enter(ctx, fn)
 	})
 }
 
@@ -24,11 +24,11 @@ func Transactional(ctx context.Context, tx *Tx, fn func(context.Context, *Tx) er
 //
 // Their calls and steps run at once. Their transactional functions and their writes of records take turns.
 func All(ctx context.Context, tx *Tx, fns ...func(context.Context, *Tx) error) error {
-	return tx.whole(ctx, "client.All", func(l *layer) error {
+	return tx.whole(ctx, "client.All", func(l *layer, read *readings) error {
 		l.turn = make(chan struct{}, 1)
 		var strands []*strand
 		tx.locked(func() { strands = tx.strand.fork(len(fns)) })
-		errs := make([]error, len(fns))
+		errs, own := make([]error, len(fns)), slices.Repeat([]readings{{caller: read}}, len(fns))
 		var group sync.WaitGroup
 		for i, fn := range fns {
 			group.Go(func() {
@@ -39,11 +39,16 @@ func All(ctx context.Context, tx *Tx, fns ...func(context.Context, *Tx) error) e
 					}
 				}()
 				errs[i] = errNoReturn
-				errs[i] = (&Tx{run: tx.run, owner: "a function of client.All", layer: l, strand: strands[i]}).enter(ctx, fn)
+				errs[i] = (&Tx{run: tx.run, owner: "a function of client.All", layer: l, strand: strands[i], readings: &own[i]}).enter(ctx, fn)
 			})
 		}
 		group.Wait()
-		tx.locked(func() { tx.strand.join(strands) })
+		tx.locked(func() {
+			tx.strand.join(strands)
+			for i := range own {
+				read.learn(&own[i])
+			}
+		})
 		if errs = slices.DeleteFunc(errs, func(err error) bool { return err == nil }); len(errs) == 1 {
 			return errs[0]
 		}
@@ -59,7 +64,7 @@ func (tx *Tx) enter(ctx context.Context, fn func(context.Context, *Tx) error) (e
 }
 
 // whole gives body a layer, which joins that of tx if body succeeds, and is dropped otherwise.
-func (tx *Tx) whole(ctx context.Context, name string, body func(*layer) error) (err error) {
+func (tx *Tx) whole(ctx context.Context, name string, body func(*layer, *readings) error) (err error) {
 	if err := tx.hold(ctx, name, false); err != nil {
 		return err
 	}
@@ -68,20 +73,23 @@ func (tx *Tx) whole(ctx context.Context, name string, body func(*layer) error) (
 		return err
 	}
 	defer tx.layer.endTurn()
-	inner := &layer{parent: tx.layer}
+	inner, read := &layer{parent: tx.layer}, &readings{caller: tx.readings}
 	defer tx.locked(func() {
 		if err != nil && inner.acted {
 			tx.run.fail(err)
 		} else if err != nil {
-			tx.keepReadings(inner)
+			tx.keepReadings(read)
 		}
 	})
 	err = errNoReturn
-	if err = body(inner); err != nil {
+	if err = body(inner, read); err != nil {
 		return err
 	}
 	if err = tx.keep(ctx, inner.writes...); err == nil {
-		tx.locked(func() { tx.layer.absorb(inner) })
+		tx.locked(func() {
+			tx.layer.absorb(inner)
+			tx.readings.learn(read)
+		})
 	}
 	return err
 }

@@ -14,8 +14,7 @@ import (
 // no parent, sends its writes at once. The attempt's lock guards a layer.
 type layer struct {
 	parent      *layer
-	writes      []write              // kept back, one for each record
-	lastRead    map[address]document // each record as it was last given to code, with that code's writes since
+	writes      []write // kept back, one for each record
 	submissions []*api.SubmitRequest
 	acted       bool          // something has left it that cannot be dropped
 	turn        chan struct{} // nil unless the functions of an All share the layer
@@ -53,25 +52,8 @@ func (l *layer) endTurn() {
 
 // absorb takes over all but the writes of a function that has succeeded.
 func (l *layer) absorb(inner *layer) {
-	for at, read := range inner.lastRead {
-		put(&l.lastRead, at, read)
-	}
 	l.submissions = append(l.submissions, inner.submissions...)
 	l.acted = l.acted || inner.acted
-}
-
-// keepReadings takes over what only a failed function has read, as it is without that function's writes. A variable may still hold it.
-func (tx *Tx) keepReadings(failed *layer) {
-	for at := range failed.lastRead {
-		if _, found := tx.layer.lastReading(at); found {
-			continue
-		}
-		read, found := tx.layer.keptDocument(at)
-		if !found {
-			read = tx.run.documents[at].document
-		}
-		put(&tx.layer.lastRead, at, read)
-	}
 }
 
 // put makes a map when it is first needed, since most workflows need few of theirs.
@@ -111,13 +93,6 @@ func (l *layer) keptDocument(at address) (_ document, found bool) {
 		}
 	}
 	return noRecord, false
-}
-
-func (l *layer) lastReading(at address) (read document, found bool) {
-	for ; l != nil && !found; l = l.parent {
-		read, found = l.lastRead[at]
-	}
-	return read, found
 }
 
 // keep adds writes to the layer of tx. After an error none of them stands, or else the attempt is over.

@@ -197,11 +197,13 @@ func (tx *Tx) write(ctx context.Context, operation string, at address, plan func
 			if first, hasFirst = tx.firstRead[at]; hasFirst {
 				readings = append(readings, first)
 			}
-			if last, hasLast = tx.layer.lastReading(at); hasLast {
+			if last, hasLast = tx.readings.last(at); hasLast {
 				readings = append(readings, last)
 			}
 		})
 		e, err := plan(slices.Compact(readings))
+		var fetched bool
+		tx.locked(func() { _, fetched = tx.run.documents[at] })
 		if err == nil && !e.sent {
 			err = tx.keep(ctx, write{at, e.result})
 		}
@@ -213,7 +215,9 @@ func (tx *Tx) write(ctx context.Context, operation string, at address, plan func
 				tx.firstRead[at] = e.applyTo(first)
 			}
 			if hasLast {
-				put(&tx.layer.lastRead, at, e.applyTo(last))
+				tx.setReading(at, e.applyTo(last))
+			} else if fetched {
+				tx.run.unseen = append(tx.run.unseen, at.String())
 			}
 		})
 		return nil

@@ -27,7 +27,7 @@ func (r *run) checkRepeat(ctx context.Context, next *call) error {
 	case tool == nil || tool.Tier == "read":
 		next.unchecked = true
 	case r.original(next, r.calls) != nil:
-		return r.refuseRepeat(next)
+		return r.refuseUnlessStale(errCalledTwice(next))
 	}
 	return nil
 }
@@ -37,7 +37,7 @@ func (r *run) checkRepeat(ctx context.Context, next *call) error {
 func (r *run) checkLateRepeats() {
 	for i, c := range r.calls {
 		if c.unchecked && r.hasChanged(c) && r.original(c, r.calls[:i]) != nil {
-			_ = r.refuseRepeat(c)
+			_ = r.refuseUnlessStale(errCalledTwice(c))
 		}
 	}
 }
@@ -77,8 +77,8 @@ func (r *run) original(next *call, earlier []*call) *call {
 	return nil
 }
 
-func (r *run) refuseRepeat(c *call) error {
-	return r.attempt.refuse("%s was called twice with the same arguments, and both calls would take effect. "+
+func errCalledTwice(c *call) error {
+	return api.Errorf(api.Error_INVALID, "%s was called twice with the same arguments, and both calls would take effect. "+
 		"If that is meant, pass client.Repeat(ctx). To limit a call's time, give its context a deadline", c.tool)
 }
 

@@ -20,6 +20,7 @@ type run struct {
 	tools      map[string]*api.Tool // as the client had them when the run began
 	transcript *transcript          // nil in the first run
 	changes    []*api.Change
+	replayed   recordedReads // nil unless it is a snapshot's function that is run again
 
 	// Guarded by attempt.mu.
 	layer        layer // of the workflow's own function
@@ -32,13 +33,15 @@ type run struct {
 	notedSteps   []notedStep
 	questions    int
 	usesRecords  bool
+	unseen       []string // as in api.CommitRequest
+	moments      int      // counts its readings
 	documents    map[address]knownDocument
 	changedAfter map[string]int // by collection, the number of calls up to the last tool that may have changed it
 }
 
 var (
 	errNoReturn = errors.New("a function of the workflow panicked or ended its goroutine")
-	errEnded    = errors.New("the workflow cannot go on, since a function has failed after a change that cannot be dropped")
+	errEnded    = errors.New("the workflow cannot go on after a failure that cannot be dropped")
 )
 
 // fail ends the workflow with a function's error. It is called with the attempt's lock held, as is usable.
@@ -61,7 +64,6 @@ func (r *run) seal() {
 	t := r.attempt
 	t.mu.Lock()
 	r.sealed = true
-	r.checkLateRepeats()
 	t.mu.Unlock()
 	if t.workflow.inputChanged() {
 		_ = t.refuse("Workflow.Input was changed, and a repair would start from that: change a copy")
@@ -193,7 +195,7 @@ func (t *attempt) runOnce() (value any, result []byte, err error) {
 			err = &PanicError{Value: p, Stack: debug.Stack()}
 		}
 	}()
-	tx := &Tx{run: t.run, owner: "the workflow's function", layer: &t.run.layer, strand: &strand{}}
+	tx := &Tx{run: t.run, owner: "the workflow's function", layer: &t.run.layer, strand: &strand{}, readings: &readings{}}
 	if t.info.Branch > 0 { // the branches of a submitted workflow share its recorded steps
 		tx.strand.path = fmt.Sprintf("branch %d/", t.info.Branch)
 	}
@@ -204,6 +206,9 @@ func (t *attempt) runOnce() (value any, result []byte, err error) {
 		return err
 	})
 	tx.locked(func() {
+		if err == nil {
+			tx.run.checkLateRepeats()
+		}
 		if err == nil || errors.Is(err, errEnded) {
 			err = cmp.Or(tx.run.failure, err)
 		}
@@ -306,6 +311,13 @@ func (t *attempt) await(ctx context.Context, own error) (*api.Outcome, error) {
 
 func (t *attempt) aborted() error {
 	return &AbortedError{Workflow: t.workflow.ID, Cause: t.client.explain(context.Cause(t.ctx))}
+}
+
+// refuseUnlessStale is refuse for what may follow from the values that the run has seen. If those are stale, it is repaired.
+// It is called with the attempt's lock held.
+func (r *run) refuseUnlessStale(cause error) error {
+	r.fail(&AbortedError{Workflow: r.attempt.workflow.ID, Cause: cause})
+	return fmt.Errorf("%w: %w", errEnded, r.failure)
 }
 
 // refuse aborts the attempt for a mistake in its code, whoever ignores the error that it returns.

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"slices"
 
@@ -13,11 +14,24 @@ const snapshotStep = "(snapshot)"
 
 // Snapshot runs fn as a workflow of its own, which may only read, and has no steps. All its reads are of one moment, and hold up no writer afterwards.
 //
-// Its result is input to the calling workflow, which commits even if that has changed since. The result is recorded as a
-// [Step]'s is, so a repair keeps it unless an earlier answer has changed. To overwrite a record that fn has read, get it again with tx.
-func Snapshot[T any](ctx context.Context, tx *Tx, fn func(context.Context, *Tx) (T, error)) (T, error) {
-	taken, err := runStep(ctx, tx, declaredStep{name: snapshotStep}, nil, func(ctx context.Context, _ string) (snapshot[T], error) {
-		return takeSnapshot(ctx, tx.run.attempt, fn)
+// Its result is input to the calling workflow, which commits even if that has changed since. To overwrite a record that fn has read, get it again with tx.
+//
+// Its reads are recorded as a [Step]'s result is. A later run calls fn with those answers, and takes a new snapshot if fn makes any other read.
+func Snapshot[T any](ctx context.Context, tx *Tx, fn func(context.Context, *Tx) (T, error)) (value T, err error) {
+	var taken snapshot
+	body := func(ctx context.Context, tx *Tx) (_ any, err error) {
+		value, err = fn(ctx, tx)
+		return nil, err
+	}
+	err = tx.step(ctx, declaredStep{name: snapshotStep}, "reads", func(_ string, recorded []byte) (result, record []byte, err error) {
+		if recorded == nil || json.Unmarshal(recorded, &taken) != nil || !replaySnapshot(ctx, tx.run.attempt, taken.Reads, body) {
+			if taken, err = takeSnapshot(ctx, tx.run.attempt, body); err != nil {
+				return nil, nil, err
+			}
+			record, _ = json.Marshal(taken) // strings and bytes always have JSON
+		}
+		value, result, err = copyResult(snapshotStep, value)
+		return result, record, err
 	})
 	tx.locked(func() {
 		t := tx.run.attempt
@@ -26,23 +40,28 @@ func Snapshot[T any](ctx context.Context, tx *Tx, fn func(context.Context, *Tx) 
 			tx.run.noteStep(notedStep{name: snapshotStep, afterCalls: len(tx.run.calls)})
 		}
 	})
-	return taken.Value, err
+	if err != nil {
+		return *new(T), err
+	}
+	return value, nil
 }
 
-// snapshot is what is recorded of one.
-type snapshot[T any] struct {
+// snapshot is what is recorded of one. That has no result. A closure has no name and no input, so only its place finds the record,
+// and a loop over a map may put Bob's snapshot in the place of Ada's.
+type snapshot struct {
 	Covered []string `json:"covered"`
-	Value   T        `json:"value"`
+	Reads   []byte   `json:"reads"` // see packReads
 }
 
-func takeSnapshot[T any](ctx context.Context, caller *attempt, fn func(context.Context, *Tx) (T, error)) (taken snapshot[T], err error) {
+func takeSnapshot(ctx context.Context, caller *attempt, fn func(context.Context, *Tx) (any, error)) (taken snapshot, err error) {
 	if caller.client.level.Load() < protocolLevel { // a gateway of 0.2.0 would let it write
 		return taken, api.Errorf(api.Error_INVALID, "a snapshot cannot be taken until `sluice upgrade finish` has been run")
 	}
 	spec := Workflow{ID: "snapshot/" + rand.Text(), BeginFirst: true, caller: caller}
-	w, err := prepare(caller.client, spec, func(ctx context.Context, tx *Tx) (_ any, err error) {
-		taken.Value, err = fn(ctx, tx)
-		return nil, err
+	var last *run
+	w, err := prepare(caller.client, spec, func(ctx context.Context, tx *Tx) (any, error) {
+		last = tx.run
+		return fn(ctx, tx)
 	})
 	if err != nil {
 		return taken, err
@@ -56,6 +75,9 @@ func takeSnapshot[T any](ctx context.Context, caller *attempt, fn func(context.C
 	}
 	if end.err != nil {
 		return taken, end.err
+	}
+	if taken.Reads, err = packReads(last.calls); err != nil {
+		return taken, err
 	}
 	err = decode([]byte(end.outcome.ResultJson), &taken.Covered)
 	return taken, err

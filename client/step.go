@@ -169,48 +169,64 @@ func (k stepKey) digest() []byte {
 
 // runStep gives produce the JSON of the input.
 func runStep[T any](ctx context.Context, tx *Tx, s declaredStep, input any, produce func(context.Context, string) (T, error)) (value T, err error) {
+	err = tx.step(ctx, s, input, func(input string, recorded []byte) (result, record []byte, err error) {
+		if recorded != nil && decode(recorded, &value) == nil { // newer code may want another type
+			return recorded, nil, nil
+		}
+		if value, err = produce(ctx, input); err == nil {
+			value, result, err = copyResult(s.name, value)
+		}
+		return result, result, err
+	})
+	if err != nil {
+		return *new(T), err
+	}
+	return value, nil
+}
+
+// A resolver is given the JSON of a step's input, and what an earlier run has recorded in its place, if anything.
+// It returns the JSON of the step's result, and a new record unless it has used the old one.
+type resolver func(input string, recorded []byte) (result, record []byte, err error)
+
+func (tx *Tx) step(ctx context.Context, s declaredStep, input any, resolve resolver) (err error) {
 	if err := tx.hold(ctx, "step "+s.name, false); err != nil {
-		return value, err
+		return err
 	}
 	defer tx.release()
 	t, key := tx.run.attempt, stepKey{name: s.name, pure: s.pure}
 	if t.workflow.caller != nil {
-		return value, t.refuse("step %s was called in a snapshot, which may only read: return what it needs, and call it afterwards", s.name)
+		return t.refuse("step %s was called in a snapshot, which may only read: return what it needs, and call it afterwards", s.name)
 	}
 	if err := s.check(t.client); err != nil {
-		return value, err
+		return err
 	}
 	if key.input, key.inputTypes, err = encodeIdentity(input); err != nil {
-		return value, fmt.Errorf("the input of step %s: %w", s.name, err)
+		return fmt.Errorf("the input of step %s: %w", s.name, err)
 	}
 	source, noted := [3]string{"step", key.name, key.input}, notedStep{name: key.name, input: key.input}
+	var record []byte
 	tx.locked(func() {
 		if key.place = tx.strand.place(source); !key.pure {
 			key.told = tx.strand.digest()
 		}
-		t.stepped, noted.afterCalls, noted.result = true, len(tx.run.calls), t.recall(key)
+		t.stepped, noted.afterCalls, record = true, len(tx.run.calls), t.recall(key)
 	})
-	noted.reused = noted.result != nil && decode(noted.result, &value) == nil // newer code may want another type
-	if !noted.reused {
-		start := time.Now()
-		if value, err = produce(ctx, key.input); err == nil {
-			value, noted.result, err = copyResult(s.name, value)
-		}
-		noted.took = time.Since(start)
-	}
+	start := time.Now()
+	noted.result, record, err = resolve(key.input, record)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if err != nil {
 		tx.strand.hear(news{source: source, reason: err.Error(), kind: api.Answer_FAILED})
-		return *new(T), err
+		return err
 	}
-	if !noted.reused {
+	if noted.reused = record == nil; !noted.reused {
+		noted.took = time.Since(start)
 		t.slowestStep = max(t.slowestStep, noted.took)
-		t.remember(key, noted.result)
+		t.remember(key, record)
 	}
 	tx.strand.hear(news{source: source, value: string(noted.result)})
 	tx.run.noteStep(noted)
-	return value, nil
+	return nil
 }
 
 // copyResult passes a result through JSON, so that the run which made it sees what a run that reuses it will.

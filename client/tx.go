@@ -11,10 +11,11 @@ import (
 //
 // A Tx does one thing at a time. Goroutines may share it for reads, and any other overlap aborts the attempt.
 type Tx struct {
-	run    *run
-	owner  string // the function that was given it, for messages
-	layer  *layer
-	strand *strand
+	run      *run
+	owner    string // the function that was given it, for messages
+	layer    *layer
+	strand   *strand
+	readings *readings
 
 	// Guarded by attempt.mu.
 	state     txState

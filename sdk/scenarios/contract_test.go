@@ -258,6 +258,29 @@ var contract = []clause{
 		script: `[["get","money","K"], ["function",[["add","K",5]]], ["set","money","K",9]]`, refused: overwrite,
 	},
 	{
+		name:    "nor does one function of all undo another's write [tx-all-loses-an-update]",
+		script:  `[["get","money","K"], ["all", [["function",[["set","money","K",9]]]], [["function",[["set","money","K",8]]]]]]`,
+		refused: overwrite,
+	},
+	{
+		name:   "nor without transactional functions",
+		script: `[["get","money","K"], ["all", [["set","money","K",9]], [["set","money","K",8]]]]`, refused: overwrite,
+	},
+	{
+		name:   "a function after all goes by the latest of its readings",
+		script: `[["all", [["function",[["add","K",1]]]], [["function",[["add","K",2]]]]], ["function",[["set","money","K",20]]]]`,
+		stored: records{"money/K": "20"},
+	},
+	{
+		name:   "a list is not replaced if its items have a member that their type lacks [python-set-of-a-list-drops-members]",
+		script: `[["call","routes.put",{"key":"K","value":[{"city":"Hull","street":"Quay"}]}], ["extend","K","Leith"]]`, refused: "not know",
+	},
+	{
+		name:   "any other list may be",
+		script: `[["call","routes.put",{"key":"K","value":[{"city":"Hull"}]}], ["extend","K","Leith"]]`,
+		stored: records{"routes/K": `[{"city":"Hull"},{"city":"Leith"}]`},
+	},
+	{
 		name:   "another member may be written after an add",
 		script: `[["function",[["get","products","K"], ` + takeSix + `, ["update","K",{"buyer":"ada"}]]]]`,
 		stored: records{"products/K": `{"stock":4,"buyer":"ada"}`},
@@ -315,6 +338,11 @@ var contract = []clause{
 	{
 		name:   "code that repeats a change aborts",
 		script: `[` + chargeA + `, ["try",` + chargeA + `]]`, refused: "twice", effects: "charge(a) refund(a)",
+	},
+	{
+		name:      "a repeat that follows from a stale answer is repaired [torn-read-aborts-a-sound-workflow]",
+		script:    `[["get","money","K"], ["wait"], ` + chargeA + `, ["by_run", [` + chargeA + `], [` + chargeB + `]]]`,
+		meanwhile: meddle, repairs: 1, stored: records{"money/K": "4"}, effects: "charge(a) charge(b)",
 	},
 	{
 		name:   "a tool may declare that its repeats are meant",
@@ -380,7 +408,39 @@ var contract = []clause{
 		script: `[["snapshot",[["find","K"]]], ["function",[["delete","products","K"]]]]`, refused: "only in a snapshot",
 	},
 	{
-		name:   "nor after a pause",
+		name:   "nor by an update, whose own read the program never sees [update-after-snapshot-loses-a-commit]",
+		script: `[["snapshot",[["get","products","K"]]], ["update","K",{"stock":9}]]`, refused: "only in a snapshot",
+	},
+	{
+		name:   "nor if the get comes too late",
+		script: `[["snapshot",[["get","products","K"]]], ["function",[["update","K",{"stock":9}], ["get","products","K"]]]]`, refused: "only in a snapshot",
+	},
+	{
+		name:    "nor by a set after an update that was dropped",
+		script:  `[["snapshot",[["get","products","K"]]], ["try",["function",[["update","K",{"stock":1}], ["raise"]]]], ["set","products","K",{"stock":9}]]`,
+		refused: "only in a snapshot",
+	},
+	{
+		name:   "an update may follow a snapshot and a get",
+		script: `[["snapshot",[["find","K"]]], ["get","products","K"], ["update","K",{"stock":9}]]`, stored: records{"products/K": `{"stock":9}`},
+	},
+	{
+		name:      "a snapshot is not given the result of another that had its place [snapshot-gets-another-snapshots-result]",
+		script:    `[["by_run", [` + peekAtMoney + `], [["snapshot",[["find","K"]]]]], ["get","money","K"], ["wait"], ["set","money","K",1]]`,
+		meanwhile: meddle, value: `[[[["K"]]],4,null,null]`, repairs: 1, stored: records{"money/K": "1"},
+	},
+	{
+		name:      "nor of one that made the same reads",
+		script:    `[["by_run", [` + peekAtMoney + `], [["snapshot",[["get","money","K"], ["text","b"]]]]], ["get","money","K"], ["wait"], ["set","money","K",1]]`,
+		meanwhile: meddle, value: `[[[10,"b"]],4,null,null]`, repairs: 1, stored: records{"money/K": "1"},
+	},
+	{
+		name:      "a snapshot that reads more than its record is taken anew, whatever it catches",
+		script:    `[["by_run", [` + peekAtMoney + `], [["snapshot",[["get","money","K"], ["try",["find","K"]]]]]], ["get","money","K"], ["wait"], ["set","money","K",1]]`,
+		meanwhile: meddle, value: `[[[4,["K"]]],4,null,null]`, repairs: 1, stored: records{"money/K": "1"},
+	},
+	{
+		name:   "what a snapshot has read is not overwritten after a pause",
 		script: `[` + peekAtMoney + `, ["pause","go on?"], ["set","money","K",9]]`, submitTo: "play", answers: []string{"true"},
 		refused: "only in a snapshot", errorType: "parked",
 	},

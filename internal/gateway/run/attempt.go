@@ -59,6 +59,7 @@ type Attempt struct {
 	lostRace        lostRace
 	sealed          bool
 	covered         []string       // by the snapshots of the last run that was committed, in order
+	unseen          []string       // as in that run's commit, in order
 	submissions     []*wire.Submit // those of the run that is being committed
 	approved        string         // the digest of the last seal that was sent back after a yes
 	races           bool           // it is a submitted workflow's branch, so only the log can tell whether a backlog refuses it

@@ -22,6 +22,7 @@ func (t *Attempt) takeCovered(r *api.CommitRequest) *api.Error {
 		return api.Errorf(api.Error_INVALID, "a snapshot may only read: it submits no workflow, and keeps no result")
 	}
 	t.covered = slices.Sorted(slices.Values(r.Covered))
+	t.unseen = slices.Sorted(slices.Values(r.Unseen))
 	return nil
 }
 
@@ -37,7 +38,7 @@ func (t *Attempt) checkSnapshots(c *Call) *api.Error {
 				c.Tool.Name, i, earlier[i].Tool.Name)
 		}
 	}
-	if c.Op == nil || !replaces(c.Op) || c.Expects() {
+	if c.Op == nil || !replaces(c.Op) || c.Expects() && !t.hides(c, c.Resources[0]) {
 		return nil
 	}
 	resource := c.Resources[0]
@@ -69,7 +70,7 @@ func (t *Attempt) isCovered(resource string) bool {
 // hasRead reports whether a call has put a record's value in the run's footprint.
 func (t *Attempt) hasRead(c *Call, resource string) bool {
 	switch {
-	case !c.counts():
+	case !c.counts() || t.hides(c, resource):
 		return false
 	case c.Search != nil:
 		key, inCollection := strings.CutPrefix(resource, c.Search.Collection+"/")
@@ -77,4 +78,11 @@ func (t *Attempt) hasRead(c *Call, resource string) bool {
 		return inCollection && (found == nil || slices.Contains(found.Keys, key)) // the review has every listing, and decides
 	}
 	return c.Op != nil && c.Resources[0] == resource && (c.Op.Kind == wire.Op_GET || c.Expects())
+}
+
+// hides reports whether an SDK has kept from the program what a call has read of a record, as when it merges an update.
+func (t *Attempt) hides(c *Call, resource string) bool {
+	_, unseen := slices.BinarySearch(t.unseen, resource)
+	collection, _, _ := strings.Cut(resource, "/")
+	return unseen && strings.HasPrefix(c.Tool.Name, collection+".")
 }

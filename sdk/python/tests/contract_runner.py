@@ -34,6 +34,7 @@ class Product(pydantic.BaseModel, frozen=True):
 
 app = sluice.App(GATEWAYS, connect_timeout=120)
 money, products = app.records("money", int), app.records("products", Product)
+routes = app.records("routes", list[Address])
 collections = {"money": money, "products": products}
 printing, permits, threads = threading.Lock(), queue.SimpleQueue(), ThreadPoolExecutor(100)
 variables = {}
@@ -159,6 +160,10 @@ async def obey(tx, answers, verb, *arguments):
             return (await done(label(tx, order))).hex()
         case "branch", scripts:
             return await interpret(tx, scripts[tx.branch])
+        case "by_run", scripts:
+            return await interpret(tx, scripts[tx.run - 1])
+        case "extend", [key, city]:
+            await done(routes.set(tx, key, [*await done(routes.get(tx, key)), Address(city=city)]))
         case "booked", [order, operation]:
             ref = (await done(tx.call("book", {"order": order}))).ref("reference")
             filled = json.dumps(operation).replace("$ref", ref).replace("$url", quote(ref))

@@ -25,12 +25,14 @@ type (
 )
 
 type product struct {
-	Stock      int    `json:"stock"`
-	Buyer      string `json:"buyer"`
-	CrateCount int    `json:"crateCount"`
-	To         *struct {
-		City string `json:"city"`
-	} `json:"to"`
+	Stock      int      `json:"stock"`
+	Buyer      string   `json:"buyer"`
+	CrateCount int      `json:"crateCount"`
+	To         *address `json:"to"`
+}
+
+type address struct {
+	City string `json:"city"`
 }
 
 type parcel struct {
@@ -51,6 +53,7 @@ var (
 	app      client.App
 	money    = client.NewRecords[int64](&app, client.Collection{Name: "money"})
 	products = client.NewRecords[product](&app, client.Collection{Name: "products"})
+	routes   = client.NewRecords[[]address](&app, client.Collection{Name: "routes"})
 	steps    = map[string]client.Step[string, string]{
 		"fresh":      client.Recorded(&app, "fresh", fresh),
 		"pure_fresh": client.Recorded(&app, "pure_fresh", fresh).Pure(),
@@ -203,6 +206,14 @@ func (o operation) run(ctx context.Context, tx *client.Tx) (answer any, err erro
 		return as[operation](o[1]).run(ctx, kept.Load())
 	case "branch":
 		return as[script](o[1+tx.Branch()]).run(ctx, tx)
+	case "by_run":
+		return as[script](o[tx.Run()]).run(ctx, tx)
+	case "extend":
+		route, _, err := routes.Get(ctx, tx, o.text(1))
+		if err != nil {
+			return nil, err
+		}
+		return nil, routes.Set(ctx, tx, o.text(1), append(route, address{o.text(2)}))
 	case "booked":
 		booking, err := client.Call[client.Placeholder](ctx, tx, "book", parcel{o.text(1)})
 		if err != nil {

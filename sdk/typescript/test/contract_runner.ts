@@ -17,6 +17,7 @@ let peeked: number | undefined;
 
 const Product = z.object({ stock: z.int().default(0), buyer: z.string().default(""), crateCount: z.int().default(0), to: z.object({ city: z.string() }).nullable().default(null) });
 const [money, products] = [app.records("money", z.int()), app.records("products", Product)];
+const routes = app.records("routes", z.array(z.object({ city: z.string() })));
 const collections = { money, products };
 const word = (text: string) => `${text}#${randomUUID()}`;
 const steps = { fresh: app.recorded("fresh", z.string(), word), pure_fresh: app.recorded("pure_fresh", z.string(), word, { pure: true }) };
@@ -81,6 +82,8 @@ const verbs: Record<string, (tx: Tx, ...args: any[]) => unknown> = {
   pause: (tx, question) => tx.pause(question),
   label: async (tx, order) => hex(await label(tx, { order })),
   branch: (tx, ...scripts) => play(tx, scripts[tx.branch]),
+  by_run: (tx, ...scripts) => play(tx, scripts[tx.run - 1]),
+  extend: async (tx, key, city) => routes.set(tx, key, [...(await routes.get(tx, key))!, { city }]),
   booked: async (tx, order, operation) => {
     const ref = (await tx.call<Placeholder>("book", { order })).ref("reference");
     return perform(tx, JSON.parse(JSON.stringify(operation).replaceAll("$ref", ref).replaceAll("$url", encodeURIComponent(ref))));

@@ -162,7 +162,7 @@ export class Records<T> {
   async #give(handle: TxHandle, key: string, document: unknown): Promise<Frozen<T> | undefined> {
     const resource = `${this.name}/${key}`;
     if (!handle.firstReadings.has(resource)) handle.firstReadings.set(resource, document);
-    handle.layer.readings.set(resource, document);
+    handle.readings.set(resource, document);
     handle.layer.addSeen({ collection: this.name, key, document });
     handle.trail.hear(resource, document);
     const name = `the record ${resource}`;
@@ -184,13 +184,14 @@ export class Records<T> {
     return handle.lend(`${this.name}.${verb}`, async () => {
       const resource = `${this.name}/${this.#checked(key)}`;
       const first = handle.firstReadings.get(resource);
-      const edited = await handle.layer.whole(async (layer) => {
-        const last = layer.lastReading(resource);
+      const edited = await handle.layer.whole(handle.readings, async (layer, own) => {
+        const last = own.last(resource);
         const readings = [first, last].filter((read) => read !== undefined);
         const sent = readings.length > 0 && handle.layer.isIrrevocable() ? await this.#writeIfUnchanged(layer, key, readings, prepare) : undefined;
         const { document, edit = () => document } = sent ?? (await prepare(() => layer.current(this.name, key), readings));
         if (!sent) layer.write({ collection: this.name, key, document });
-        if (last !== undefined) layer.readings.set(resource, edit(last));
+        if (last !== undefined) own.set(resource, edit(last));
+        else if (layer.hasFetched(resource)) handle.state.unseen.add(resource);
         return first === undefined ? undefined : edit(first);
       });
       if (edited !== undefined) handle.firstReadings.set(resource, edited);

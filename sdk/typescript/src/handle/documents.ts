@@ -33,6 +33,10 @@ export class Documents {
     return (this.#known.get(`${collection}/${key}`)?.call.index ?? Infinity) <= this.#wroteAt;
   }
 
+  has(resource: string): boolean {
+    return this.#known.has(resource);
+  }
+
   /** Returns undefined if only the gateway knows. */
   peek(collection: string, key: string): unknown {
     const known = this.#known.get(`${collection}/${key}`);

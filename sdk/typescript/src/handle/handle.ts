@@ -12,6 +12,7 @@ import { asStop, isStop, mustBeHandled } from "../run/unhandled.js";
 import { decode, encode } from "../values/json.js";
 import { finished } from "../values/values.js";
 import { Layer } from "./layer.js";
+import { Readings } from "./readings.js";
 import { takeSnapshot } from "./snapshot.js";
 import { refuseInSnapshot, runStep, type Step, Trail } from "./steps.js";
 import { framesBeyond, isInAnUnadaptedTool, onSluicesBehalf } from "./unadapted.js";
@@ -41,7 +42,7 @@ export function refuseInsideAWorkflow(what: string, advice: string): void {
 /** Runs a workflow's function once. */
 export async function enterWorkflow(run: Run, fn: (tx: Tx) => unknown): Promise<unknown> {
   const { branch } = run.owner.info;
-  const tx = new TxHandle("the workflow", new Layer(run), new Trail(branch > 0 ? `branch ${branch}/` : ""));
+  const tx = new TxHandle("the workflow", new Layer(run), new Trail(branch > 0 ? `branch ${branch}/` : ""), new Readings());
   try {
     const value = await runWithOwnTx(tx, fn);
     const change = run.copies.findChange();
@@ -76,6 +77,7 @@ export class TxHandle implements Tx {
     readonly name: string,
     readonly layer: Layer,
     readonly trail: Trail,
+    readonly readings: Readings,
   ) {}
 
   get state(): Run {
@@ -199,21 +201,23 @@ export class TxHandle implements Tx {
 
   /** Runs a function whole or not at all, with a tx of its own. The caller has made sure that this tx does nothing else meanwhile. */
   enter<T>(name: string, fn: (tx: TxHandle) => T, repeat = false): Promise<Awaited<T>> {
-    return this.layer.whole((layer) => runWithOwnTx(new TxHandle(name, layer, this.trail), fn), repeat);
+    return this.layer.whole(this.readings, (layer, readings) => runWithOwnTx(new TxHandle(name, layer, this.trail, readings), fn), repeat);
   }
 
   all(...functions: readonly ((tx: Tx) => unknown)[]): Promise<any> {
     if (functions.some((fn) => typeof fn !== "function")) throw new TypeError("tx.all takes functions: write await tx.all(...items.map((item) => (tx) => ship(tx, item)))");
-    const sideBySide = async (layer: Layer) => {
+    const sideBySide = async (layer: Layer, readings: Readings) => {
       const trails = this.trail.fork(functions.length);
-      const endings = await Promise.allSettled(functions.map((fn, i) => runWithOwnTx(new TxHandle("a function of tx.all", layer, trails[i]), fn)));
+      const handles = trails.map((trail) => new TxHandle("a function of tx.all", layer, trail, new Readings(readings)));
+      const endings = await Promise.allSettled(functions.map((fn, i) => runWithOwnTx(handles[i], fn)));
+      for (const handle of handles) readings.learn(handle.readings);
       this.trail.join(trails);
       return endings.map((ending) => {
         if (ending.status === "rejected") throw ending.reason;
         return ending.value;
       });
     };
-    return this.lend("tx.all", () => this.layer.whole(sideBySide));
+    return this.lend("tx.all", () => this.layer.whole(this.readings, sideBySide));
   }
 
   call<T>(tool: string, args?: object, options?: CallOptions): Promise<T> {
@@ -265,7 +269,7 @@ export class TxHandle implements Tx {
 
   snapshot(fn: (tx: Tx) => unknown): Promise<any> {
     if (typeof fn !== "function") throw new TypeError("tx.snapshot takes a function: write await tx.snapshot((tx) => openOrders(tx))");
-    return this.lend("tx.snapshot", () => takeSnapshot(this.state, this.trail, fn));
+    return this.lend("tx.snapshot", () => takeSnapshot(this.state, this.trail, fn, enterWorkflow));
   }
 
   /** Runs a step, for a job that has this tx to itself. */

@@ -6,6 +6,7 @@ import type { Answer } from "../run/answer.js";
 import { type Call, collectionTool, type Run } from "../run/run.js";
 import { isObject, sameJson } from "../values/json.js";
 import { Documents, type Search, type Write } from "./documents.js";
+import { Readings } from "./readings.js";
 
 /** Something that has left a layer: a call, or with none, a submission or a function for after the commit. */
 export interface Effect {
@@ -15,8 +16,6 @@ export interface Effect {
 }
 
 export class Layer {
-  /** By resource, each record as it was last read within this layer, with the writes since. */
-  readonly readings = new Map<string, unknown>();
   /** By resource, its last write of each record, whether or not that has been sent. */
   readonly written = new Map<string, Write>();
   /** What its code has been given, even in a function that then threw: each record's last JSON by resource, and the test of each search. */
@@ -61,32 +60,32 @@ export class Layer {
     for (const { seen } of this.chain.slice(1)) seen.records.set(`${record.collection}/${record.key}`, record);
   }
 
-  /** Gives body a layer above this one. With repeat, its calls may be the same as earlier ones. */
-  whole<T>(body: (layer: Layer) => Promise<T>, repeat = false): Promise<T> {
+  /** Gives body a layer above this one, and readings that go on from its caller's. With repeat, its calls may be the same as earlier ones. */
+  whole<T>(callers: Readings, body: (layer: Layer, readings: Readings) => Promise<T>, repeat = false): Promise<T> {
     return this.#turns.take(async () => {
-      const layer = new Layer(this.run, this, repeat);
+      const [layer, readings] = [new Layer(this.run, this, repeat), new Readings(callers)];
       try {
-        const value = await body(layer);
+        const value = await body(layer, readings);
         if (this.chain.length === 1) await layer.#send("*");
         for (const [resource, write] of layer.#unsent) this.#unsent.set(resource, write);
         for (const [resource, write] of layer.written) this.written.set(resource, write);
-        for (const [resource, document] of layer.readings) this.readings.set(resource, document);
+        callers.learn(readings);
         return value;
       } catch (error) {
         layer.dropped = true;
         if (layer.isIrrevocable()) this.run.decline(error);
-        else this.#keepReadings(layer);
+        else this.#keepReadings(callers, readings);
         throw error;
       }
     });
   }
 
   /** Takes over what only a failed function has read, as it is without its writes. Its error may hold the value. */
-  #keepReadings(failed: Layer): void {
-    for (const resource of failed.readings.keys()) {
+  #keepReadings(callers: Readings, failed: Readings): void {
+    for (const resource of failed.resources()) {
       const slash = resource.indexOf("/");
       const document = this.#peek(resource.slice(0, slash), resource.slice(slash + 1));
-      if (document !== undefined && this.lastReading(resource) === undefined) this.readings.set(resource, document);
+      if (document !== undefined && callers.last(resource) === undefined) callers.set(resource, document);
     }
   }
 
@@ -145,9 +144,8 @@ export class Layer {
     return true;
   }
 
-  /** Returns undefined if the workflow has not read the record. */
-  lastReading(resource: string): unknown {
-    return this.chain.findLast((layer) => layer.readings.has(resource))?.readings.get(resource);
+  hasFetched(resource: string): boolean {
+    return this.#documents.has(resource);
   }
 
   /** Resolves with a record's JSON as this layer has it, or with null. */

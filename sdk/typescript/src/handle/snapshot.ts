@@ -1,24 +1,59 @@
-// Records a snapshot as a step, together with the resources that it has covered.
+// Records a snapshot's reads as a step, together with the resources that it has covered.
+//
+// A closure has no name and no input, so only its place finds the record, and a later run may put Bob's snapshot in the place of Ada's.
+// So no result is reused. The function runs again, and is given the recorded answers.
 import { AbortedError, SluiceError, UnknownOutcomeError } from "../errors.js";
-import type { Run } from "../run/run.js";
+import { Replay } from "../run/replay.js";
+import { Run } from "../run/run.js";
 import type { Tx } from "../run/tx.js";
-import { runStep, type Step, type Trail } from "./steps.js";
+import { decodeReturned } from "../values/json.js";
+import { encodeResult } from "../values/values.js";
+import { Place, type Trail } from "./steps.js";
 
 const name = "(snapshot)";
 
-/** A closure may use any earlier answer, so the step is not pure. */
-export async function takeSnapshot(run: Run, trail: Trail, fn: (tx: Tx) => unknown): Promise<unknown> {
-  const { owner } = run;
-  const take: Step["fn"] = async ({ signal }) => {
-    // A gateway of 0.2.0 would let it write.
-    if (owner.job.link.level < 4) throw new SluiceError("INVALID", "a snapshot cannot be taken until `sluice upgrade finish` has been run");
-    const [value, covered] = await owner.job.snapshot!(owner.info.id, signal, fn);
-    return value === undefined ? { covered } : { covered, value };
-  };
+type Body = (tx: Tx) => unknown;
+type Enter = (run: Run, fn: Body) => Promise<unknown>;
+
+interface Taken {
+  covered: string[];
+  value: unknown;
+}
+
+async function takeAnew({ owner }: Run, place: Place, fn: Body): Promise<Taken> {
+  // A gateway of 0.2.0 would let it write.
+  if (owner.job.link.level < 4) throw new SluiceError("INVALID", "a snapshot cannot be taken until `sluice upgrade finish` has been run");
+  const [value, covered, reads] = await owner.job.snapshot!(owner.info.id, owner.life.signal, fn);
+  place.store(JSON.stringify([covered, reads]));
+  return { covered, value };
+}
+
+/** Resolves with nothing if the function fails, or makes a read that is not recorded. */
+async function replay({ owner }: Run, { found }: Place, fn: Body, enter: Enter): Promise<Taken | undefined> {
+  if (found === undefined) return undefined;
+  const [covered, reads] = JSON.parse(found);
+  const run = new Run(new Replay(owner, reads));
   try {
-    const { covered, value } = await runStep(run, trail, { name, inputJson: "null", pure: false, fn: take });
-    owner.covered = [...new Set<string>([...owner.covered, ...covered])];
-    return value;
+    const value = await enter(run, fn);
+    await run.seal();
+    return run.owner.life.over ? undefined : { covered, value };
+  } catch {
+    return undefined; // a new snapshot will throw too, if the error is the function's own
+  } finally {
+    run.owner.life.cancel(null);
+  }
+}
+
+/** A closure may use any earlier answer, so the step is not pure. enter runs a function as a workflow's. */
+export async function takeSnapshot(run: Run, trail: Trail, fn: Body, enter: Enter): Promise<unknown> {
+  const { owner } = run;
+  try {
+    const place = new Place(run, trail, { name, inputJson: '"reads"', pure: false });
+    const { covered, value } = await place.work(async () => (await replay(run, place, fn, enter)) ?? takeAnew(run, place, fn));
+    const json = encodeResult(value, "the result of a snapshot");
+    place.leave(json, { covered, value });
+    owner.covered = [...new Set([...owner.covered, ...covered])];
+    return decodeReturned(json);
   } catch (error) {
     trail.hear("a failed snapshot", null); // or the next one would take its place
     // The error may quote a secret, so the history must know of the snapshot.

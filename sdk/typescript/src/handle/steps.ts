@@ -85,26 +85,77 @@ function increment(counts: Map<string, number>, key: string): number {
   return count;
 }
 
-/**
- * Resolves with a copy of a step's result, from its record or else from its function. A step may read a global that the run has
- * set, so unless it is pure its key covers every answer so far. One that fails takes no place, so the next run finds its retry at once.
- */
+/** Resolves with a copy of a step's result, from its record or else from its function. */
 export async function runStep(run: Run, trail: Trail, step: Step): Promise<any> {
-  const [{ owner }, { name, inputJson, pure }] = [run, step];
-  const [identity, afterCalls] = [JSON.stringify(name) + inputJson, run.calls.length];
-  const key = `step ${trail.place(identity)} ${pure ? "" : trail.heard()}`;
-  refuseInSnapshot(run, `step ${name}`);
-  owner.stepped = true;
-  const kept = owner.steps.get(key) ?? owner.job.assignment?.recorded.get(digest(key));
-  const found = kept === forgotten ? undefined : kept;
-  const { record, tookMs } = found === undefined ? await produce(run, key, step) : { record: found, tookMs: undefined };
+  const place = new Place(run, trail, step);
+  const record = place.found ?? (await produce(run, place, step));
   const [events, result] = decode(record);
-  if (found !== undefined) for (const event of events) step.emit?.(event);
-  step.onResult?.(() => owner.job.assignment?.record(name, digest(key), forgotten));
-  trail.pass(identity);
-  trail.hear(identity, record);
-  if (owner.details !== false) run.notedSteps.push({ name, inputJson, resultJson: encode(result, name), tookMs, afterCalls });
+  if (place.found !== undefined) for (const event of events) step.emit?.(event);
+  step.onResult?.(() => place.forget());
+  place.leave(record, result);
   return result;
+}
+
+/**
+ * Where a step's record is kept. A step may read a global that the run has set, so unless it is pure its key covers every answer so far.
+ * One that fails never leaves its place, so the next run finds its retry at once.
+ */
+export class Place {
+  /** What an earlier run has recorded here. */
+  readonly found?: string;
+  readonly #identity: string;
+  readonly #key: string;
+  readonly #afterCalls: number;
+  readonly #start = performance.now();
+  #tookMs?: number;
+
+  constructor(
+    private readonly run: Run,
+    private readonly trail: Trail,
+    private readonly step: Pick<Step, "name" | "inputJson" | "pure">,
+  ) {
+    const { owner } = run;
+    [this.#identity, this.#afterCalls] = [JSON.stringify(step.name) + step.inputJson, run.calls.length];
+    this.#key = `step ${trail.place(this.#identity)} ${step.pure ? "" : trail.heard()}`;
+    refuseInSnapshot(run, `step ${step.name}`);
+    owner.stepped = true;
+    const kept = owner.steps.get(this.#key) ?? owner.job.assignment?.recorded.get(digest(this.#key));
+    this.found = kept === forgotten ? undefined : kept;
+  }
+
+  /** Runs the step's own work. */
+  async work<T>(fn: () => T): Promise<Awaited<T>> {
+    this.run.runningSteps++;
+    try {
+      const result = await fn();
+      if (this.run.owner.life.over) this.run.check(); // it may have been cut short by its signal
+      return result;
+    } finally {
+      this.run.runningSteps--;
+    }
+  }
+
+  store(record: string): void {
+    const { owner } = this.run;
+    this.#tookMs = performance.now() - this.#start;
+    owner.slowestStepMs = Math.max(owner.slowestStepMs, this.#tookMs);
+    owner.steps.set(this.#key, record);
+    if (!owner.job.assignment) return;
+    owner.job.assignment.record(this.step.name, digest(this.#key), record);
+    owner.advance();
+  }
+
+  forget(): void {
+    this.run.owner.job.assignment?.record(this.step.name, digest(this.#key), forgotten);
+  }
+
+  /** Ends the step. told stands for all that its caller has been given. */
+  leave(told: string, result: unknown): void {
+    const { name, inputJson } = this.step;
+    this.trail.pass(this.#identity);
+    this.trail.hear(this.#identity, told);
+    if (this.run.owner.details !== false) this.run.notedSteps.push({ name, inputJson, resultJson: encode(result, name), tookMs: this.#tookMs, afterCalls: this.#afterCalls });
+  }
 }
 
 export function refuseInSnapshot(run: Run, what: string): void {
@@ -112,33 +163,25 @@ export function refuseInSnapshot(run: Run, what: string): void {
 }
 
 /** Calls a step's function, and records [events, result], or [events] if the result is undefined. */
-async function produce(run: Run, key: string, { name, fn, emit }: Step): Promise<{ record: string; tookMs: number }> {
-  const [{ owner }, start, events] = [run, performance.now(), [] as string[]];
+async function produce(run: Run, place: Place, { name, fn, emit }: Step): Promise<string> {
+  const events: string[] = [];
   let ended = false;
   const context: StepContext = {
-    signal: owner.life.signal,
+    signal: run.owner.life.signal,
     emit(event) {
       if (ended) throw new SluiceError("INVALID", `step ${name} has ended, so it cannot emit: await its stream inside it`);
       events.push(encodeResult(event ?? null, `an event of step ${name}`));
       emit?.(decode(events.at(-1)!));
     },
   };
-  let result;
-  run.runningSteps++;
-  try {
-    result = await fn(context);
-  } finally {
-    ended = true;
-    run.runningSteps--;
-  }
-  if (owner.life.over) run.check(); // it may have been cut short by its signal
+  const result = await place.work(async () => {
+    try {
+      return await fn(context);
+    } finally {
+      ended = true;
+    }
+  });
   const record = `[[${events.join()}]${result === undefined ? "" : `,${encodeResult(result, `the result of step ${name}`)}`}]`;
-  const tookMs = performance.now() - start;
-  owner.slowestStepMs = Math.max(owner.slowestStepMs, tookMs);
-  owner.steps.set(key, record);
-  if (owner.job.assignment) {
-    owner.job.assignment.record(name, digest(key), record);
-    owner.advance();
-  }
-  return { record, tookMs };
+  place.store(record);
+  return record;
 }

@@ -255,6 +255,7 @@ export class OpenAttempt {
       decline: commit.decline,
       submissions: this.run.submissions,
       covered: this.covered,
+      unseen: [...this.run.unseen],
       reliedOn: this.run.reliedOn(),
       needsWorker: this.run.submitted && this.run.afterCommit.length + this.run.streams.size > 0,
       steps: this.details ? describeSteps(this.run.notedSteps) : [],

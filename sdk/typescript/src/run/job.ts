@@ -77,8 +77,8 @@ export interface Job extends Workflow {
   tools: Map<string, pb.Tool>;
   inputJson: string;
   assignment?: Assignment; // set for a submitted workflow
-  /** Runs a snapshot for one of its attempts, and resolves with the function's value and the resources that it has covered. */
-  snapshot?(attempt: number, signal: AbortSignal, fn: (tx: any) => unknown): Promise<[unknown, string[]]>;
+  /** Runs a snapshot for one of its attempts, and resolves with the function's value, the resources that it has covered, and its packed reads. */
+  snapshot?(attempt: number, signal: AbortSignal, fn: (tx: any) => unknown): Promise<[unknown, string[], string]>;
   caller?: { workflow: string; attempt: number }; // set for a snapshot
   operatorsAbort?: SluiceError; // of any branch, after which none is tried again
 }

@@ -50,6 +50,7 @@ export class Run {
   readonly notedSteps: NotedStep[] = []; // for the history
   readonly streams = new Map<(event: any) => void, { shown: boolean }>();
   readonly afterCommit: (() => unknown)[] = [];
+  readonly unseen = new Set<string>(); // as in CommitRequest
   readonly copies = new Copies();
   readonly unhandled = new Set<Promise<unknown>>();
   /** Keeps the calls of tx.all in their order while a schema is asked about one, or a parcel could be shipped before it is packed. */
@@ -137,14 +138,14 @@ export class Run {
   /** Only its answer says that a tool changes something, if it was declared, or stopped being a read, after the client had connected. */
   #checkRepeat(call: Call): void {
     if (call.mayRepeat >= call.index) return;
-    if ((this.listed(call.tool)?.tier ?? "read") !== "read") this.#refuseRepeat(call);
-    else if (!collectionTool.test(call.tool)) this.#unchecked.push(call);
+    if ((this.listed(call.tool)?.tier ?? "read") !== "read") {
+      if (this.#isRepeat(call)) this.refuseUnlessStale(calledTwice(call));
+    } else if (!collectionTool.test(call.tool)) this.#unchecked.push(call);
   }
 
-  /** Aborts at a change that the run has made already. It is usually a retry, so the function has to say when it means both. */
-  #refuseRepeat({ tool, argumentsJson, index, mayRepeat }: Call): void {
-    if (!this.calls.slice(mayRepeat, index).some((made) => made.tool === tool && mayStand(made) && sameValue(made.argumentsJson, argumentsJson))) return;
-    this.#invalidate(`${tool} was called twice with the same arguments, and both calls would take effect. If that is meant, pass { repeat: true }`);
+  /** Finds a change that the run has made already. It is usually a retry, so the function has to say when it means both. */
+  #isRepeat({ tool, argumentsJson, index, mayRepeat }: Call): boolean {
+    return this.calls.slice(mayRepeat, index).some((made) => made.tool === tool && mayStand(made) && sameValue(made.argumentsJson, argumentsJson));
   }
 
   #invalidate(message: string): void {
@@ -161,6 +162,14 @@ export class Run {
   /** Aborts because the program has broken a rule. */
   refuse(message: string): never {
     this.abort(new SluiceError("INVALID", message));
+  }
+
+  /** Is refuse for what may follow from the values that the run has seen. If those are stale, it is repaired. */
+  refuseUnlessStale(message: string): never {
+    this.check();
+    const error = asStop(new AbortedError(this.owner.job.id, new SluiceError("INVALID", message)));
+    this.decline(error);
+    throw error;
   }
 
   /** Ends the attempt with an error when the function ends, unless what the run has seen turns out to be stale. */
@@ -184,14 +193,15 @@ export class Run {
     if (this.declined) throw asStop(new AbortedError(job.id, this.declined.error));
   }
 
-  /** Follows its function's return. It aborts the attempt if code that was left behind shows itself at once. */
+  /** Follows its function's return. It aborts the attempt if code that was left behind shows itself at once, and throws if a change was made twice. */
   async seal(): Promise<void> {
     this.#phase = "returned";
     await nextTurn(); // such code may have just been answered, and Node reports unhandled rejections only now
     this.#phase = "sealed";
     if (this.calls.some((call) => !call.answer)) await this.#allAnswered(); // a function that has thrown may have left a read
-    for (const call of this.#unchecked) if (this.mayHaveChanged(call)) this.#refuseRepeat(call);
     if (this.unhandled.size > 0) this.#invalidate("a call was refused or failed, and nothing handled its error: await every promise that makes a call");
+    const doubled = this.#unchecked.find((call) => this.mayHaveChanged(call) && this.#isRepeat(call));
+    if (doubled) throw new AbortedError(this.owner.job.id, new SluiceError("INVALID", calledTwice(doubled)));
   }
 
   /** Ends a run whose function has thrown, and waits for its calls. */
@@ -247,6 +257,10 @@ export class Run {
     for (const call of unseen) call.stream = stream;
     return unseen.map(({ index, tool, argumentsJson, answer }) => ({ index, tool, argumentsJson, tag: answer!.tag }));
   }
+}
+
+function calledTwice({ tool }: Call): string {
+  return `${tool} was called twice with the same arguments, and both calls would take effect. If that is meant, pass { repeat: true }`;
 }
 
 function mayStand({ answer }: Call): boolean {

@@ -74,7 +74,7 @@ export interface Tx {
 
   /**
    * Runs a function that only reads, with a tx of its own, as of one moment. It holds up no writer afterwards.
-   * Its result is input to this workflow, which commits even if that has changed since, and is recorded as a step's is.
+   * Its result is input to this workflow, which commits even if that has changed since. A later run calls fn with the recorded answers, unless it makes another read.
    * To overwrite a record that the snapshot has read, get it again with this tx.
    */
   snapshot<T>(fn: (tx: Tx) => T): Promise<Returned<T>>;

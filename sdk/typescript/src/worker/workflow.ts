@@ -7,6 +7,8 @@ import { maxBatchBytes } from "../link/stream.js";
 import type { Result } from "../result.js";
 import { type Commit, OpenAttempt, reasonOf } from "../run/attempt.js";
 import type { Attempt, Job, Outcome, Workflow } from "../run/job.js";
+import { packReads } from "../run/replay.js";
+import type { Call } from "../run/run.js";
 import type { Tx } from "../run/tx.js";
 import { handedOver } from "../run/unhandled.js";
 import { decodeReturned, encode, encodeReturned } from "../values/json.js";
@@ -24,6 +26,7 @@ interface Ending {
   repairs: number;
   outcome?: pb.Outcome;
   value?: unknown; // what the last run returned
+  calls?: Call[]; // of the run that has committed
   afterCommit?: (() => unknown)[];
   failure?: { error: unknown }; // boxed, since anything can be thrown
 }
@@ -57,11 +60,11 @@ async function commitJob(job: Job, fn: Body): Promise<Ending> {
   return ending;
 }
 
-async function runSnapshot(this: Job, attempt: number, signal: AbortSignal, fn: Body): Promise<[unknown, string[]]> {
+async function runSnapshot(this: Job, attempt: number, signal: AbortSignal, fn: Body): Promise<[unknown, string[], string]> {
   const { link, tools, traceparent } = this;
   const job = { id: `snapshot/${randomUUID()}`, inputJson: "", link, tools, traceparent, signal, beginFirst: true, caller: { workflow: this.id, attempt } };
-  const { value, outcome } = await commitJob(job, fn);
-  return [value, JSON.parse(outcome!.resultJson)];
+  const { value, outcome, calls = [] } = await commitJob(job, fn);
+  return [value, JSON.parse(outcome!.resultJson), packReads(calls)];
 }
 
 export async function runJob<T>(job: Job, fn: Body): Promise<Result<T>> {
@@ -168,7 +171,7 @@ async function runAttempt(job: Job, fn: Body, context: Context, info: Attempt): 
     process.emitWarning(`sluice: the observer of workflow "${job.id}" failed: ${describe(error)}`);
   }
   const ending = { attempt: info, repairs: t.run.run - 1, outcome, value: own.value, failure };
-  if (won(ending)) return { ...ending, afterCommit: t.run.afterCommit };
+  if (won(ending)) return { ...ending, calls: t.run.calls, afterCommit: t.run.afterCommit };
   if (job.assignment?.pause?.attempt !== info.id) t.run.withdraw(); // at a pause, the person may need to read what was streamed
   return ending;
 }
@@ -185,6 +188,7 @@ async function runUntilDecided(t: OpenAttempt, fn: Body, context: Context): Prom
       try {
         value = await enterWorkflow(t.run, fn);
         resultJson = t.job.caller ? "" : encodeReturned(value, "the workflow's result");
+        await t.run.seal();
       } catch (error) {
         if (!t.begun.isSet) {
           void t.run.sealToDecline();
@@ -196,7 +200,6 @@ async function runUntilDecided(t: OpenAttempt, fn: Body, context: Context): Prom
         t.run = t.run.next(repair);
         continue;
       }
-      await t.run.seal();
       await begun;
       if (inputChanged(t.job)) t.life.cancel(new SluiceError("INVALID", "the workflow's input was changed, and a repair would start from that: change a copy"));
       if (!t.life.over) t.job.observe?.committing?.(t.info, t.run.run);

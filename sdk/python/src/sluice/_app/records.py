@@ -116,8 +116,8 @@ class Records(Generic[T]):
     def set(self, tx: Any = None, key: Any = None, value: Any = None, /) -> Any:
         """Writes a whole value. It refuses to replace an object that the workflow has read: `update` that."""
         tx, record = require_tx(tx, f"{self.name}.set"), self._record(key)
-        write = functools.partial(documents.replace, tx._frame, tx._style, record, self._document(key, value))
-        return tx._do(f"{self.name}.set", write)
+        document, check = self._document(key, value), functools.partial(self._require_known, key)
+        return tx._do(f"{self.name}.set", lambda: documents.replace(tx._frame, tx._style, record, document, check))
 
     @overload
     def update(self, tx: Tx, key: str, /, **members: Any) -> None: ...
@@ -204,6 +204,16 @@ class Records(Generic[T]):
         # A model may give "7" for an int, and no search for 7 would find that. Each read would make a default anew.
         return decode(settled)
 
+    def _known(self, key: str, stored: Any) -> Any:
+        """Returns as much of a record's JSON as its type shows. No value has come of one that does not load."""
+        with contextlib.suppress(ValueError):
+            return self._codec.whole(self._load(key, stored))
+        return stored
+
+    def _require_known(self, key: str, stored: Any) -> None:
+        if isinstance(stored, list) and has_unknown(stored, self._known(key, stored)):
+            raise _would_lose_members(f"{self.name}/{key}")
+
     def _members(self, key: str, given: dict[str, Any], stored: Any) -> dict[str, Any]:
         """Returns the JSON of some new members of a record, and of those that its type changes with them."""
         resource, codec = f"{self.name}/{key}", self._codec
@@ -211,9 +221,7 @@ class Records(Generic[T]):
             raise TypeError(
                 f"{resource} has no members, since it is not an object: use {self.name}.set(tx, key, value)"
             )
-        known = stored  # unless it loads, which it may do only with its new members
-        with contextlib.suppress(ValueError):
-            known = codec.whole(self._load(key, stored))
+        known = self._known(key, stored)  # it may load only with its new members
         try:
             value = codec.load(encode(known, ordered=True), replacing=copy.deepcopy(given))
             spelled = decode(codec.dump(value))
@@ -235,10 +243,7 @@ class Records(Generic[T]):
                 old_name = ". If an old name of the field is stored, discard the record and set it"
                 raise TypeError(f"{changed}: {HOW_TO_KEEP}{old_name if has_unknown(stored, known) else ''}")
             if has_unknown(stored.get(name), known.get(name)):  # a newer worker's street may not be in the new city
-                raise ValueError(
-                    f"{resource}.{name} has members that its type here does not know, and this change would lose them: "
-                    "add them to the type, or discard the record and set it"
-                )
+                raise _would_lose_members(f"{resource}.{name}")
         return members
 
 
@@ -297,6 +302,13 @@ class Collections(BaseApp):
             collection.queue_reads = queue_reads
         self._declare(pb.Declaration(collection=collection))
         return records
+
+
+def _would_lose_members(path: str) -> ValueError:
+    return ValueError(
+        f"{path} has members that its type here does not know, and this change would lose them: "
+        "add them to the type, or discard the record and set it"
+    )
 
 
 def _has_changed(name: str, spelled: dict[str, Any], known: dict[str, Any], stored: dict[str, Any]) -> bool:

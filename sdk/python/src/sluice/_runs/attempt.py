@@ -280,6 +280,7 @@ class AttemptState:
                 decline=self.commit.decline,
                 submissions=self.run.submissions,
                 covered=self.covered,
+                unseen=sorted(self.run.unseen),
                 relied_on=self.run.relied_on(),
                 needs_worker=bool(self.assignment and (self.run.after_commit or self.run.streams)),
                 steps=describe_steps(self.run.noted_steps) if self.details else (),

@@ -102,7 +102,7 @@ class Run:
         self.tools: dict[str, pb.Tool | None] = {}  # the entries of the client's list that it has gone by
         self.unchecked: list[tuple[Entry, pb.Tool | None, str]] = []  # see `late_repeat`
         self.sealed = False
-        self.declined: Exception | None = None  # what `Tx.abort` raised
+        self.declined: Exception | None = None  # ends the attempt, unless what the run has seen is stale
         self.abandoned: SluiceError | None = None  # set once a wait for an answer is cancelled: it must not commit
         self.step_counts: dict[bytes, int] = {}  # see `Step` for these two
         self.failed_steps: dict[bytes, list[int]] = {}
@@ -110,6 +110,7 @@ class Run:
         self.question_counts: Counter[str] = Counter()
         self.submissions: list[pb.SubmitRequest] = []  # which its commit makes
         self.documents: dict[RecordId, Seen] = {}  # each record that it has read or sent
+        self.unseen: set[str] = set()  # as in CommitRequest
         self.agents: Any = None  # what its agents have done, if it has any
         self.streams: dict[Any, Any] = {}  # see _tx/provisional.py for these four
         self.on_withdrawal: list[Callable[[], None]] = []

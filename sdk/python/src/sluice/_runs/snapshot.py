@@ -9,6 +9,7 @@ from .._values.json import decode
 from .._wire import level3
 from .._wire.style import Style
 from .attempt import AttemptState
+from .run import Entry
 from .workflow import Workflow
 
 
@@ -22,8 +23,8 @@ class Snapshot(Workflow):
         self._begin.snapshot, self._begin.caller, self._begin.caller_attempt = True, caller.workflow, caller.info.id
         self._caller = caller
 
-    async def take(self) -> tuple[Any, list[str]]:
-        """Returns the function's value, and the resources that it has covered."""
+    async def take(self) -> tuple[Any, list[str], list[Entry]]:
+        """Returns the function's value, the resources that it has covered, and its reads."""
         self._caller.over.on(self._follow_caller)
         try:
             result = await self.run()
@@ -32,7 +33,7 @@ class Snapshot(Workflow):
         finally:
             self._caller.over.off(self._follow_caller)
         assert self._committed is not None
-        return result.value, decode(self._committed.result_json)
+        return result.value, decode(self._committed.result_json), self._attempts[0].run.calls
 
     def _follow_caller(self) -> None:
         assert self._caller.cause is not None

@@ -223,6 +223,8 @@ class Workflow:
                 ending.value = await self._style.invoke(partial(self._enter, state), state.over)
                 if state.run.declined is not None:
                     raise state.run.declined
+                if doubled := state.run.late_repeat():
+                    raise AbortedError(state.workflow, doubled)
                 commit = Commit(self._result_json(ending.value))
             except Exception as raised:
                 error, ending.traceback = state.run.declined or raised, raised.__traceback__
@@ -258,8 +260,6 @@ class Workflow:
             state.run.sealed = True
             if state.run.abandoned is not None:
                 state.cancel(state.run.abandoned)
-            elif doubled := state.run.late_repeat():
-                state.cancel(doubled)
             elif input_changed:
                 message = "the workflow's input was changed, and a repair would start from that: change a copy"
                 state.cancel(SluiceError(message, Code.INVALID))

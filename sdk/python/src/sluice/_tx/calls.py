@@ -74,7 +74,7 @@ class ToolCall:
         known_to_change = listed is not None and listed.tier != "read"
         repeat = repeat or (listed is not None and listed.repeat)
         if known_to_change and not repeat and run.has_made(tool, arguments_json):
-            frame.abort(repeat_error(tool, how_to_repeat))
+            frame.decline(repeat_error(tool, how_to_repeat))
         if self._collection:
             self._writes = send_writes(frame, self._collection)
         self.entry = entry = _add(frame, tool, arguments_json, unset_json)

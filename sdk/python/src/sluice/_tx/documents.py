@@ -88,8 +88,13 @@ async def find(frame: Frame, style: Style, collection: str, search: Search) -> d
     return found
 
 
-async def replace(frame: Frame, style: Style, record: RecordId, document: Any) -> None:
-    """Writes a whole record, or with None deletes it. That reads nothing unless the record has been read."""
+async def replace(
+    frame: Frame, style: Style, record: RecordId, document: Any, check: Callable[[Any], None] = lambda _: None
+) -> None:
+    """Writes a whole record, or with None deletes it. That reads nothing unless the record has been read.
+
+    `check` is given each reading that the write would replace.
+    """
     turn = await frame.take_turn(style)
     try:
         readings = _readings(frame, record)
@@ -99,8 +104,12 @@ async def replace(frame: Frame, style: Style, record: RecordId, document: Any) -
                 f"{name}/{key} has been read, and set would rewrite the members that you have not changed: "
                 f"use {name}.update(tx, key, member=value), or discard the record first"
             )
+        for reading in readings:
+            check(reading)
         if readings:
             _require_unchanged(record, "it", readings, await as_it_is(frame, style, record))
+        elif record in frame.run.documents:
+            frame.run.unseen.add("/".join(record))
         await _keep(frame, style, record, document)
         _note_write(frame, record, document, lambda _: document)
     finally:
@@ -119,7 +128,10 @@ async def update(
             _require_unchanged(
                 record, f"its {name}", [_member(each, name) for each in readings], _member(present, name)
             )
-        return spell(present)
+        changes = spell(present)
+        if not readings:
+            frame.run.unseen.add("/".join(record))
+        return changes
 
     turn = await frame.take_turn(style)
     try:

@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterator
 from typing import Any, Literal, NamedTuple, NoReturn
 
 from .. import sluice_pb2 as pb
-from .._errors import Code, SluiceError
+from .._errors import AbortedError, Code, SluiceError
 from .._runs.assignment import digest
 from .._runs.attempt import AttemptState
 from .._runs.run import Entry, RecordId, Run
@@ -133,6 +133,11 @@ class Frame:
     def refuse(self, message: str) -> NoReturn:
         """Ends the attempt for a broken rule, whoever catches the error."""
         self.abort(SluiceError(message, Code.INVALID))
+
+    def decline(self, cause: SluiceError) -> NoReturn:
+        """Is `abort` for what may follow from the values that the run has seen. If those are stale, it is repaired."""
+        self.run.declined = self.run.declined or AbortedError(self.state.workflow, cause)
+        raise self.run.declined
 
     def refuse_in_snapshot(self, what: str) -> None:
         if self.state.is_snapshot:

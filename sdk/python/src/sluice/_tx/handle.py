@@ -10,7 +10,7 @@ from itertools import chain
 from typing import Any, ClassVar, NoReturn, ParamSpec, Self, TypeVar, Unpack
 
 from .. import sluice_pb2 as pb
-from .._errors import AbortedError, Code, MissingTx, SluiceError
+from .._errors import Code, MissingTx, SluiceError
 from .._runs.assignment import digest
 from .._runs.attempt import AttemptState
 from .._runs.run import COLLECTION_TOOLS
@@ -104,8 +104,7 @@ class BaseTx:
         self.check()
         if not isinstance(reason, str):
             self._frame.abort(reason)
-        self._run.declined = AbortedError(self._state.workflow, SluiceError(reason, Code.REQUESTED))
-        raise self._run.declined
+        self._frame.decline(SluiceError(reason, Code.REQUESTED))
 
     def provisional(self, send: Callable[[Any], object]) -> Callable[[Any], None]:
         """Returns a function that passes events to `send`, which also gets a `Retraction` if this run does not commit.
@@ -396,9 +395,9 @@ class Tx(BaseTx):
     def snapshot(self, function: Callable[["Tx"], T]) -> T:
         """Runs a function that only reads, with a tx of its own, as of one moment. It holds up no writer afterwards.
 
-        Its result is input to this workflow, which commits even if that has changed since. It is recorded as a step's
-        is, and comes back as the function's declared return type, or else as JSON. To overwrite a record that the
-        snapshot has read, get it again with this tx.
+        Its result is input to this workflow, which commits even if that has changed since. It comes back as the
+        function's declared return type, or else as JSON. To overwrite a record that the snapshot has read, get it again
+        with this tx. A later run calls the function with the recorded answers, unless it makes another read.
         """
         value: T = self._snapshot(function)
         return value

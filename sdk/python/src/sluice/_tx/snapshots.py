@@ -1,12 +1,17 @@
-"""Records a snapshot as a step, together with the resources that it has covered."""
+"""Records a snapshot's reads as a step, together with the resources that it has covered.
+
+A closure has no name and no input, so only its place finds the record, and a loop over a set may put Bob's snapshot in
+the place of Ada's. So no result is reused. The function runs again, and is given the recorded answers.
+"""
 
 import inspect
 from collections.abc import Callable
-from functools import lru_cache
+from functools import lru_cache, partial
 from typing import Any
 
 from .._runs.attempt import AttemptState
 from .._runs.history import NotedStep
+from .._runs.replay import Replay, pack_reads
 from .._runs.snapshot import Snapshot
 from .._values.codec import Codec
 from .._values.json import decode, encode
@@ -22,26 +27,42 @@ async def take_snapshot(
 ) -> Any:
     """`enter` calls the function. A closure may use any earlier answer, so the step is not pure."""
     state, codec = frame.state, _codec_of(_return_type(function))
-    with Step(frame, _STEP, "", False) as step:
-        if step.result is not None:
-            try:
-                covered, text = decode(step.result)
-                value = codec.load(text)
-            except ValueError:  # newer code wants another type
+    with Step(frame, _STEP, "reads", False) as step:
+        try:
+            covered, reads = decode(step.result) if step.result else ([], "")
+            if reads and (replayed := await _replay(state, reads, style, enter)):
+                (value,) = replayed
+            else:
                 step.forget()
+                value, covered, calls = await Snapshot(state, style, enter).take()
+                reads = pack_reads(calls)
+            text, value = codec.round_trip(value)
+        except BaseException as error:
+            step.forget()
+            frame.hear("a failed snapshot", type(error).__name__)  # or the next one would take its place
+            # The error may quote a secret, so the history must know of the snapshot.
+            frame.run.noted_steps.append(NotedStep(_STEP, "", "", 0, len(frame.run.calls)))
+            raise
+        step.told = text
         if step.result is None:
-            try:
-                value, covered = await Snapshot(state, style, enter).take()
-                text, value = codec.round_trip(value)
-            except BaseException as error:
-                frame.hear("a failed snapshot", type(error).__name__)  # or the next one would take its place
-                # The error may quote a secret, so the history must know of the snapshot.
-                frame.run.noted_steps.append(NotedStep(_STEP, "", "", 0, len(frame.run.calls)))
-                raise
-            step.store(encode([covered, text]), decode(text))
+            step.store(encode([covered, reads]))
     with frame.lock:
         state.covered = sorted({*state.covered, *covered})
     return value
+
+
+async def _replay(
+    caller: AttemptState, reads: str, style: Style, enter: Callable[[AttemptState], Any]
+) -> tuple[Any] | None:
+    """Returns the function's value, unless it fails or makes a read that is not recorded."""
+    replay = Replay(caller, reads)
+    try:
+        value = await style.invoke(partial(enter, replay), caller.over)
+    except Exception:  # which a new snapshot will raise too, if it is the function's own
+        return None
+    finally:
+        replay.run.sealed = True
+    return (value,) if replay.is_whole() else None
 
 
 def _return_type(function: Callable[[Any], Any]) -> Any:

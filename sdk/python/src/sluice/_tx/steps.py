@@ -45,6 +45,7 @@ class Step:
 
         self.result: str | None = None  # its JSON, if it is recorded
         self.events: list[Any] = []  # that were recorded with that
+        self.told: str | None = None  # the JSON that its caller is given, if that is not the result
         if record := state.steps.get(self._key) or (state.assignment and state.assignment.recorded.get(self._key)):
             _, end = _scan(record, 1)
             self.result, self.events = record[1:end], decode(f"[0{record[end:]}")[1:]
@@ -94,7 +95,7 @@ class Step:
         self.close()
 
     def _give(self, result: str, visible: Any, seconds: float | None) -> None:
-        state = self._frame.state
+        state, result = self._frame.state, self.told or result
         self._frame.hear(self._key.hex(), result)
         if state.details or not state.acknowledged:
             text = shown(decode(result) if visible is ... else visible) if state.details else ""

@@ -1,0 +1,79 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"compress/zlib"
+	"context"
+	"encoding/json"
+	"errors"
+
+	"sluice/api"
+)
+
+// This file runs a snapshot's function again, over the reads that an earlier run has recorded.
+
+type recordedRead struct {
+	Tool, Arguments string
+	Answer          *api.Answer
+}
+
+// recordedReads has the answers that have not been given again yet.
+type recordedReads map[signature][]*api.Answer
+
+var errNotRecorded = errors.New("its snapshot is taken anew, since this read is not recorded")
+
+// packReads compresses them, since a report reads far more than it returns, and a step's record has a limit.
+func packReads(calls []*call) ([]byte, error) {
+	reads := make([]recordedRead, len(calls))
+	for i, c := range calls {
+		a := c.answer
+		reads[i] = recordedRead{c.tool, c.arguments, &api.Answer{Kind: a.Kind, ValueJson: a.ValueJson, Error: a.Error, Status: a.Status, ToolKind: a.ToolKind}}
+	}
+	var packed bytes.Buffer
+	w := zlib.NewWriter(&packed)
+	err := cmp.Or(json.NewEncoder(w).Encode(reads), w.Close())
+	return packed.Bytes(), err
+}
+
+func unpackReads(packed []byte) (recordedReads, error) {
+	r, err := zlib.NewReader(bytes.NewReader(packed))
+	if err != nil {
+		return nil, err
+	}
+	var reads []recordedRead
+	err = json.NewDecoder(r).Decode(&reads)
+	answers := recordedReads{}
+	for _, read := range reads {
+		sig := signature{read.Tool, read.Arguments}
+		answers[sig] = append(answers[sig], read.Answer)
+	}
+	return answers, err
+}
+
+// replaySnapshot reports whether fn has succeeded with no other reads than those that are packed.
+func replaySnapshot(ctx context.Context, caller *attempt, packed []byte, fn func(context.Context, *Tx) (any, error)) bool {
+	reads, err := unpackReads(packed)
+	if err != nil {
+		return false
+	}
+	w := &workflow{Workflow: Workflow{ID: caller.workflow.ID, caller: caller}, client: caller.client, fn: fn}
+	t := &attempt{client: w.client, workflow: w, info: Attempt{ID: caller.info.ID, Number: 1}, ended: make(chan struct{})}
+	close(t.ended) // so no gateway hears of it
+	t.run = &run{attempt: t, number: 1, tools: *t.client.tools.Load(), replayed: reads}
+	t.ctx, t.cancel = context.WithCancelCause(ctx)
+	defer t.cancel(nil)
+	defer context.AfterFunc(caller.ctx, func() { t.cancel(context.Cause(caller.ctx)) })()
+	_, _, err = t.runOnce()
+	return err == nil && t.ctx.Err() == nil
+}
+
+// replay answers a call from the record, or ends the attempt.
+func (r *run) replay(c *call) {
+	answers := r.replayed[c.signature]
+	if len(answers) == 0 {
+		r.attempt.cancel(errNotRecorded)
+		return
+	}
+	c.answer, r.replayed[c.signature] = answers[0], answers[1:]
+}
