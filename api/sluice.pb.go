@@ -6470,7 +6470,8 @@ func (x *GetStatusRequest) GetMayBeOwed() bool {
 
 type Status struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
-	Leader            uint64                 `protobuf:"varint,1,opt,name=leader,proto3" json:"leader,omitempty"` // a replica's id
+	HasTokens         bool                   `protobuf:"varint,7900,opt,name=has_tokens,json=hasTokens,proto3" json:"has_tokens,omitempty"` // a gateway without tokens serves nobody
+	Leader            uint64                 `protobuf:"varint,1,opt,name=leader,proto3" json:"leader,omitempty"`                           // a replica's id
 	Epoch             uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	ClockUs           int64                  `protobuf:"varint,3,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
 	Committed         uint64                 `protobuf:"varint,4,opt,name=committed,proto3" json:"committed,omitempty"`
@@ -6535,6 +6536,13 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
 	return file_api_sluice_proto_rawDescGZIP(), []int{59}
+}
+
+func (x *Status) GetHasTokens() bool {
+	if x != nil {
+		return x.HasTokens
+	}
+	return false
 }
 
 func (x *Status) GetLeader() uint64 {
@@ -11240,8 +11248,10 @@ const file_api_sluice_proto_rawDesc = "" +
 	" \x01(\bR\bsnapshot\"M\n" +
 	"\x10GetStatusRequest\x12\x18\n" +
 	"\amembers\x18\x01 \x01(\bR\amembers\x12\x1f\n" +
-	"\vmay_be_owed\x18\x8e\a \x01(\bR\tmayBeOwed\"\xfa\b\n" +
-	"\x06Status\x12\x16\n" +
+	"\vmay_be_owed\x18\x8e\a \x01(\bR\tmayBeOwed\"\x9a\t\n" +
+	"\x06Status\x12\x1e\n" +
+	"\n" +
+	"has_tokens\x18\xdc= \x01(\bR\thasTokens\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\x04R\x06leader\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\bclock_us\x18\x03 \x01(\x03R\aclockUs\x12\x1c\n" +

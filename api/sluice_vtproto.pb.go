@@ -5100,6 +5100,20 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasTokens {
+		i--
+		if m.HasTokens {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xed
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.DroppedSignals != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DroppedSignals))
 		i--
@@ -11145,6 +11159,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.DroppedSignals != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DroppedSignals))
+	}
+	if m.HasTokens {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -25687,6 +25704,26 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasTokens", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasTokens = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -48,6 +48,10 @@ func tokenCommand() *cobra.Command {
 	}
 	cmd.Flags().StringSliceVar(&caller.Tools, "tools", nil, "the tools that a worker may call; * stands for any text")
 	cmd.Flags().StringSliceVar(&caller.Offers, "offers", nil, "the functions that a worker may declare and run, likewise")
+	cmd.Flags().Func("owner", "the former `name` whose workflow ids the token keeps, or '' for the ids from before tokens", func(owner string) error {
+		caller.StatedOwner = &owner
+		return nil
+	})
 	cmd.Flags().BoolVar(&caller.HighPriority, "high-priority", false, "let a worker submit workflows with the priority high")
 	cmd.Flags().StringSliceVar(&caller.Resources, "resources", nil, "the first segments of the resources that those functions may name; any by default")
 	cmd.Flags().StringSliceVar(&caller.Signals, "signals", nil, "the ids that a signaller may signal, among those of the workers with its NAME")

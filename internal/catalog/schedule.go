@@ -31,6 +31,7 @@ type Schedule struct {
 	name, cron      string
 	zone            *time.Location
 	times           *cron.SpecSchedule
+	statesOwner     bool
 	owner           string // with its colon, unless it is empty
 	workflow, input string
 	priority        api.Priority
@@ -74,7 +75,7 @@ func (s *Schedule) Run(at time.Time) *api.SubmitRequest {
 // CheckOwners refuses a schedule whose runs no worker with a token could be given.
 func (c *Catalog) CheckOwners(hasTokens bool) error {
 	for _, s := range inOrder(c.Schedules) {
-		if hasTokens && s.owner == "" {
+		if hasTokens && !s.statesOwner {
 			return fmt.Errorf("the configuration: schedules.%s.owner: must be the name of the token whose workers run it, since this gateway has --tokens", s.name)
 		}
 	}
@@ -111,9 +112,10 @@ func (c *Catalog) parseSchedule(name string, t *table) *Schedule {
 	if s.workflow == "" || len(s.workflow) > maxScheduledName || strings.ContainsFunc(s.workflow, unicode.IsControl) {
 		t.failf("workflow", "must be the name of a workflow, of 1 to %d bytes", maxScheduledName)
 	}
+	s.statesOwner = t.has("owner")
 	if owner := t.text("owner", ""); ownerPattern.MatchString(owner) {
 		s.owner = owner + ":"
-	} else if t.has("owner") {
+	} else if owner != "" {
 		t.failf("owner", "must be the name of a worker's token, not %q", owner)
 	}
 	s.parseCron(t)

@@ -44,6 +44,9 @@ func (g *Gateway) startWith(c *wire.Configuration) error {
 				"`sluice config apply FILE --replaces VERSION`, or to use them as they are, give --gateway in place of --config", ErrConfiguration)
 		}
 	}
+	if c.IsInherited() && c.Original.Name != g.ClusterName {
+		g.copyOf = c.Original
+	}
 	tools, drivers, err := g.load(c)
 	if err != nil {
 		return err
@@ -58,7 +61,9 @@ func (g *Gateway) load(c *wire.Configuration) (tools *catalog.Catalog, drivers m
 	if tools == nil || tools.Text != c.Text || len(c.Declarations) > 0 {
 		tools, err = catalog.ParseWith(fmt.Sprint("version ", c.Version), []byte(c.Text), c.Declarations)
 	}
-	if err == nil && g.Open != nil {
+	if err == nil && g.inertAt(c.Version) != nil {
+		drivers = inertDrivers(tools, g.inertAt(c.Version))
+	} else if err == nil && g.Open != nil {
 		drivers, err = g.Open(tools)
 	}
 	if err != nil {

@@ -41,6 +41,8 @@ type Config struct {
 	Identity *wire.Identity
 	// DetailsByDefault records every workflow's details, unless the configuration says whose.
 	DetailsByDefault bool
+	// ClusterName is what the gateway was given as --cluster.
+	ClusterName string
 	// HasTokens says that every workflow id starts with its owner.
 	HasTokens bool
 }
@@ -57,6 +59,7 @@ type Gateway struct {
 	outdated outdatedLeases
 	prepared atomic.Pointer[[]*api.PreparedTransaction]
 	digest   atomic.Pointer[wire.Digest]
+	copyOf   *wire.Original // see Inert
 }
 
 // Join announces a gateway to the cluster, and returns once that is logged. The gateway works until life ends.

@@ -60,7 +60,7 @@ func TestAnUpgradeWaitsForTheWorkersThatItWouldRefuse(t *testing.T) {
 				t.Fatalf("an upgrade through another gateway gets %q", refusal)
 			}
 			k.Close()
-			c.await("the upgrade finishes without it", func() bool { return c.curlAt(1, "Upgrade", "{}").Get("level").Int() == 4 })
+			c.await("the upgrade finishes without it", func() bool { return c.curlAt(1, "Upgrade", "{}").Get("level").Int() == wire.Level })
 			k = c.bareWorker(name, 0)
 			if refusal := k.ask(request(k.lease)).GetError(); !strings.HasSuffix(refusal.GetMessage(), "upgrade its SDK") || refusal.Retryable {
 				t.Errorf("at level 4 it gets %v", refusal)

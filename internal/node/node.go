@@ -54,14 +54,17 @@ func loadMachine(store replica.Store) replica.Machine { return txn.Load(store) }
 
 // Restore makes a backup of the group config.Home the data of one of its replicas, in a new cluster. See docs/runbooks.md for what that means.
 func Restore(config replica.Config, backup io.Reader) error {
-	return replica.Restore(config, backup, func(rows replica.Store, taken time.Time) replica.Machine {
+	return replica.Restore(config, backup, func(rows replica.Store, origin replica.Origin) replica.Machine {
 		if config.Home != 0 {
 			machine := home.Load(rows)
-			machine.Recover(taken.UnixMilli(), time.Now().UnixMilli())
+			machine.Recover(origin.Taken.UnixMilli(), time.Now().UnixMilli())
 			return machine
 		}
 		machine := txn.Load(rows)
-		machine.Restore(taken.UnixMilli(), time.Now().UnixMilli())
+		machine.Restore(origin.Taken.UnixMilli(), time.Now().UnixMilli())
+		if origin.Cluster != nil {
+			machine.NoteOriginal(*origin.Cluster)
+		}
 		return machine
 	})
 }
@@ -117,7 +120,11 @@ func RunGateway(stop context.Context, config GatewayConfig) error {
 	g, err := join(ctx, config.Local, gateway.Config{
 		ID: groups.gateway, Catalog: config.Catalog, Open: config.Throwaway.wrapping(services.Open), LeaderClient: groups.router, Identity: identity,
 		Offers: workers.Offers, Health: groups.orderer.Health, DetailsByDefault: config.DetailsByDefault, HasTokens: config.Tokens != nil,
+		ClusterName: config.Cluster,
 	})
+	if err == nil {
+		err = registerCallers(ctx, g, config.Tokens)
+	}
 	if !startServing() {
 		return nil // stop ended while it waited for a leader
 	} else if err != nil {

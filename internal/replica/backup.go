@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -20,7 +21,7 @@ import (
 	"sluice/internal/replica/wal"
 )
 
-// A backup is this line, a homeText if it is of an added home, and then a checkpoint as Chunk frames and an End.
+// A backup is this line, a homeText if it is of an added home, and then a checkpoint as Chunk frames and an End, which has a backupEnd.
 const backupText = "sluice backup %d, taken at %d\n"
 
 // maxCheckpointAge is a generous bound on how old the checkpoint of a replica that has caught up can be.
@@ -35,6 +36,10 @@ func Backup(ctx context.Context, addr string, secure *tls.Config, to io.Writer) 
 // BackupWithNotice is Backup, and calls fixed once it is settled which checkpoint is being copied.
 // Unless cluster is 0, the replica must have it as its Status.Cluster, which tells one group's data from all others.
 func BackupWithNotice(ctx context.Context, addr string, secure *tls.Config, cluster uint64, to io.Writer, fixed func()) error {
+	members, err := AskMembers(ctx, addr, secure)
+	if err != nil {
+		return err
+	}
 	conn, status, err := link.Dial(ctx, addr, secure, link.Greeting{Role: link.Backup})
 	if err != nil {
 		return err
@@ -47,7 +52,8 @@ func BackupWithNotice(ctx context.Context, addr string, secure *tls.Config, clus
 	if cluster != 0 && status.Cluster != cluster {
 		return fmt.Errorf("%s leads to a replica of another group: see `sluice homes`", addr)
 	}
-	if err := beginBackupOf(status.Home, to); err != nil {
+	head := backupHead(time.Now(), status.Home)
+	if _, err := io.WriteString(to, head); err != nil {
 		return err
 	}
 	for empty := true; ; {
@@ -60,6 +66,8 @@ func BackupWithNotice(ctx context.Context, addr string, secure *tls.Config, clus
 			fixed()
 		case kind == link.End && empty:
 			return fmt.Errorf("replica %d has not saved a checkpoint yet: try again in a few seconds", status.ID)
+		case kind == link.End:
+			payload, _ = json.Marshal(backupEnd{Head: head, Cluster: members.Cluster}) // of two strings
 		}
 		if err := link.WriteFrame(to, kind, payload); err != nil || kind == link.End {
 			return err
@@ -71,8 +79,38 @@ func BackupWithNotice(ctx context.Context, addr string, secure *tls.Config, clus
 func BeginBackup(to io.Writer) error { return beginBackupOf(0, to) }
 
 func beginBackupOf(home uint32, to io.Writer) error {
-	_, err := io.WriteString(to, fmt.Sprintf(backupText, diskVersion, time.Now().Unix())+homeLine(home))
+	_, err := io.WriteString(to, backupHead(time.Now(), home))
 	return err
+}
+
+func backupHead(taken time.Time, home uint32) string {
+	return fmt.Sprintf(backupText, diskVersion, taken.Unix()) + homeLine(home)
+}
+
+// backupEnd is in a backup's last frame, where earlier releases neither write nor read anything.
+type backupEnd struct {
+	Head    string // again, since only frames have a checksum, and a later date would let expired keys be resent
+	Cluster string // its name
+}
+
+// Origin says where a backup comes from.
+type Origin struct {
+	Taken   time.Time // a time before its checkpoint
+	Cluster *string   // its name, or nil if the backup does not say
+}
+
+// originOf takes what a backup's head says, and the payload of its last frame.
+func originOf(taken time.Time, home uint32, last []byte) (Origin, error) {
+	origin := Origin{Taken: taken.Add(-maxCheckpointAge)}
+	if len(last) == 0 {
+		return origin, nil
+	}
+	var end backupEnd
+	if json.Unmarshal(last, &end) != nil || end.Head != backupHead(taken, home) {
+		return origin, errors.New("the backup's first lines are damaged")
+	}
+	origin.Cluster = &end.Cluster
+	return origin, nil
 }
 
 // ReadBackupHead reads the head of a backup, and returns when that was taken, and of which group, as in Config.Home.
@@ -170,8 +208,8 @@ func (s *server) exportAfter(index uint64, conn *link.Conn) error {
 // Restore makes a backup the data of replica cfg.ID, in a new cluster that replicas
 // with empty disks can join and those of the old cluster cannot. cfg.Dir must have no data.
 //
-// amend is given the rows and a time before their checkpoint, and returns a machine whose changes are saved with them.
-func Restore(cfg Config, from io.Reader, amend func(rows Store, taken time.Time) Machine) error {
+// amend is given the rows and their origin, and returns a machine whose changes are saved with them.
+func Restore(cfg Config, from io.Reader, amend func(rows Store, origin Origin) Machine) error {
 	cfg = cfg.withDefaults()
 	lock, err := lockDir(cfg)
 	if err != nil {
@@ -196,13 +234,13 @@ func Found(cfg Config) error {
 	if err := errors.Join(beginBackupOf(cfg.Home, &empty), link.WriteFrame(&empty, link.End, nil)); err != nil {
 		return err
 	}
-	return Restore(cfg, &empty, func(rows Store, _ time.Time) Machine { return cfg.Load(rows) })
+	return Restore(cfg, &empty, func(rows Store, _ Origin) Machine { return cfg.Load(rows) })
 }
 
 // restoring is where new data is built, so that a restore that fails leaves nothing that could be started.
 const restoring = "restoring"
 
-func restoreAside(cfg Config, from io.Reader, amend func(Store, time.Time) Machine) error {
+func restoreAside(cfg Config, from io.Reader, amend func(Store, Origin) Machine) error {
 	aside := cfg
 	aside.Dir = cfg.path(restoring)
 	if err := errors.Join(cfg.FS.RemoveAll(aside.Dir), cfg.FS.MkdirAll(aside.Dir, 0o700)); err != nil {
@@ -215,7 +253,7 @@ func restoreAside(cfg Config, from io.Reader, amend func(Store, time.Time) Machi
 	return errors.Join(d.restore(cfg.Home, bufio.NewReader(from), amend), d.close())
 }
 
-func (d disk) restore(home uint32, from *bufio.Reader, amend func(Store, time.Time) Machine) error {
+func (d disk) restore(home uint32, from *bufio.Reader, amend func(Store, Origin) Machine) error {
 	taken, of, err := ReadBackupHead(from)
 	if err != nil {
 		return err
@@ -228,16 +266,25 @@ func (d disk) restore(home uint32, from *bufio.Reader, amend func(Store, time.Ti
 	if err != nil {
 		return err
 	}
-	switch whole, err := receiveRows(func() (link.Kind, []byte, error) { return link.ReadFrame(from) }, incoming, start); {
+	var last []byte
+	read := func() (kind link.Kind, _ []byte, err error) {
+		kind, last, err = link.ReadFrame(from)
+		return kind, last, err
+	}
+	switch whole, err := receiveRows(read, incoming, start); {
 	case err != nil:
 		return errors.Join(fmt.Errorf("cannot store the backup's data: %w", err), incoming.Discard())
 	case !whole:
 		return errors.Join(errors.New("the backup is cut short or damaged"), incoming.Discard())
 	}
+	origin, err := originOf(taken, of, last)
+	if err != nil {
+		return errors.Join(err, incoming.Discard())
+	}
 	if _, err := d.store.Install(); err != nil {
 		return err
 	}
-	machine := amend(d.store, taken.Add(-maxCheckpointAge))
+	machine := amend(d.store, origin)
 	changes := &core.Checkpoint{At: start}
 	for machine.StartCheckpoint(changes.Rows.Put); !machine.StepCheckpoint(1 << 20); {
 	}

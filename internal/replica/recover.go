@@ -132,7 +132,7 @@ func (s *Survivor) Recover(amend func(rows Store) (Machine, error)) error {
 	}()
 	defer s.cfg.FS.RemoveAll(s.cfg.path(restoring))
 	var failure error
-	err := restoreAside(s.cfg, rows, func(rows Store, _ time.Time) (machine Machine) {
+	err := restoreAside(s.cfg, rows, func(rows Store, _ Origin) (machine Machine) {
 		machine, failure = amend(rows)
 		return machine
 	})

@@ -229,6 +229,8 @@ func (m *Machine) execute(gateway uint64, command *wire.Command) *wire.Reply {
 		return m.dispatch.Receive(body.Chunks)
 	case *wire.Command_RaiseLevel:
 		return m.raiseLevel(body.RaiseLevel, command.ErasingTools)
+	case *wire.Command_Callers:
+		return m.admitCallers(body.Callers)
 	case *wire.Command_AddHome:
 		return m.dispatch.AddHome(body.AddHome)
 	case *wire.Command_PauseReturns:

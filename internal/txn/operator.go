@@ -56,6 +56,14 @@ func (m *Machine) listResolutions(limit uint32) *api.ListResolutionsResponse {
 // a future that it has lost. Nothing of that future happened before takenMs.
 func (m *Machine) Restore(takenMs, nowMs int64) { m.Recover(m.log.Position, takenMs, nowMs) }
 
+// NoteOriginal follows Restore, with the name of the backup's cluster. The backup of a copy that never had
+// a configuration of its own keeps the name of the cluster whose configuration that is.
+func (m *Machine) NoteOriginal(name string) {
+	if row := m.configurations.Edit(0); row != nil && !row.IsInherited() {
+		row.Original = &wire.Original{Name: name, Version: row.Version}
+	}
+}
+
 // Recover is Restore for the state of a lone survivor, whose log is known to have been on a majority
 // only up to a position. The lost replicas may have replaced the rest, committed the same workflows
 // again, and delivered their effects under other keys. So what the rest still owes is parked in doubt.

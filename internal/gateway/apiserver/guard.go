@@ -16,6 +16,7 @@ import (
 	"sluice/api"
 	"sluice/internal/transport/auth"
 	"sluice/internal/transport/httpjson"
+	"sluice/internal/transport/wire"
 )
 
 // caller is a token, and what it has open on this gateway.
@@ -70,12 +71,26 @@ func (s *server) admit(ctx context.Context, method, authorization string) (conte
 	case s.Tokens == nil && auth.HasToken(authorization):
 		// Its workflow ids start with its token's name on other gateways, so each could commit once more here.
 		return nil, status.Error(codes.Unauthenticated, "this gateway was started without --tokens, so it cannot tell whose token that is")
+	case s.lacksTokens():
+		return nil, status.Error(codes.Unavailable, wire.NeedsTokens)
 	case token == nil:
 		return nil, status.Error(codes.Unauthenticated, "this gateway needs a bearer token that it knows")
 	case !token.May(method):
 		return nil, status.Errorf(codes.PermissionDenied, "token %s is a %s's, and may not call %.40q", token.Name, token.Role, method)
 	}
+	if why := s.gateway.Inert(); why != nil && !suitsACopy(method) {
+		return nil, status.Error(codes.PermissionDenied, why.Error())
+	}
 	return context.WithValue(ctx, callerKey{}, s.callerWith(token)), nil
+}
+
+// lacksTokens reports whether other gateways have been given tokens since this one joined without.
+func (s *server) lacksTokens() bool { return s.Tokens == nil && s.gateway.View.Status().GetHasTokens() }
+
+// suitsACopy reports whether a method may be called while the cluster is inert.
+func suitsACopy(method string) bool {
+	viewer := auth.Caller{Role: auth.Viewer}
+	return viewer.May(method) || method == "Configure" || method == "AddHome" || method == "Upgrade"
 }
 
 // clusterHeader lets a caller without a stream name its cluster. If its list of gateways had another's, an id could commit in both.

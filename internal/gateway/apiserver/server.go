@@ -25,6 +25,7 @@ import (
 	"sluice/internal/transport/auth"
 	"sluice/internal/transport/codec"
 	"sluice/internal/transport/httpjson"
+	"sluice/internal/transport/wire"
 )
 
 const (
@@ -146,6 +147,10 @@ func (s *server) ready(w http.ResponseWriter, _ *http.Request) {
 	}
 	if since := s.probingSince.Load(); since != nil && time.Since(*since) > readyTimeout {
 		http.Error(w, "no leader with a majority can be reached", http.StatusServiceUnavailable)
+		return
+	}
+	if s.lacksTokens() {
+		http.Error(w, wire.NeedsTokens, http.StatusServiceUnavailable)
 		return
 	}
 	if s.gateway.Sick() {

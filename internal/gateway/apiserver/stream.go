@@ -126,7 +126,7 @@ func (st *stream) heartbeat(id uint64, h *api.Heartbeat) {
 		st.hangUp()
 		return
 	}
-	if st.evicts(h) {
+	if st.evicts(h) || st.lacksTokens() {
 		st.hangUp()
 		return
 	}
@@ -151,6 +151,10 @@ func (st *stream) heartbeat(id uint64, h *api.Heartbeat) {
 
 // serve does not wait for a request to be answered, so a heartbeat never queues behind one.
 func (st *stream) serve(request *api.Request) {
+	if st.lacksTokens() {
+		st.hangUp()
+		return
+	}
 	if st.turnsAway(request) {
 		return
 	}

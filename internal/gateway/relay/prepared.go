@@ -31,7 +31,10 @@ func ResolvePrepared(ctx context.Context, tools *catalog.Catalog, drivers map[st
 
 // resolveIn returns a transaction with no Name if the database cannot be asked.
 func resolveIn(ctx context.Context, service *catalog.Service, drivers map[string]driver.Driver, minAge time.Duration) (found []*api.PreparedTransaction) {
-	participant := drivers[service.Name].(driver.Joiner)
+	participant, isOpen := drivers[service.Name].(driver.Joiner)
+	if !isOpen { // as in a copy of another cluster, whose subordinates these would be
+		return nil
+	}
 	subordinates, answer := participant.Prepared(ctx, time.Now().Add(service.Timeout))
 	if answer.Kind != driver.Done {
 		return []*api.PreparedTransaction{{Service: service.Name, Trouble: answer.Reason}}

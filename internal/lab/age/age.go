@@ -7,7 +7,6 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
-	"time"
 
 	"sluice/api"
 	"sluice/internal/replica"
@@ -43,7 +42,7 @@ func Fill(ctx context.Context, dir string, past Past) error {
 	defer backup.Close()
 	go func() { to.CloseWithError(past.writeBackup(ctx, to)) }()
 	var unknown error
-	err := replica.Restore(replica.Config{ID: 1, Dir: dir}, backup, func(rows replica.Store, _ time.Time) replica.Machine {
+	err := replica.Restore(replica.Config{ID: 1, Dir: dir}, backup, func(rows replica.Store, _ replica.Origin) replica.Machine {
 		machine, id := txn.Load(rows), past.ID(past.Outcomes-1)
 		query := &wire.Query{Body: &wire.Query_Outcome{Outcome: &api.GetOutcomeRequest{Workflow: id}}}
 		if machine.Query(query).GetOutcome().GetState() != api.Outcome_COMMITTED {

@@ -13,6 +13,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"unicode/utf8"
 
@@ -48,10 +49,12 @@ var methods = func() map[Role][]string {
 
 // Caller is whoever holds one token. The zero Caller is anyone at all, on a gateway without tokens.
 type Caller struct {
-	Name   string   `toml:"name"` // tokens that share one share their workflows
-	Role   Role     `toml:"role"`
-	SHA256 string   `toml:"sha256"`
-	Tools  []string `toml:"tools,omitempty"` // patterns, as path.Match takes them
+	Name string `toml:"name"` // tokens that share one share their workflows
+	// StatedOwner keeps a token's ids when its name changes. It is the former name, or empty for the ids from before tokens.
+	StatedOwner *string  `toml:"owner,omitempty"`
+	Role        Role     `toml:"role"`
+	SHA256      string   `toml:"sha256"`
+	Tools       []string `toml:"tools,omitempty"` // patterns, as path.Match takes them
 	// Offers are patterns too, for the functions that a worker may declare and run.
 	Offers []string `toml:"offers,omitempty"`
 	// Resources are patterns for the first segments of the resources that those functions may name. None allows all.
@@ -67,6 +70,7 @@ type Caller struct {
 	MaxStreams int `toml:"max_streams,omitempty"`
 
 	standing *standing // nil unless it is from a file
+	others   *ownerSet // likewise
 }
 
 // standing is what has become of a token since it was read.
@@ -98,7 +102,7 @@ func (c *Caller) covers(other *Caller) bool {
 		missing := func(pattern string) bool { return !slices.Contains(patterns, pattern) }
 		return slices.Contains(patterns, "*") || !slices.ContainsFunc(others, missing)
 	}
-	return c.Name == other.Name && c.Role == other.Role && includes(c.Tools, other.Tools) && includes(c.Offers, other.Offers) &&
+	return c.Name == other.Name && c.Owner() == other.Owner() && c.Role == other.Role && includes(c.Tools, other.Tools) && includes(c.Offers, other.Offers) &&
 		includes(c.resources(), other.resources()) && (c.HighPriority || !other.HighPriority) && includes(c.Signals, other.Signals)
 }
 
@@ -153,22 +157,6 @@ func matchesAny(patterns []string, name string) bool {
 	})
 }
 
-// Owner is what the cluster's ids for c's workflows start with. It is empty unless c is a worker or a signaller.
-func (c *Caller) Owner() string {
-	if c.Role != Worker && c.Role != Signaller {
-		return ""
-	}
-	return c.Name + ":"
-}
-
-// Workflow returns the cluster's id for the workflow that c calls id.
-func (c *Caller) Workflow(id string) string {
-	if id == "" {
-		return id // which is no id
-	}
-	return c.Owner() + id
-}
-
 var (
 	properName = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._@-]{0,31}$`)
 	properHash = regexp.MustCompile(`^[0-9a-f]{64}$`)
@@ -183,6 +171,8 @@ func (c *Caller) check() error {
 	switch {
 	case !properName.MatchString(c.Name):
 		return errors.New("name must be 1 to 32 letters, digits and ._@-")
+	case c.StatedOwner != nil && (!c.hasIDs() || *c.StatedOwner != "" && !properName.MatchString(*c.StatedOwner)):
+		return errors.New(`owner is only for a worker or a signaller, and must be a token's former name, or "" for the ids from before tokens`)
 	case methods[c.Role] == nil:
 		return errors.New("role must be worker, signaller, viewer or operator")
 	case !properHash.MatchString(c.SHA256):
@@ -203,6 +193,11 @@ func (c *Caller) check() error {
 type Tokens struct {
 	file    follower
 	callers atomic.Pointer[map[string]*Caller] // by the hashes of their tokens
+	owners  ownerSet
+
+	changing   sync.Mutex
+	registrar  Registrar
+	registered map[string]string // what that has accepted last
 }
 
 type tokenFile struct {
@@ -251,6 +246,11 @@ func LoadTokens(path string) (*Tokens, error) {
 		if len(next) == 0 && len(*t.callers.Load()) > 0 {
 			return fmt.Errorf("%s has no token: is it empty or cut short?", path)
 		}
+		t.changing.Lock()
+		defer t.changing.Unlock()
+		if err := t.register(next); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
 		t.replace(next)
 		return nil
 	}}
@@ -267,6 +267,7 @@ func (t *Tokens) Follow(ctx context.Context) { t.file.follow(ctx) }
 func (t *Tokens) replace(next map[string]*Caller) {
 	before := *t.callers.Load()
 	for hash, c := range next {
+		c.others = &t.owners
 		if old := before[hash]; old != nil && c.covers(old.Latest()) {
 			c.standing, next[hash] = old.standing, old
 		} else {

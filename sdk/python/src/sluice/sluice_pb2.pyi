@@ -1097,7 +1097,8 @@ class GetStatusRequest(_message.Message):
     def __init__(self, members: bool = ..., may_be_owed: bool = ...) -> None: ...
 
 class Status(_message.Message):
-    __slots__ = ("leader", "epoch", "clock_us", "committed", "aborted", "repairs", "open", "waiting", "held_effects", "parked", "workers", "gateways", "services", "commands", "replicas", "connected", "approvals", "submissions", "parked_submissions", "unfit_submissions", "asleep_submissions", "shelf_bytes", "early_signals", "dropped_signals", "sole_writer_contradicted", "bounds_contradicted", "homes", "level", "finishing_upgrade", "outdated_workers", "prepared")
+    __slots__ = ("has_tokens", "leader", "epoch", "clock_us", "committed", "aborted", "repairs", "open", "waiting", "held_effects", "parked", "workers", "gateways", "services", "commands", "replicas", "connected", "approvals", "submissions", "parked_submissions", "unfit_submissions", "asleep_submissions", "shelf_bytes", "early_signals", "dropped_signals", "sole_writer_contradicted", "bounds_contradicted", "homes", "level", "finishing_upgrade", "outdated_workers", "prepared")
+    HAS_TOKENS_FIELD_NUMBER: _ClassVar[int]
     LEADER_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     CLOCK_US_FIELD_NUMBER: _ClassVar[int]
@@ -1129,6 +1130,7 @@ class Status(_message.Message):
     FINISHING_UPGRADE_FIELD_NUMBER: _ClassVar[int]
     OUTDATED_WORKERS_FIELD_NUMBER: _ClassVar[int]
     PREPARED_FIELD_NUMBER: _ClassVar[int]
+    has_tokens: bool
     leader: int
     epoch: int
     clock_us: int
@@ -1160,7 +1162,7 @@ class Status(_message.Message):
     finishing_upgrade: bool
     outdated_workers: _containers.RepeatedScalarFieldContainer[str]
     prepared: _containers.RepeatedCompositeFieldContainer[PreparedTransaction]
-    def __init__(self, leader: _Optional[int] = ..., epoch: _Optional[int] = ..., clock_us: _Optional[int] = ..., committed: _Optional[int] = ..., aborted: _Optional[int] = ..., repairs: _Optional[int] = ..., open: _Optional[int] = ..., waiting: _Optional[int] = ..., held_effects: _Optional[int] = ..., parked: _Optional[int] = ..., workers: _Optional[int] = ..., gateways: _Optional[int] = ..., services: _Optional[_Iterable[_Union[ServiceStatus, _Mapping]]] = ..., commands: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., connected: _Optional[_Iterable[_Union[Gateway, _Mapping]]] = ..., approvals: _Optional[int] = ..., submissions: _Optional[int] = ..., parked_submissions: _Optional[int] = ..., unfit_submissions: _Optional[int] = ..., asleep_submissions: _Optional[int] = ..., shelf_bytes: _Optional[int] = ..., early_signals: _Optional[int] = ..., dropped_signals: _Optional[int] = ..., sole_writer_contradicted: _Optional[_Iterable[str]] = ..., bounds_contradicted: _Optional[_Iterable[str]] = ..., homes: _Optional[_Iterable[_Union[Home, _Mapping]]] = ..., level: _Optional[int] = ..., finishing_upgrade: bool = ..., outdated_workers: _Optional[_Iterable[str]] = ..., prepared: _Optional[_Iterable[_Union[PreparedTransaction, _Mapping]]] = ...) -> None: ...
+    def __init__(self, has_tokens: bool = ..., leader: _Optional[int] = ..., epoch: _Optional[int] = ..., clock_us: _Optional[int] = ..., committed: _Optional[int] = ..., aborted: _Optional[int] = ..., repairs: _Optional[int] = ..., open: _Optional[int] = ..., waiting: _Optional[int] = ..., held_effects: _Optional[int] = ..., parked: _Optional[int] = ..., workers: _Optional[int] = ..., gateways: _Optional[int] = ..., services: _Optional[_Iterable[_Union[ServiceStatus, _Mapping]]] = ..., commands: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., connected: _Optional[_Iterable[_Union[Gateway, _Mapping]]] = ..., approvals: _Optional[int] = ..., submissions: _Optional[int] = ..., parked_submissions: _Optional[int] = ..., unfit_submissions: _Optional[int] = ..., asleep_submissions: _Optional[int] = ..., shelf_bytes: _Optional[int] = ..., early_signals: _Optional[int] = ..., dropped_signals: _Optional[int] = ..., sole_writer_contradicted: _Optional[_Iterable[str]] = ..., bounds_contradicted: _Optional[_Iterable[str]] = ..., homes: _Optional[_Iterable[_Union[Home, _Mapping]]] = ..., level: _Optional[int] = ..., finishing_upgrade: bool = ..., outdated_workers: _Optional[_Iterable[str]] = ..., prepared: _Optional[_Iterable[_Union[PreparedTransaction, _Mapping]]] = ...) -> None: ...
 
 class PreparedTransaction(_message.Message):
     __slots__ = ("service", "name", "coordinator", "age_ms", "trouble")

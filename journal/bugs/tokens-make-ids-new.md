@@ -1,0 +1,26 @@
+# tokens-make-ids-new: turning tokens on, or renaming one, lets a retry charge again
+
+**Fixed,** at level 5.
+
+## Who found it, and how it showed
+
+A model that read the documents, and another that reproduced it. `order/17` charged and mailed without tokens, again as `agents:order/17`, and a third time once the token was renamed.
+
+## Cause
+
+An id is stored under its token's name, and that name was whatever the gateway's file said at the moment.
+
+## Fix
+
+The log remembers each token's owner, and whether it has served callers without tokens: see [callers](../callers.md). A file that would make ids new is refused before it serves anybody.
+The refusal gives the line that keeps the ids: `owner = "agents"`, or `owner = ""`.
+
+A new token under a new name is still a new caller, since nothing connects it with an old one.
+
+## Tests
+
+`TestAnIDCommitsOnceThroughTokensBeingTurnedOnAndRenamed`, which also follows the refusals' advice, and `TestAChangedFileNeedsTheRegistrarUnlessItOnlyRevokes`.
+
+## What it cost
+
+Adding a token now needs a leader. Removing one does not.
