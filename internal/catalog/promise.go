@@ -136,3 +136,16 @@ func (t *Tool) mayBePromised() bool {
 	}
 	return t.Tier == Read || t.Records.Promising.Declared() && t.op.kind != wire.Op_DELETE
 }
+
+// HasDecidingTool reports whether any workflow could need a promise.
+func (c *Catalog) HasDecidingTool() bool {
+	for _, tool := range c.Tools {
+		if tool.Decides {
+			return true
+		}
+	}
+	return false
+}
+
+// Deletes reports whether the tool deletes a record.
+func (t *Tool) Deletes() bool { return t.Records != nil && t.op.kind == wire.Op_DELETE }

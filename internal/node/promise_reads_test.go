@@ -29,16 +29,25 @@ func TestAWriterWaitsForAPromiseThatHasReadItsRow(t *testing.T) {
 	for name, test := range map[string]struct {
 		edit                     *strings.Replacer
 		read, write, waitsBehind string
+		schema                   string
 	}{
-		"a SQL read": {strings.NewReplacer(), "tally", "pack", "parcels/a"},
+		"a SQL read": {strings.NewReplacer(), "tally", "pack", "parcels/a", ""},
+		"a read through a view": {
+			strings.NewReplacer("FROM Parcels", "FROM packed"), "tally", "pack", "(tables)/db/parcels", "CREATE VIEW packed AS TABLE parcels",
+		},
+		"a write through a trigger": {
+			strings.NewReplacer(), "look", "pack", "(tables)/db", `CREATE FUNCTION use_one() RETURNS trigger LANGUAGE plpgsql AS
+				$$ BEGIN UPDATE counts SET n = n - 1; RETURN NULL; END $$; CREATE TRIGGER use_one AFTER INSERT ON parcels EXECUTE FUNCTION use_one()`,
+		},
 		"a statement, where nothing is declared": {
-			strings.NewReplacer("held = { n = 'held' }", "", "own_keys = true", ""), "look", "empty", "(database)/db",
+			strings.NewReplacer("held = { n = 'held' }", "", "own_keys = true", ""), "look", "empty", "(database)/db", "",
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			const arguments = "{'key':'a','n':3,'value':{'n':3}}"
 			c := preparePromising(t, ownURL)
-			c.text = test.edit.Replace(c.text) + promisedStatements
+			c.text = test.edit.Replace(c.text + promisedStatements)
+			c.db.Run(t, test.schema)
 			c.configure()
 			c.launch(replica.Config{Found: true}, vfs.NewMem())
 			arrived, release := c.shop.stall("/sit")

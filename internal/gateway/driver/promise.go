@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"sluice/internal/catalog"
+
 	"sluice/internal/transport/wire"
 )
 
@@ -25,4 +27,16 @@ type Pass struct {
 type Promiser interface {
 	// ReleaseOrphans ends the reservations of all a cluster's promises below a number. It needs no grant, and may run at any time.
 	ReleaseOrphans(ctx context.Context, deadline time.Time, cluster string, before uint64) Answer
+}
+
+// Reach is the tables that a write may change, or on which a SQL read may depend.
+type Reach struct {
+	Tables []string // without their schemas
+	Known  bool     // otherwise it is all those of its database
+}
+
+// Surveyor is a Promiser whose steps may use more than they name, as through a view, a trigger or a cascade.
+type Surveyor interface {
+	// Reach takes a tool that writes a record, or a SQL read.
+	Reach(ctx context.Context, deadline time.Time, tool *catalog.Tool) Reach
 }

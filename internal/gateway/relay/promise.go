@@ -1,9 +1,11 @@
 package relay
 
 import (
+	"context"
 	"slices"
 	"time"
 
+	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
 )
@@ -72,4 +74,13 @@ func (p *Pool) sweepIfDue(l *lane, database string, before uint64) {
 	if promiser, ok := config.Drivers[database].(driver.Promiser); ok && service.MakesPromises() {
 		p.spawn(func() { promiser.ReleaseOrphans(l.life, now.Add(service.Timeout), config.Cluster, before) }) // if it fails, there is the next
 	}
+}
+
+// Reach is driver.Surveyor's. The steps of any other driver use only what they name.
+func (c *Relay) Reach(ctx context.Context, tool *catalog.Tool) driver.Reach {
+	e := c.newRead(tool.Service)
+	if surveyor, ok := e.driver.(driver.Surveyor); ok {
+		return surveyor.Reach(ctx, e.deadline(), tool)
+	}
+	return driver.Reach{Known: true}
 }

@@ -208,6 +208,10 @@ func (t *Attempt) prepare(ctx context.Context, e *ending) (event, error) {
 func (t *Attempt) completeSeal(ctx context.Context, e *ending) error {
 	seal, r := e.seal, e.request
 	e.unsent, e.steps = seal, t.addDecider(seal)
+	if err := t.checkPreparable(seal, e.steps); err != nil {
+		return err
+	}
+	t.nameTables(ctx, seal, e.steps)
 	if err := t.addReadDigests(ctx, seal); err != nil {
 		return err
 	}

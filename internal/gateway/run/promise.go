@@ -1,6 +1,7 @@
 package run
 
 import (
+	"cmp"
 	"slices"
 
 	"sluice/api"
@@ -79,4 +80,27 @@ func (t *Attempt) reservation(a *wire.Access) wire.Reservation {
 		return wire.Reservation_EXCLUSIVE
 	}
 	return wire.Reservation_UNRESERVED
+}
+
+// checkPreparable fails a promise if a participant might be unable to prepare its second pass. The first would not show that:
+//
+//	a rehearsal notifies, and is rolled back, so the promise can be prepared     the call is accepted
+//	the apply notifies, and cannot
+func (t *Attempt) checkPreparable(seal *wire.Seal, calls []*Call) error {
+	if seal.GetDecider().GetCallMs() == 0 {
+		return nil
+	}
+	var first *Call
+	for _, c := range calls {
+		if t.needToCoordinate(c) < mayNotPrepare {
+			continue
+		}
+		first = cmp.Or(first, c)
+		if c.Tool.Service.Name != first.Tool.Service.Name {
+			return api.Errorf(api.Error_INVALID, "%s and %s cannot both be promised before the deciding call, since one of their databases must prepare "+
+				"its transaction, but %s, and %s; notify from an irreversible statement instead",
+				first.Tool.Name, c.Tool.Name, t.hindrances[first.Tool.Name].Reason, t.hindrances[c.Tool.Name].Reason)
+		}
+	}
+	return nil
 }

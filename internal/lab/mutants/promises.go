@@ -19,7 +19,7 @@ func init() {
 		one("overdue-promise-closes-its-row", phases, "case meets(&in.overdue), ", "case "),
 		one("promise-holds-no-minimum", postgres+"promise.go", "r.least(op)-r.floor-added[op.Field]", "-added[op.Field]"),
 		one("promise-pins-no-parent", postgres+"promise.go", "if !hasParent(key, values, steps, rows) {", "if false {"),
-		one("fold-rehearses-no-insert", postgres+"promisefold.go", "in.noteInserts(before)", ""),
+		one("fold-rehearses-no-insert", postgres+"promisefold.go", "in.noteWrites(before)", ""),
 		one("fold-forgets-its-own-holds", postgres+"promisefold.go", "r.held += p.held", ""),
 	)
 }

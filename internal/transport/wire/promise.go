@@ -1,6 +1,9 @@
 package wire
 
-import "slices"
+import (
+	"net/url"
+	"slices"
+)
 
 // Select returns what a pass needs of its intent's steps, in the same array. The pass may be nil.
 func (p *Pass) Select(steps []*Step) []*Step {
@@ -21,3 +24,11 @@ func (p *Pass) Writes() bool { return p.GetKind().Writes() }
 
 // Writes is Pass.Writes.
 func (k Pass_Kind) Writes() bool { return k == Pass_ORDINARY || k == Pass_APPLY }
+
+// TableResource names a table in Decider.TablesRead and TablesWritten. With no table it names all those of the database.
+func TableResource(service, table string) string {
+	if table == "" {
+		return "(tables)/" + service
+	}
+	return "(tables)/" + service + "/" + url.PathEscape(table)
+}

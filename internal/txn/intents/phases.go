@@ -68,8 +68,10 @@ func promiseUses(timestamp frontier.Timestamp, seal *wire.Seal) (uses []frontier
 			add(frontier.Write, wholeDatabase+held.Service)
 		}
 	}
+	add(frontier.Add, seal.GetDecider().GetTablesWritten()...)
 	if isPromise(seal) {
 		add(frontier.Read, seal.Decider.ReadCollections...)
+		add(frontier.Read, seal.Decider.TablesRead...)
 		for _, service := range databasesOf(seal.Decider) {
 			add(frontier.Add, wholeDatabase+service)
 		}

@@ -64,7 +64,8 @@ type foldedRow struct {
 	flawed bool           // one of those is, so the next may well be
 	assumption
 
-	held, heldAtStart int64 // see promisefold.go
+	held, heldAtStart int64   // see promisefold.go
+	promised          version // the last update that a promise would make
 
 	now    version
 	met    bool // an intent has found it busy

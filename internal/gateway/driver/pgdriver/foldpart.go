@@ -239,7 +239,7 @@ func (p *foldPart) write(doubts []doubt, logged []loggedWrite) (queries []query)
 	if len(inserts) > 0 {
 		inserts = append(inserts, query{sql: checkConstraintsSQL})
 	}
-	return slices.Concat(queries, inserts, p.rehearseInserts(), deletes, p.reservations.makings(), guards)
+	return slices.Concat(queries, inserts, p.rehearseWrites(), deletes, p.reservations.makings(), guards)
 }
 
 // unaltered returns the queries that follow a transaction's last writes. They fail if a table has been altered.

@@ -125,7 +125,7 @@ func (p *promising) findFloor(t *table) {
 	}
 	if own := p.boundsOf(t, p.HeldColumn); len(clauses) > 0 {
 		p.unheld = "nothing keeps its held units; run: ALTER TABLE " + t.Qualified + " " + strings.Join(clauses, ", ") + ";"
-	} else if own.other != "" || own.low > 0 || slices.Contains(p.Entangled, p.HeldColumn) {
+	} else if own.other != "" || own.low > 0 || slices.Contains(p.entangled, p.HeldColumn) {
 		p.unheld = "no constraint but its own check may use the column " + held
 	}
 }

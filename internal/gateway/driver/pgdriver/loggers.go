@@ -66,10 +66,11 @@ const (
 	loggersStampSQL = `concat(` + loggerOverloadsSQL + `, ARRAY(SELECT concat(g.xmin, ' ', p.xmin) ` + writeTriggersSQL + ` ORDER BY tgname),
 		ARRAY(SELECT ` + stampSQL + ` ` + logsSQL + ` ORDER BY c.oid))`
 
-	// loggersSQL returns a loggers struct in JSON. A trigger must follow each row, whichever columns are assigned.
+	// loggersSQL returns a loggers struct in JSON.
 	loggersSQL = `SELECT json_build_object('Stamp', ` + loggersStampSQL + `, 'Sources', ARRAY(SELECT prosrc ` + writeTriggersSQL + ` ORDER BY tgname),
-		'Harmless', NOT ` + loggerOverloadsSQL + ` AND NOT EXISTS (SELECT ` + writeTriggersSQL + ` AND (tgtype & 3 <> 1 OR tgdeferrable OR tgattr::text <> ''
-				OR prolang NOT IN (SELECT oid FROM pg_language WHERE lanname = 'plpgsql')))
+		'FollowEachRow', NOT EXISTS (SELECT ` + writeTriggersSQL + ` AND (tgtype & 3 <> 1 OR tgdeferrable OR tgattr::text <> '')),
+		'Harmless', NOT ` + loggerOverloadsSQL + ` AND NOT EXISTS (SELECT ` + writeTriggersSQL + `
+				AND prolang NOT IN (SELECT oid FROM pg_language WHERE lanname = 'plpgsql'))
 			AND NOT EXISTS (SELECT ` + logsSQL + ` AND (relkind <> 'r' OR relispartition OR relhastriggers OR relhasrules OR relrowsecurity
 				OR EXISTS (SELECT FROM pg_attribute JOIN pg_type t ON t.oid = atttypid WHERE attrelid = c.oid AND t.oid >= 16384 AND typtype <> 'e')
 				OR EXISTS (SELECT FROM pg_index, unnest(indclass) class WHERE indrelid = c.oid AND class >= 16384)))
@@ -82,15 +83,26 @@ const (
 
 // loggers describes the triggers of a table.
 type loggers struct {
-	Stamp    string
-	Sources  []string
-	Harmless bool // apart from what the sources say
+	Stamp         string
+	Sources       []string
+	Harmless      bool // apart from what the sources say
+	FollowEachRow bool // whichever columns are assigned
 
+	logs   []string
 	params [][]byte
 }
 
 // loggersOf returns nil unless all of a table's triggers are loggers.
 func loggersOf(ctx context.Context, conn *pgconn.PgConn, t *table) (*loggers, error) {
+	l, err := confinedTriggersOf(ctx, conn, t)
+	if l == nil || !l.FollowEachRow {
+		return nil, err
+	}
+	return l, nil
+}
+
+// confinedTriggersOf returns nil unless all of a table's triggers use nothing but their own row and their logs.
+func confinedTriggersOf(ctx context.Context, conn *pgconn.PgConn, t *table) (*loggers, error) {
 	first, err := describeLoggers(ctx, conn, t, nil)
 	if err != nil {
 		return nil, err
@@ -108,7 +120,7 @@ func loggersOf(ctx context.Context, conn *pgconn.PgConn, t *table) (*loggers, er
 }
 
 func describeLoggers(ctx context.Context, conn *pgconn.PgConn, t *table, logs []string) (*loggers, error) {
-	l := &loggers{params: texts(t.name, strings.Join(logs, " "), strings.Join(loggerWords, " "))}
+	l := &loggers{logs: logs, params: texts(t.name, strings.Join(logs, " "), strings.Join(loggerWords, " "))}
 	var text string
 	if _, err := exchange(ctx, conn, query{sql: keepPlansSQL}, query{sql: loggersSQL, params: l.params, onRow: scan(&text)}); err != nil {
 		return nil, err

@@ -75,6 +75,9 @@ type Driver struct {
 	absence atomic.Pointer[absence] // as a participant (part.go)
 	ability ability                 // to prepare (hindrance.go)
 
+	reaches surveys[driver.Reach]
+	silent  surveys[bool] // see neverNotifies
+
 	goroutines goroutines.Pool // for loads
 	background context.Context // ends at Close
 	stop       context.CancelFunc

@@ -19,7 +19,7 @@ import (
 const noUnitsSQL = `SELECT (held || ' units are held, and their collection no longer declares held')::int FROM pins WHERE held > 0`
 
 // pinStatements are one table's.
-type pinStatements struct{ make, end, endOrphans string }
+type pinStatements struct{ make, makeForParents, end, endOrphans string }
 
 func (p *promising) statements(t *table) (s pinStatements) {
 	var ownPins, isOwn, names, values []string
@@ -48,7 +48,31 @@ func (p *promising) statements(t *table) (s pinStatements) {
 		p.Pins, strings.Join(names, ", "), strings.Join(values, ", "), unnest(inputs)), "+")
 	s.end = counted("DELETE FROM "+p.Pins+" WHERE promise = ANY ($1::int8[]) AND cluster = $2", "-")
 	s.endOrphans = counted("DELETE FROM "+p.Pins+" WHERE promise < $1 AND cluster = $2", "-")
+	s.makeForParents = p.presentParentsSQL(t)
 	return s
+}
+
+// presentParentsSQL pins those parents of some rows whose change a foreign key would pass on, or is "" if there can be none. Otherwise:
+//
+//	a promise marks a load as booked     its driver is deleted, which sets the load's driver to NULL
+//	the call is accepted                 a check refuses a booked load that has no driver
+func (p *promising) presentParentsSQL(t *table) string {
+	var names, values []string
+	for _, c := range p.pinColumns {
+		if slices.ContainsFunc(p.Parents, func(key *pinnedKey) bool { return !key.Restricts && slices.Contains(key.Pins, c.name) }) {
+			names, values = append(names, quote(c.name)), append(values, "t."+c.like.quoted)
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	inputs := []string{"cluster text", "promise int8"}
+	for i := range t.key {
+		inputs = append(inputs, fmt.Sprintf("k%d text", i))
+	}
+	hasKey, _ := t.keyFragments(func(i int) string { return fmt.Sprint("u.k", i) })
+	return fmt.Sprintf("INSERT INTO %s (cluster, promise, held, %s) SELECT u.cluster, u.promise, 0, %s FROM %s t, %s WHERE %s",
+		p.Pins, strings.Join(names, ", "), strings.Join(values, ", "), t.Qualified, unnest(inputs), hasKey)
 }
 
 func quote(name string) string { return pgx.Identifier{name}.Sanitize() }
@@ -57,9 +81,9 @@ func quote(name string) string { return pgx.Identifier{name}.Sanitize() }
 type reservations []*pinChanges
 
 type pinChanges struct {
-	of          *promising
-	made, ended arrays
-	last        driver.Pass // that has ended
+	of                          *promising
+	made, madeForParents, ended arrays
+	last                        driver.Pass // that has ended
 }
 
 func (r *reservations) in(p *promising) *pinChanges {
@@ -73,14 +97,26 @@ func (r *reservations) in(p *promising) *pinChanges {
 func (r *reservations) make(pass driver.Pass, pins ...pin) {
 	for _, p := range pins {
 		made := &r.in(p.of).made
-		made.next = 0
-		made.text([]byte(pass.Cluster))
-		made.integer(int64(pass.Promise))
+		made.promise(pass)
 		made.integer(p.held)
 		for _, c := range p.of.pinColumns {
 			made.text(p.values[c.name])
 		}
+		if p.withPresentParents && p.of.sql.makeForParents != "" {
+			made = &r.in(p.of).madeForParents
+			made.promise(pass)
+			for _, name := range p.of.own.Pins {
+				made.text(p.values[name])
+			}
+		}
 	}
+}
+
+// promise starts a row.
+func (a *arrays) promise(pass driver.Pass) {
+	a.next = 0
+	a.text([]byte(pass.Cluster))
+	a.integer(int64(pass.Promise))
 }
 
 func (r *reservations) end(p *promising, pass driver.Pass) {
@@ -93,6 +129,7 @@ func (r *reservations) end(p *promising, pass driver.Pass) {
 func (r reservations) makings() (queries []query) {
 	for _, c := range r {
 		queries = c.made.appendQuery(queries, query{sql: c.of.sql.make})
+		queries = c.madeForParents.appendQuery(queries, query{sql: c.of.sql.makeForParents})
 	}
 	return queries
 }

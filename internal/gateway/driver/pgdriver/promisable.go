@@ -30,12 +30,19 @@ const pinsStampSQL = `(SELECT concat(` + pinsUsableSQL + `, ARRAY(SELECT oid FRO
 		AND tgrelid = ANY (c.oid || CASE WHEN c.relkind = 'p' THEN ARRAY` + partitionsSQL + ` END) ORDER BY oid))
 	FROM to_regclass(` + pinsNameSQL + `) pins WHERE pins IS NOT NULL)`
 
-// foreignKeysSQL lists those of the table `source`, each as a pinnedKey. It leaves out the copies for a parent's partitions.
+// enforcedSQL is true unless the constraint k is NOT ENFORCED.
+const enforcedSQL = `to_json(k) ->> 'conenforced' IS DISTINCT FROM 'false'`
+
+// foreignKeysSQL lists those of the table `source` that a pin can copy, each as a pinnedKey. It leaves out the copies for a parent's partitions.
 const foreignKeysSQL = `(SELECT json_agg(json_build_object('Parent', format('%s.%I', parent.relnamespace::regnamespace, parent.relname),
 	'From', ARRAY(SELECT (SELECT attname FROM pg_attribute WHERE (attrelid, attnum) = (conrelid, n)) FROM unnest(conkey) n),
 	'To', ARRAY(SELECT (SELECT attname FROM pg_attribute WHERE (attrelid, attnum) = (confrelid, n)) FROM unnest(confkey) n),
-	'Restricts', confdeltype IN ('a', 'r') AND confupdtype IN ('a', 'r') AND NOT condeferrable) ORDER BY conname)
+	'Restricts', confdeltype IN ('a', 'r') AND confupdtype IN ('a', 'r') AND NOT condeferrable,
+	'Enabled', NOT EXISTS (SELECT FROM pg_trigger WHERE tgconstraint = k.oid AND tgenabled IN ('D', 'R')),
+	'Collations', ARRAY(SELECT (SELECT ' COLLATE ' || attcollation::regcollation FROM pg_attribute JOIN pg_collation o ON o.oid = attcollation
+		WHERE (attrelid, attnum) = (conrelid, n) AND NOT collisdeterministic) FROM unnest(conkey) n)) ORDER BY conname)
 	FROM pg_constraint k JOIN pg_class parent ON parent.oid = confrelid WHERE conrelid = source AND contype = 'f'
+	AND ` + enforcedSQL + ` AND ` + comparesForEqualitySQL + `
 	AND NOT EXISTS (SELECT FROM pg_constraint whole WHERE whole.oid = k.conparentid AND whole.conrelid = source))`
 
 // promisingSQL describes the table named $1, as a promising struct in JSON. $2 lists its key's columns, and $3 its configured ones.
@@ -46,24 +53,12 @@ const promisingSQL = `SELECT json_build_object('Pins', ` + pinsNameSQL + `, 'Pin
 	'PinKeys', (SELECT ` + foreignKeysSQL + ` FROM (SELECT pins) one (source)),
 	'Checks', (SELECT json_agg(json_build_object('Name', conname, 'SQL', pg_get_expr(conbin, conrelid),
 		'Columns', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = conrelid AND (attnum = ANY (conkey) OR 0 = ANY (conkey))),
-		'Whole', conrelid = c.oid)) FROM pg_constraint WHERE conrelid = ANY (parts) AND contype = 'c'),
-	'Entangled', ARRAY(SELECT attname FROM pg_attribute a WHERE attrelid = ANY (parts) AND attnum > 0 AND EXISTS (SELECT FROM pg_depend d
-		LEFT JOIN pg_constraint k ON (d.classid, d.objid) = (k.tableoid, k.oid) LEFT JOIN pg_index i ON (d.classid, d.objid) = (c.tableoid, i.indexrelid)
-		LEFT JOIN pg_attrdef g ON (d.classid, d.objid) = (g.tableoid, g.oid)
-		WHERE (d.refclassid, d.refobjid, d.refobjsubid) = (c.tableoid, a.attrelid, a.attnum) AND (k.contype NOT IN ('c', 'n') OR i.indisunique
-		OR i.indisexclusion OR i.indexprs IS NOT NULL OR g.adnum <> a.attnum OR (d.classid, d.objid) = (c.tableoid, a.attrelid)))
-		UNION SELECT attname FROM pg_depend JOIN pg_attribute ON (attrelid, attnum) = (objid, objsubid) WHERE classid = c.tableoid
-		AND objid = ANY (ARRAY(SELECT pg_partition_ancestors(c.oid))) AND (refclassid, refobjid, refobjsubid) = (classid, objid, 0)),
-	'Rival', coalesce((SELECT min(indexrelid::regclass::text) FROM pg_index i WHERE indrelid = ANY (parts) AND (indisexclusion OR indisunique
-		AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = indrelid AND attname IN (SELECT json_array_elements_text($2::json))
-			AND attnum <> ALL ((indkey::int2[])[0:indnkeyatts - 1]))
-		AND NOT EXISTS (SELECT FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) WHERE attrelid = indrelid
-			AND attnum = ANY ((indkey::int2[])[0:indnkeyatts - 1])
-			AND attname NOT IN (SELECT json_array_elements_text($2::json) UNION SELECT json_array_elements_text($3::json))
-			AND (attidentity <> '' OR pg_get_expr(adbin, adrelid) ~ '^(nextval|gen_random_uuid|uuidv[47])\([^()]*\)$')))),
-		(SELECT min(conname::text) FROM pg_constraint WHERE contype = 'f' AND (conrelid = ANY (parts) AND conrelid <> c.oid AND conparentid = 0
-			OR confrelid = ANY (parts) AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = confrelid AND attnum = ANY (confkey)
-			AND attname IN (SELECT json_array_elements_text($3::json)))))),
+		'Whole', conrelid = c.oid)) FROM pg_constraint k WHERE conrelid = ANY (parts) AND contype = 'c' AND ` + enforcedSQL + `),
+	'Parts', ` + tablePartsSQL + `,
+	'Partitioning', ARRAY(SELECT attname FROM pg_depend JOIN pg_attribute ON (attrelid, attnum) = (objid, objsubid) WHERE classid = c.tableoid
+		AND objid = ANY (parts || ARRAY(SELECT pg_partition_ancestors(c.oid)::oid)) AND (refclassid, refobjid, refobjsubid) = (classid, objid, 0)),
+	'BeforeUpdate', ARRAY(SELECT prosrc FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
+		WHERE tgrelid = ANY (parts) AND NOT tgisinternal AND NOT ` + keepsRoomSQL + ` AND tgtype & 18 = 18),
 	'Unsteady', EXISTS (SELECT FROM (SELECT conbin::text FROM pg_constraint WHERE conrelid = ANY (parts) OR contypid IN (` + usersTypesSQL + `)) checks (tree)
 		WHERE tree ~ 'SQLVALUEFUNCTION' OR EXISTS (SELECT ` + callsSQL + ` WHERE provolatile <> 'i'))
 		OR EXISTS (SELECT FROM (SELECT adbin::text, adnum FROM pg_attrdef WHERE adrelid = c.oid) defaults (tree, n),
@@ -83,10 +78,16 @@ type promising struct {
 		Columns   []string
 		Whole     bool // it is not one partition's
 	}
-	Entangled []string // the columns on which a key, even a parent's partition key, an indexed expression or a generated column depends
-	Roomy     []string // see room.go
-	Rival     string   // a constraint by which another row could come to rule out a put
-	Unsteady  bool     // a check or a default may give another result the next time
+	Parts        []tablePart
+	Partitioning []string // the columns of its partition keys, and of its parents'
+	Roomy        []string // see room.go
+	BeforeUpdate []string // the code of the triggers that run before an update, and so have the last word on the row
+	Unsteady     bool     // a check or a default may give another result the next time
+
+	// See judgeParts.
+	entangled      []string // the columns to which no add can be promised
+	rival, unknown string   // a part by which another row could come to rule out a put, and one of an unknown kind
+	unvalidated    bool     // a stored row may break a constraint
 
 	own        *pinnedKey // from a pin to its row
 	pinColumns []pinColumn
@@ -104,10 +105,11 @@ type promising struct {
 
 // pinnedKey is a foreign key.
 type pinnedKey struct {
-	Parent    string
-	From, To  []string
-	Restricts bool
-	Pins      []string // the columns that stand for From in the table of pins
+	Parent             string
+	From, To           []string
+	Restricts, Enabled bool
+	Collations         []string // a clause for each of From that takes different spellings as equal
+	Pins               []string // the columns that stand for From in the table of pins
 }
 
 type pinColumn struct {
@@ -134,6 +136,7 @@ func promisingOf(ctx context.Context, send sender, t *table) (*promising, error)
 	if err := p.layOutPins(t); err != nil {
 		return nil, err
 	}
+	p.judgeParts(t)
 	p.findFloor(t)
 	p.judgeTable(t)
 	p.judgeColumns(t)
@@ -143,7 +146,7 @@ func promisingOf(ctx context.Context, send sender, t *table) (*promising, error)
 }
 
 func (p *promising) layOutPins(t *table) error {
-	p.own = &pinnedKey{Parent: t.Qualified, From: t.records.Table.Key, To: t.records.Table.Key}
+	p.own = &pinnedKey{Parent: t.Qualified, From: t.records.Table.Key, To: t.records.Table.Key, Collations: make([]string, len(t.key))}
 	for _, key := range p.keys() {
 		columns, err := t.find(key.From)
 		if err != nil {
@@ -177,13 +180,13 @@ func (p *promising) missingPins() string {
 	}
 	for _, key := range p.keys() {
 		if slices.ContainsFunc(p.PinKeys, func(has *pinnedKey) bool {
-			return has.Restricts && has.Parent == key.Parent && slices.Equal(has.From, key.Pins) && slices.Equal(has.To, key.To)
+			return has.Restricts && has.Enabled && has.Parent == key.Parent && slices.Equal(has.From, key.Pins) && slices.Equal(has.To, key.To)
 		}) {
 			continue
 		}
 		for _, c := range p.pinColumns {
-			if slices.Contains(key.Pins, c.name) {
-				clauses = append(clauses, "ADD COLUMN IF NOT EXISTS "+quote(c.name)+" "+c.like.Base)
+			if i := slices.Index(key.Pins, c.name); i >= 0 {
+				clauses = append(clauses, "ADD COLUMN IF NOT EXISTS "+quote(c.name)+" "+c.like.Base+key.Collations[i])
 			}
 		}
 		// Without RESTRICT, one statement could delete a row and insert another under its key, with no units held.
@@ -205,12 +208,15 @@ func (p *promising) judgeTable(t *table) {
 		code = t.name + " has a trigger, a rule, a policy, or a check or default that is not immutable; " +
 			"declare never_refuses = true if that cannot refuse a write which it allowed a moment before"
 	}
+	if p.unknown != "" {
+		code = joinReasons(code, "Sluice cannot tell whether "+p.unknown+" could come to refuse a write; remove it, or give the deciding tool a hold instead")
+	}
 	p.unshared, p.unexclusive = joinReasons(p.missingPins(), p.unheld, code), code
 	if len(p.Parents) > 0 || p.PinsExist { // which every second pass then uses
 		p.unexclusive = p.unshared
 	}
-	if p.Rival != "" {
-		p.unexclusive = joinReasons(p.unexclusive, "through "+p.Rival+", another row could come to rule out a put; a unique index must have "+
+	if p.rival != "" {
+		p.unexclusive = joinReasons(p.unexclusive, "through "+p.rival+", another row could come to rule out a put; a unique index must have "+
 			"all of key_columns, and a foreign key may refer to none of columns")
 	}
 }
@@ -225,7 +231,7 @@ func (p *promising) judgeColumns(t *table) {
 	for _, c := range t.columns {
 		b := p.boundsOf(t, c.Name)
 		isInteger := c.counts() && !c.Domain && !c.Generated && (c.integerBits() > 0 || c.Modifier >= 0)
-		entangled := slices.Contains(p.Entangled, c.Name)
+		entangled := slices.Contains(p.entangled, c.Name)
 		switch {
 		case !isInteger:
 			p.unadded[c.Name] = "the column " + c.quoted + " must have an integer type, or be a numeric with a scale of 0"

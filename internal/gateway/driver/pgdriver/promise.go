@@ -69,28 +69,26 @@ type pin struct {
 	step   int
 	held   int64
 	values map[string][]byte // by column. The others are NULL, and so refer to nothing
+
+	withPresentParents bool // see presentParentsSQL
 }
 
 // pinsOf returns what a promise whose steps have all held must insert, or else an error and its step. rows has nothing for an unreserved step.
 func pinsOf(steps []driver.Step, rows []promisedRow) (pins []pin, at int, err error) {
 	for i, step := range steps {
-		var next, present pin
+		var next pin
 		switch r := rows[i]; {
 		case step.Reservation == wire.Reservation_SHARED && i == r.firstStep:
 			next, err = r.share(steps, rows)
 		case step.Reservation == wire.Reservation_EXCLUSIVE && record.Writes(step.Op):
-			if next, err = r.pinParents(step.Op, steps, rows); err == nil {
-				present, err = r.pinPresentParents(next)
-			}
+			next, err = r.pinParents(step.Op, steps, rows)
 		}
 		if err != nil {
 			return nil, i, err
 		}
-		for _, p := range []pin{next, present} {
-			if len(p.values) > 0 {
-				p.step = i
-				pins = append(pins, p)
-			}
+		if len(next.values) > 0 {
+			next.step = i
+			pins = append(pins, next)
 		}
 	}
 	return pins, 0, nil
@@ -144,6 +142,7 @@ func (r promisedRow) pinParents(op *wire.Op, steps []driver.Step, rows []promise
 		return pin{}, err
 	}
 	p := r.ownPin()
+	p.withPresentParents = r.before != nil
 	for _, key := range r.Parents {
 		if op.Kind != wire.Op_PUT && r.before != nil && !slices.Contains(key.From, r.columns[r.fieldColumn(op)].Name) {
 			continue
@@ -161,31 +160,6 @@ func (r promisedRow) pinParents(op *wire.Op, steps []driver.Step, rows []promise
 	return p, nil
 }
 
-// pinPresentParents keeps those that another pin does not, and whose change a foreign key would pass on to the record. Otherwise:
-//
-//	a promise reads an order, and moves it from Ann to Bob     Ann is deleted, which sets the order's customer to NULL
-//	the call is accepted                                       the apply finds another order than was read
-func (r promisedRow) pinPresentParents(other pin) (pin, error) {
-	p := pin{of: r.promising, values: map[string][]byte{}}
-	isMember := func(name string) bool { return slices.Contains(r.records.Table.Columns, name) }
-	for _, key := range r.Parents {
-		if r.before == nil || key.Restricts || !slices.ContainsFunc(key.From, isMember) {
-			continue
-		}
-		values, err := r.valuesOf(&wire.Op{Kind: wire.Op_PUT, Value: r.before}, key.From)
-		if err != nil {
-			return pin{}, err
-		}
-		if slices.EqualFunc(key.Pins, values, func(name string, value []byte) bool { return slices.Equal(other.values[name], value) }) {
-			continue
-		}
-		for i, value := range values {
-			p.values[key.Pins[i]] = value
-		}
-	}
-	return p, nil
-}
-
 // valuesOf returns what a write gives to some columns, with nil for NULL.
 func (r promisedRow) valuesOf(op *wire.Op, columns []string) (values [][]byte, _ error) {
 	put, _ := r.parseValue(op.Value) // it has been rehearsed
@@ -197,7 +171,7 @@ func (r promisedRow) valuesOf(op *wire.Op, columns []string) (values [][]byte, _
 			values = append(values, r.segments[k])
 		case i >= 0 && put != nil && put[i] != "":
 			values = append(values, c.toText(put[i]))
-		case i < 0 && r.before != nil && len(columns) == 1: // it keeps its value, and the row itself keeps that parent
+		case i < 0 && r.before != nil && len(columns) == 1: // it keeps its value, and presentParentsSQL keeps that parent
 			values = append(values, nil)
 		case !c.HasDefault && (i >= 0 && put != nil || r.before == nil && c.Name != op.Field):
 			values = append(values, nil)

@@ -10,7 +10,7 @@ import (
 
 // A fold judges held units itself, and its probes evaluate every version as if none were held. It ends its reservations
 // before its writes, and makes its new ones after them, so the table's own check holds after every statement.
-// A promise's updates are rehearsed by the probes of their versions, and its inserts are made and rolled back.
+// Probes evaluate each of a promise's versions. Its inserts, and the last update of each row, are also made and rolled back.
 
 // stepFunc is fold.apply or fold.foresee.
 type stepFunc = func(*driver.Step, *usage, *foldedRow) error
@@ -39,18 +39,24 @@ func (f *fold) admitPass(ctx context.Context, in *foldedIntent) error {
 		}
 		f.certain = false
 		r.unread = r.unread && in.Pass.Kind != wire.Pass_PROMISE // which makes no insert that could find the row
-		if t.promising != nil {
-			continue
+		if err := t.findPromising(ctx); err != nil {
+			return err
 		}
-		err := t.part.within(ctx, 1, func(ctx context.Context) (err error) {
-			t.promising, err = promisingOf(ctx, sendOn(t.part.conn), t.described)
-			return err
-		})
-		if err != nil {
-			return err
+		if reserved && t.promising.unvalidated { // a probe takes the columns that a write leaves alone for sound
+			return errUnfoldable
 		}
 	}
 	return nil
+}
+
+func (t *foldedTable) findPromising(ctx context.Context) error {
+	if t.promising != nil {
+		return nil
+	}
+	return t.part.within(ctx, 1, func(ctx context.Context) (err error) {
+		t.promising, err = promisingOf(ctx, sendOn(t.part.conn), t.described)
+		return err
+	})
 }
 
 // forgetPasses starts a pass over the intents.
@@ -60,7 +66,7 @@ func (f *fold) forgetPasses() {
 		for _, t := range p.tables {
 			t.promised = arrays{}
 			for _, r := range t.rows {
-				r.held = r.heldAtStart
+				r.held, r.promised = r.heldAtStart, version{}
 			}
 		}
 	}
@@ -94,7 +100,7 @@ func (f *fold) applyPass(in *foldedIntent, apply stepFunc, before []version) (st
 	if err != nil {
 		return step, err
 	}
-	in.noteInserts(before)
+	in.noteWrites(before)
 	for _, p := range pins {
 		r := in.rows[p.step]
 		r.held += p.held
@@ -103,37 +109,38 @@ func (f *fold) applyPass(in *foldedIntent, apply stepFunc, before []version) (st
 	return 0, nil
 }
 
-// noteInserts has a promise's inserts rehearsed, unless an earlier promise's will show all that their probes do not.
-// It takes all or none, since one may refer to another.
-func (in *foldedIntent) noteInserts(before []version) {
-	var inserted []*foldedRow
+// noteWrites has a promise's writes rehearsed.
+func (in *foldedIntent) noteWrites(before []version) {
 	for i, u := range in.distinct {
-		if r := in.rows[u.firstStep]; before[i].value == nil && r.now.value != nil {
-			inserted = append(inserted, r)
-		}
-	}
-	mayFailAlone := func(r *foldedRow) bool {
-		return r.in.promised.params == nil || r.hasHiddenDefault(func(c *column) bool { return c.Generated || r.in.Columns[c.Name].Indexed })
-	}
-	if slices.ContainsFunc(inserted, mayFailAlone) {
-		for _, r := range inserted {
+		switch r := in.rows[u.firstStep]; {
+		case slices.Equal(before[i].value, r.now.value):
+		case before[i].value == nil:
 			r.in.promised.version(r.row, r.now)
+		default:
+			r.promised = r.now
 		}
 	}
 }
 
-// rehearseInserts follows the fold's own inserts. No probe evaluates a default or a generated column, or asks for a privilege. Otherwise:
+// rehearseWrites follows the fold's own inserts. No probe evaluates a default or a generated column, or asks for a privilege. Otherwise:
 //
 //	an order's generated total overflows     its probe finds no flaw, and it is promised
 //	the call is accepted                     its insert fails
-func (p *foldPart) rehearseInserts() (inserts []query) {
+func (p *foldPart) rehearseWrites() (writes []query) {
 	for _, t := range p.parentsFirst() {
-		inserts = t.promised.appendQuery(inserts, query{sql: t.sql.insert})
+		var updated arrays
+		for _, r := range t.rows {
+			if r.promised.given != nil {
+				updated.version(r.row, r.promised)
+			}
+		}
+		writes = updated.appendQuery(writes, query{sql: t.sql.update})
+		writes = t.promised.appendQuery(writes, query{sql: t.sql.insert})
 	}
-	if len(inserts) == 0 {
+	if len(writes) == 0 {
 		return nil
 	}
-	return slices.Concat([]query{beginRehearsal}, inserts, []query{{sql: checkConstraintsSQL}}, endRehearsal)
+	return slices.Concat([]query{beginRehearsal}, writes, []query{{sql: checkConstraintsSQL}}, endRehearsal)
 }
 
 // endReservation judges a second pass. An apply needs no test of held units, since its own are among those. They stay counted

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strconv"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -31,22 +30,32 @@ func (s *stepper) applyPass(ctx context.Context) error {
 		rows[i] = promisedRow{u, p, s.records[u].json}
 		changes.end(p, s.Pass)
 	}
-	if s.Pass.Kind == wire.Pass_PROMISE {
-		return s.promise(ctx, rows)
+	switch s.Pass.Kind {
+	case wire.Pass_PROMISE:
+		return s.promise(ctx, rows, changes.endings())
+	case wire.Pass_RELEASE:
+		_, err := s.send(ctx, changes.endings()...)
+		return err
 	}
-	if _, err := s.send(ctx, changes.endings()...); err != nil || s.Pass.Kind == wire.Pass_RELEASE {
+	return s.applyPromised(ctx, changes.endings())
+}
+
+// applyPromised is the second pass after a yes.
+func (s *stepper) applyPromised(ctx context.Context, endings []query) error {
+	if _, err := s.send(ctx, endings...); err != nil {
 		return err
 	}
 	s.outdate()
 	err := s.applyAll(ctx)
 	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.ConstraintName == heldCheck && failure.Where == "" {
-		return misfitf("the pins that count its held units are gone") // so it would wait for itself
+		return misfitf("its held units do not end with its pins") // so it would wait for itself
 	}
 	return err
 }
 
-// promise rehearses the steps, and leaves only their pins.
-func (s *stepper) promise(ctx context.Context, rows []promisedRow) error {
+// promise rehearses the steps, and leaves only their pins. To hold units changes their row, which a trigger
+// or a constraint can notice. So it then rehearses the whole of the second pass too.
+func (s *stepper) promise(ctx context.Context, rows []promisedRow, endings []query) error {
 	if _, err := s.send(ctx, beginRehearsal); err != nil {
 		return err
 	}
@@ -60,8 +69,55 @@ func (s *stepper) promise(ctx context.Context, rows []promisedRow) error {
 	}
 	var changes reservations
 	changes.make(s.Pass, pins...)
-	_, err = s.send(ctx, slices.Concat(endRehearsal, changes.makings())...)
+	holds := slices.DeleteFunc(pins, func(p pin) bool { return p.held == 0 })
+	before, held, after := make([]int64, len(holds)), make([]int64, len(holds)), make([]int64, len(holds))
+	readHeld := func(into []int64) (reads []query) {
+		for i, p := range holds {
+			reads = append(reads, rows[p.step].readHeld(&into[i]))
+		}
+		return reads
+	}
+	_, err = s.send(ctx, slices.Concat(endRehearsal, readHeld(before), changes.makings(), readHeld(held))...)
+	if hasCode(err, foreignKeyViolation) { // which is no other promise's doing
+		return misfitf("a row refers to one that does not exist, and so cannot be pinned: %s", s.driver.reason(err))
+	}
+	if err != nil || len(holds) == 0 {
+		return err
+	}
+	if err := s.secondPass().applyPromised(ctx, slices.Concat([]query{beginRehearsal}, endings, readHeld(after))); errors.Is(err, errStale) {
+		return misfitf("a trigger on the held column changes a row that the workflow has read; have it ignore that column")
+	} else if err != nil {
+		return err
+	}
+	for i, p := range holds {
+		if r := rows[p.step]; held[i] != before[i]+p.held || after[i] != before[i] {
+			return r.refuse("a trigger, a rule or a policy skips or alters the update of the column " + r.held.quoted + "; have it let that through")
+		}
+	}
+	_, err = s.send(ctx, endRehearsal...)
 	return err
+}
+
+// secondPass returns a stepper for the apply that would follow a promise.
+func (s *stepper) secondPass() *stepper {
+	a := &attempt{Intent: s.Intent, tries: s.tries}
+	a.Pass.Kind = wire.Pass_APPLY
+	a.Steps = slices.DeleteFunc(slices.Clone(s.Steps), func(step driver.Step) bool { return step.Reservation == wire.Reservation_UNRESERVED })
+	a.uses, a.distinct, _, _ = usages(a.Steps, func(step *driver.Step) (*table, error) { return s.tables[step.Records], nil }) // they have been admitted
+	a.classify()
+	second := s.newStepper(a, s.executor)
+	for _, u := range a.distinct {
+		first := s.distinct[slices.IndexFunc(s.distinct, func(other *usage) bool { return other.rowName() == u.rowName() })]
+		second.records[u].initial, second.records[u].json = s.records[first].initial, s.records[first].initial
+	}
+	second.seen = second.firstSightings()
+	return second
+}
+
+// readHeld returns a query that leaves into as it is if there is no row.
+func (r promisedRow) readHeld(into *int64) query {
+	return query{sql: "SELECT t." + r.held.quoted + " FROM " + r.Qualified + " t WHERE " + r.hasKey, params: r.segments,
+		onRow: func(_ []pgconn.FieldDescription, c [][]byte) { *into = int64(parseNumber(c[0])) }}
 }
 
 // checkHeld is promising.checkHeld for a row that is locked. A rehearsal asks what a step would find if no promise were applied, so it clears the holds.
@@ -74,14 +130,13 @@ func (s *stepper) checkHeld(ctx context.Context, step *driver.Step, u *usage, af
 	if err != nil || p.held == nil {
 		return err
 	}
-	var text string
-	ask := query{sql: "SELECT t." + p.held.quoted + " FROM " + u.Qualified + " t WHERE " + u.hasKey, params: u.segments, onRow: scan(&text)}
+	var held int64
+	ask := promisedRow{usage: u, promising: p}.readHeld(&held)
 	if s.rehearsing {
 		ask.sql = "UPDATE " + u.Qualified + " t SET " + p.held.quoted + " = 0 WHERE t." + p.held.quoted + " <> 0 AND " + u.hasKey
 	}
 	if _, err := s.send(ctx, ask); err != nil {
 		return err
 	}
-	held, _ := strconv.ParseInt(text, 10, 64) // 0 if there is no row
 	return p.checkHeld(step.Op, after, held)
 }

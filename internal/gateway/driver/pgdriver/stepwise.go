@@ -384,6 +384,9 @@ func (s *stepper) apply(ctx context.Context, step *driver.Step, u *usage) error 
 	r := s.records[u]
 	if step.Exact {
 		expected, ok := u.expected(step)
+		if err := s.keepReadBack(ctx, u, expected); err != nil {
+			return err
+		}
 		if !ok || !matches(r.value, expected) {
 			return errStale
 		}

@@ -1,0 +1,72 @@
+package run
+
+import (
+	"context"
+	"slices"
+
+	"sluice/internal/catalog"
+	"sluice/internal/gateway/driver"
+	"sluice/internal/transport/wire"
+	"sluice/internal/txn/record"
+)
+
+// What a promise has read must stay true until its writes are made (I46). A step can use more than it names, so a seal also
+// names the tables that its steps reach, and the log locks those. Otherwise, with a limit of 100 for each customer:
+//
+//	A reads a total of 0, puts an order of 80, and calls     B does the same
+//	A's order is inserted, and a trigger raises the total    so is B's, and the total is 160
+
+const (
+	allTables = ""
+	// These conflict only with allTables. They are for a step whose own resources are locked, but which code of unknown reach could meet.
+	someTableRead, someTableWritten = "(read)", "(written)"
+)
+
+// nameTables follows addDecider, and takes its calls.
+func (t *Attempt) nameTables(ctx context.Context, seal *wire.Seal, calls []*Call) {
+	decider := seal.Decider
+	if len(calls) == 0 || decider.GetKind() != wire.Decider_LANE || seal.Decline != nil || !t.runner.namesTables() || !t.runner.View.Catalog().HasDecidingTool() {
+		return
+	}
+	var read, written []string
+	for _, c := range calls {
+		service := c.Tool.Service.Name
+		switch everything := wire.TableResource(service, allTables); {
+		case c.Op != nil && record.Writes(c.opAsTold()):
+			written = append(written, t.tablesReachedBy(ctx, c.Tool)...)
+		case c.Op == nil && c.Tool.Tier != catalog.Read:
+			written = append(written, wire.TableResource(service, someTableWritten))
+		case decider.CallMs == 0:
+		case slices.Contains(written, everything) && reservationOf(seal, c) != wire.Reservation_SHARED: // it may show what a trigger has read
+			read = append(read, everything)
+		case c.Op == nil && c.Search == nil:
+			read = append(read, t.tablesReachedBy(ctx, c.Tool)...)
+		case reservationOf(seal, c) == wire.Reservation_UNRESERVED:
+			read = append(read, wire.TableResource(service, someTableRead))
+		}
+	}
+	slices.Sort(read)
+	slices.Sort(written)
+	decider.TablesRead, decider.TablesWritten = slices.Compact(read), slices.Compact(written)
+}
+
+func reservationOf(seal *wire.Seal, c *Call) wire.Reservation {
+	for _, a := range seal.Records {
+		if c.Op != nil && a.Base.Resource == c.Resources[0] {
+			return a.Reservation
+		}
+	}
+	return wire.Reservation_UNRESERVED
+}
+
+func (t *Attempt) tablesReachedBy(ctx context.Context, tool *catalog.Tool) (resources []string) {
+	var reach driver.Reach
+	t.unlocked(func() { reach = t.runner.Relay.Reach(ctx, tool) })
+	if !reach.Known {
+		reach.Tables = []string{allTables}
+	}
+	for _, table := range reach.Tables {
+		resources = append(resources, wire.TableResource(tool.Service.Name, table))
+	}
+	return resources
+}
