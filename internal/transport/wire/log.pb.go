@@ -6301,8 +6301,11 @@ type Decider struct {
 	// Unless 0, the lane only promises the steps, and the seal's deciding call has the last word. It is that call's time-out.
 	CallMs          int64    `protobuf:"varint,1320,opt,name=call_ms,json=callMs,proto3" json:"call_ms,omitempty"`
 	ReadCollections []string `protobuf:"bytes,1321,rep,name=read_collections,json=readCollections,proto3" json:"read_collections,omitempty"` // of a promise: those whose tables its SQL reads name
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The tables that its steps reach, by views, triggers and cascades too. See TableResource. Only a promise has reads.
+	TablesRead    []string `protobuf:"bytes,7200,rep,name=tables_read,json=tablesRead,proto3" json:"tables_read,omitempty"`
+	TablesWritten []string `protobuf:"bytes,7201,rep,name=tables_written,json=tablesWritten,proto3" json:"tables_written,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Decider) Reset() {
@@ -6387,6 +6390,20 @@ func (x *Decider) GetCallMs() int64 {
 func (x *Decider) GetReadCollections() []string {
 	if x != nil {
 		return x.ReadCollections
+	}
+	return nil
+}
+
+func (x *Decider) GetTablesRead() []string {
+	if x != nil {
+		return x.TablesRead
+	}
+	return nil
+}
+
+func (x *Decider) GetTablesWritten() []string {
+	if x != nil {
+		return x.TablesWritten
 	}
 	return nil
 }
@@ -12118,7 +12135,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1d\n" +
 	"\n" +
 	"timeout_us\x18\x03 \x01(\x03R\ttimeoutUs\x12\x13\n" +
-	"\x04most\x18\xf9\b \x01(\rR\x04most\"\xae\x02\n" +
+	"\x04most\x18\xf9\b \x01(\rR\x04most\"\xf8\x02\n" +
 	"\aDecider\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.sluice.wire.Decider.KindR\x04kind\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x14\n" +
@@ -12129,7 +12146,10 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\acall_ms\x18\xa8\n" +
 	" \x01(\x03R\x06callMs\x12*\n" +
 	"\x10read_collections\x18\xa9\n" +
-	" \x03(\tR\x0freadCollections\"%\n" +
+	" \x03(\tR\x0freadCollections\x12 \n" +
+	"\vtables_read\x18\xa08 \x03(\tR\n" +
+	"tablesRead\x12&\n" +
+	"\x0etables_written\x18\xa18 \x03(\tR\rtablesWritten\"%\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04LANE\x10\x00\x12\t\n" +
 	"\x05STORE\x10\x01\x12\b\n" +

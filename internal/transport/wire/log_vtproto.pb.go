@@ -6941,6 +6941,32 @@ func (m *Decider) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.TablesWritten) > 0 {
+		for iNdEx := len(m.TablesWritten) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.TablesWritten[iNdEx])
+			copy(dAtA[i:], m.TablesWritten[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TablesWritten[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xc2
+			i--
+			dAtA[i] = 0x8a
+		}
+	}
+	if len(m.TablesRead) > 0 {
+		for iNdEx := len(m.TablesRead) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.TablesRead[iNdEx])
+			copy(dAtA[i:], m.TablesRead[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TablesRead[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xc2
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if len(m.ReadCollections) > 0 {
 		for iNdEx := len(m.ReadCollections) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.ReadCollections[iNdEx])
@@ -15211,6 +15237,18 @@ func (m *Decider) SizeVT() (n int) {
 		for _, s := range m.ReadCollections {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.TablesRead) > 0 {
+		for _, s := range m.TablesRead {
+			l = len(s)
+			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.TablesWritten) > 0 {
+		for _, s := range m.TablesWritten {
+			l = len(s)
+			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	n += len(m.unknownFields)
@@ -33054,6 +33092,70 @@ func (m *Decider) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ReadCollections = append(m.ReadCollections, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 7200:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TablesRead", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TablesRead = append(m.TablesRead, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 7201:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TablesWritten", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TablesWritten = append(m.TablesWritten, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
