@@ -12,7 +12,7 @@ import (
 // A backup that is restored under another name is a copy, and its original may still run. The copy is inert until it is
 // given a configuration: it opens no driver, and takes no work. Otherwise:
 //
-//	a test workflow runs on the staging copy     it takes production's stock, mails a customer, and closes production's lane
+//	a test workflow runs on the staging copy     it writes production's rows, mails a customer, and closes production's lane
 
 // Inert returns why the cluster may contact no service, or nil.
 func (g *Gateway) Inert() error {
